@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.forkline</groupId>
+    <artifactId>forkline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>forkline-api</artifactId>
+  <description>The HTTP API and the web console.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.forkline</groupId>
+    <artifactId>forkline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>forkline-e2e</artifactId>
+  <description>Tests of the built product, and of its architecture.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-cli</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
