@@ -1,0 +1,35 @@
+package dev.forkline.replication;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one replica knows of its group.
+ *
+ * @param members empty until a new or wiped replica has learned them
+ * @param ready whether this replica has caught up and votes
+ * @param waitingFor why it is not ready, in words for an operator; null if it is
+ * @param lag on the leader, how many entries each other member lacks; otherwise empty
+ */
+public record GroupStatus(
+    int group,
+    Role role,
+    @Nullable String leader,
+    long term,
+    long appliedIndex,
+    List<Member> members,
+    boolean ready,
+    @Nullable String waitingFor,
+    Map<String, Long> lag) {
+
+  public enum Role {
+    LEADER,
+    FOLLOWER,
+    CANDIDATE,
+    /** Has restarted, and neither votes nor counts towards a commit yet. */
+    RECOVERING,
+    /** Stopped by its disk or its machine. It keeps trying to start again. */
+    STOPPED
+  }
+}

@@ -1,0 +1,51 @@
+package dev.forkline.replication;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node needs to hold replicas. It is the same at the first start and at every later one.
+ *
+ * @param dataDir a directory of the host's own, on the same file system as the machines' files, so
+ *     that snapshots can be hard links
+ * @param token the secret that all nodes of the cluster share
+ * @param tls null for plain TCP
+ */
+public record HostConfig(
+    String nodeId,
+    InetSocketAddress bind,
+    Path dataDir,
+    String token,
+    @Nullable Tls tls,
+    Tuning tuning) {
+
+  /** PEM files for mutual TLS. */
+  public record Tls(Path certificate, Path key, Path authority) {}
+
+  /**
+   * Settings that only tests have reason to change. A snapshot is due when either of its two limits
+   * is reached.
+   *
+   * @param electionMillis a follower that hears no leader campaigns after one to two times this
+   */
+  public record Tuning(long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes) {
+    public static final Tuning DEFAULT = new Tuning(600, 20_000, 64L << 20);
+  }
+
+  public HostConfig {
+    if (token.isBlank()) {
+      throw new IllegalArgumentException("the cluster token is empty");
+    }
+  }
+
+  public HostConfig(
+      String nodeId, InetSocketAddress bind, Path dataDir, String token, @Nullable Tls tls) {
+    this(nodeId, bind, dataDir, token, tls, Tuning.DEFAULT);
+  }
+
+  @Override
+  public String toString() {
+    return nodeId + " at " + bind + " in " + dataDir; // Keeps the token out of logs.
+  }
+}

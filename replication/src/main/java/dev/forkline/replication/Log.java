@@ -1,0 +1,42 @@
+package dev.forkline.replication;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One group's log, as this node's replica sees it. No method blocks. */
+public interface Log {
+  int MAX_ENTRY_BYTES = 32 << 20;
+
+  int group();
+
+  /**
+   * Appends an entry in exactly {@code term}, or not at all. Keep at most one append in flight. The
+   * entry may be empty, and must not be changed afterwards.
+   *
+   * @return the entry's index, once it is committed and {@link Machine#apply} has returned here.
+   *     After a failure the outcome is unknown and the term is over: the replica resigns it, and
+   *     refuses every later append in it.
+   */
+  CompletableFuture<Long> append(long term, byte[] entry);
+
+  /** Gives up {@code term} if this replica still leads in it, so that a new term follows. */
+  void resign(long term);
+
+  GroupStatus status();
+
+  /** Hands leadership to a member that has caught up. Only the leader can. */
+  CompletableFuture<Void> transferLeadership(String nodeId);
+
+  /**
+   * Makes these the group's members. Newcomers make their replicas by themselves, and catch up
+   * before they count. Only the leader can; after a failure, ask again. Then call {@link
+   * Host#remove} on each node that has left.
+   */
+  CompletableFuture<Void> changeMembers(List<Member> members);
+
+  /**
+   * The operator's word that the replicas which do not answer hold nothing that the others lack.
+   * The group goes on from the most complete log of those that do, which must be a majority.
+   */
+  CompletableFuture<Void> forceResume();
+}
