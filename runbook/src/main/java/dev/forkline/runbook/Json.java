@@ -1,0 +1,146 @@
+package dev.forkline.runbook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import java.io.ByteArrayOutputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable JSON text, as UTF-8 bytes on one line. Two are equal when their bytes are.
+ *
+ * <p>Outputs travel from a tool to the log and on to a client in this form, without becoming a
+ * tree. Jackson writes one raw into JSON, and as binary into Smile or CBOR.
+ */
+@JsonSerialize(using = JsonCodec.Writer.class)
+@JsonDeserialize(using = JsonCodec.Parser.class)
+public final class Json {
+  public static final Json NULL = new Json("null".getBytes(UTF_8));
+
+  private static final int DIGEST_BYTES = 16;
+
+  private final byte[] text;
+
+  // Both are computed on first use. A race only computes the same value twice.
+  private int hash;
+  private @Nullable String digest;
+
+  Json(byte[] text) {
+    this.text = text;
+  }
+
+  /**
+   * Checks that the text is one JSON value, and keeps it, less any byte order mark and the space
+   * between tokens. The caller must not change the array afterwards.
+   *
+   * @throws IllegalArgumentException if it is not JSON, or is nested too deeply
+   */
+  public static Json parse(byte[] text) {
+    return new Json(JsonText.checked(text));
+  }
+
+  public static Json parse(String text) {
+    return parse(text.getBytes(UTF_8));
+  }
+
+  /** The canonical text of a value: keys are sorted, so equal trees give equal results. */
+  public static Json of(JsonNode tree) {
+    return of(tree, Integer.MAX_VALUE);
+  }
+
+  /**
+   * As {@link #of(JsonNode)}, but stops as soon as the text is too large.
+   *
+   * @throws IllegalArgumentException if it passes {@code maxBytes}, or is nested too deeply
+   */
+  public static Json of(JsonNode tree, int maxBytes) {
+    return new Json(JsonText.canonical(tree, maxBytes));
+  }
+
+  /** The list of the items, joined without parsing them. */
+  public static Json array(List<Json> items) {
+    var joined = new ByteArrayOutputStream();
+    joined.write('[');
+    for (Json item : items) {
+      if (joined.size() > 1) {
+        joined.write(',');
+      }
+      joined.writeBytes(item.text);
+    }
+    joined.write(']');
+    return new Json(joined.toByteArray());
+  }
+
+  /** Text that was a {@code Json}'s own bytes before it was stored or sent. It is not checked. */
+  public static Json trusted(byte[] text) {
+    return new Json(text);
+  }
+
+  /** A new tree, which the caller owns. */
+  public JsonNode tree() {
+    return JsonText.tree(text);
+  }
+
+  /** Whether both are one JSON value, whatever their keys' order. Here 1 and 1.0 are the same. */
+  public boolean sameValue(Json other) {
+    return equals(other) || tree().equals(Json::compareScalars, other.tree());
+  }
+
+  private static int compareScalars(JsonNode a, JsonNode b) {
+    if (a.isNumber() && b.isNumber()) {
+      return a.decimalValue().compareTo(b.decimalValue());
+    }
+    return a.equals(b) ? 0 : 1;
+  }
+
+  /** The text itself, not a copy. The caller must not change it. */
+  public byte[] bytes() {
+    return text;
+  }
+
+  public int size() {
+    return text.length;
+  }
+
+  /** The first 128 bits of the text's SHA-256, in hex. */
+  public String digest() {
+    String known = digest;
+    if (known == null) {
+      try {
+        byte[] sum = MessageDigest.getInstance("SHA-256").digest(text);
+        known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every JVM has SHA-256", e);
+      }
+      digest = known;
+    }
+    return known;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Json json && Arrays.equals(text, json.text);
+  }
+
+  @Override
+  public int hashCode() {
+    int known = hash;
+    if (known == 0) {
+      known = Arrays.hashCode(text);
+      hash = known;
+    }
+    return known;
+  }
+
+  @Override
+  public String toString() {
+    return new String(text, UTF_8);
+  }
+}

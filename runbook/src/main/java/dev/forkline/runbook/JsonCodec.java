@@ -1,0 +1,46 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+
+/** How Jackson writes and reads a {@link Json} that is a field of something else. */
+final class JsonCodec {
+  private JsonCodec() {}
+
+  static final class Writer extends JsonSerializer<Json> {
+    @Override
+    public void serialize(Json json, JsonGenerator to, SerializerProvider provider)
+        throws IOException {
+      if (to instanceof TokenBuffer) {
+        // Someone is making a tree, in which binary would show as base64.
+        provider.defaultSerializeValue(json.tree(), to);
+      } else if (to.canWriteBinaryNatively()) {
+        to.writeBinary(json.bytes());
+      } else {
+        to.writeRawValue(json.toString());
+      }
+    }
+  }
+
+  static final class Parser extends JsonDeserializer<Json> {
+    @Override
+    public Json deserialize(JsonParser from, DeserializationContext context) throws IOException {
+      if (from.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
+        return Json.trusted(from.getBinaryValue());
+      }
+      var text = new ByteArrayOutputStream();
+      try (JsonGenerator to = JsonText.generator(text)) {
+        to.copyCurrentStructure(from);
+      }
+      return Json.parse(text.toByteArray());
+    }
+  }
+}

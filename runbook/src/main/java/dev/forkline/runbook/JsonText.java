@@ -1,0 +1,184 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Map;
+
+/** Turns bytes into trees and back, for {@link Json}. */
+final class JsonText {
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  // Users choose the keys, so they must not fill the JVM's table of interned strings.
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(Limits.MAX_FILE_BYTES).build())
+          .build();
+
+  private JsonText() {}
+
+  static JsonParser parser(byte[] text) throws IOException {
+    return FACTORY.createParser(text);
+  }
+
+  static JsonGenerator generator(OutputStream out) throws IOException {
+    return FACTORY.createGenerator(out);
+  }
+
+  static byte[] checked(byte[] given) {
+    int mark = BYTE_ORDER_MARK.length;
+    boolean marked =
+        given.length >= mark && Arrays.equals(given, 0, mark, BYTE_ORDER_MARK, 0, mark);
+    byte[] text = marked ? Arrays.copyOfRange(given, mark, given.length) : given;
+    try (JsonParser parser = parser(text)) {
+      checkValue(parser);
+      if (parser.nextToken() != null) {
+        throw new IllegalArgumentException("not JSON: more text follows the value");
+      }
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("not JSON: " + e.getOriginalMessage(), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return withoutSpace(text);
+  }
+
+  private static void checkValue(JsonParser parser) throws IOException {
+    int depth = 0;
+    do {
+      JsonToken token = parser.nextToken();
+      if (token == null) {
+        throw new IllegalArgumentException("not JSON: there is no value");
+      } else if (token.isStructStart()) {
+        checkDepth(++depth);
+      } else if (token.isStructEnd()) {
+        depth--;
+      } else if (token == JsonToken.VALUE_NUMBER_FLOAT
+          && Double.isInfinite(parser.getDoubleValue())) {
+        throw new IllegalArgumentException("a number is too large for a 64-bit fraction");
+      }
+    } while (depth > 0);
+  }
+
+  private static void checkDepth(int depth) {
+    if (depth > Limits.MAX_JSON_DEPTH) {
+      throw new IllegalArgumentException(
+          "nested more than " + Limits.MAX_JSON_DEPTH + " levels deep");
+    }
+  }
+
+  /** The text is spliced raw into line-based formats, where a line break would end it early. */
+  private static byte[] withoutSpace(byte[] json) {
+    ByteArrayOutputStream kept = null;
+    int from = 0;
+    for (int i = 0; i < json.length; i++) {
+      if (json[i] == '"') {
+        for (i++; json[i] != '"'; i++) {
+          if (json[i] == '\\') {
+            i++;
+          }
+        }
+      } else if (json[i] <= ' ') {
+        kept = kept == null ? new ByteArrayOutputStream(json.length) : kept;
+        kept.write(json, from, i - from);
+        from = i + 1;
+      }
+    }
+    if (kept == null) {
+      return json;
+    }
+    kept.write(json, from, json.length - from);
+    return kept.toByteArray();
+  }
+
+  static JsonNode tree(byte[] text) {
+    return dev.forkline.runbook.expression.Usage.whole().read(parserOrFail(text));
+  }
+
+  static JsonParser parserOrFail(byte[] text) {
+    try {
+      return parser(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static byte[] canonical(JsonNode tree, int maxBytes) {
+    var out = new ByteArrayOutputStream(128);
+    try (JsonGenerator generator = generator(out)) {
+      write(tree, generator, 0, out, maxBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    checkSize(out, maxBytes);
+    return out.toByteArray();
+  }
+
+  private static void write(
+      JsonNode node, JsonGenerator to, int depth, ByteArrayOutputStream out, int maxBytes)
+      throws IOException {
+    switch (node.getNodeType()) {
+      case OBJECT -> {
+        checkDepth(depth + 1);
+        checkSize(out, maxBytes);
+        var fields = new ArrayList<>(node.properties());
+        fields.sort(Map.Entry.comparingByKey());
+        to.writeStartObject();
+        for (var field : fields) {
+          to.writeFieldName(field.getKey());
+          write(field.getValue(), to, depth + 1, out, maxBytes);
+        }
+        to.writeEndObject();
+      }
+      case ARRAY -> {
+        checkDepth(depth + 1);
+        to.writeStartArray();
+        for (JsonNode item : node) {
+          checkSize(out, maxBytes);
+          write(item, to, depth + 1, out, maxBytes);
+        }
+        to.writeEndArray();
+      }
+      case STRING -> {
+        checkSize(out, maxBytes);
+        to.writeString(node.textValue());
+      }
+      case NUMBER -> {
+        if (node.isIntegralNumber()) {
+          to.writeNumber(node.asText());
+        } else if (Double.isFinite(node.doubleValue())) {
+          to.writeNumber(node.doubleValue());
+        } else {
+          throw new IllegalArgumentException("JSON has no number " + node.asText());
+        }
+      }
+      case BOOLEAN -> to.writeBoolean(node.booleanValue());
+      case NULL, MISSING -> to.writeNull();
+      case BINARY, POJO -> throw new IllegalArgumentException("not JSON: " + node.getNodeType());
+    }
+  }
+
+  private static void checkSize(ByteArrayOutputStream out, int maxBytes) {
+    if (out.size() > maxBytes) {
+      throw new IllegalArgumentException("larger than the limit of " + maxBytes + " bytes");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.forkline.runbook;
+
+/** Every size, count and depth past which Forkline refuses its input. */
+public final class Limits {
+  private static final int KIB = 1024;
+  private static final int MIB = 1024 * KIB;
+
+  /** One step's output, or a workflow's. */
+  public static final int MAX_OUTPUT_BYTES = 4 * MIB;
+
+  /** A workflow's input. */
+  public static final int MAX_INPUT_BYTES = 2 * MIB;
+
+  /** One call's arguments. */
+  public static final int MAX_ARGS_BYTES = 4 * MIB;
+
+  /** The arguments of all the items of one {@code for_each}, together. */
+  public static final int MAX_FOR_EACH_BYTES = 8 * MIB;
+
+  /** One tool or runbook as JSON, with its aliases expanded. */
+  public static final int MAX_DOCUMENT_BYTES = 4 * MIB;
+
+  public static final int MAX_FILE_BYTES = 16 * MIB;
+  public static final int MAX_DOCUMENTS_PER_FILE = 10_000;
+  public static final int MAX_JSON_DEPTH = 200;
+  public static final int MAX_STEPS = 2_000;
+  public static final int MAX_FOR_EACH_ITEMS = 1_000;
+  public static final int MAX_SHARED_KEY_CHARS = 4 * KIB;
+  public static final int MAX_MESSAGE_CHARS = 64 * KIB;
+
+  /** A request's path and query together, and each of its headers. */
+  public static final int MAX_REQUEST_LINE_CHARS = 64 * KIB;
+
+  public static final int MAX_EXPRESSION_CHARS = 16 * KIB;
+  public static final int MAX_EXPRESSION_DEPTH = 100;
+
+  /** Turns of all the loops ({@code map}, {@code filter}, ...) in one evaluation. */
+  public static final int MAX_EXPRESSION_ITERATIONS = 1_000_000;
+
+  /** Characters and elements that the functions of one evaluation may read and make. */
+  public static final long MAX_EXPRESSION_COST = 64L * MIB;
+
+  /** Ten years, so that no sum of a time and a duration overflows. */
+  public static final long MAX_DURATION_MILLIS = 3_650L * 24 * 60 * 60 * 1000;
+
+  private Limits() {}
+}

@@ -1,0 +1,17 @@
+package dev.forkline.runbook;
+
+import java.util.regex.Pattern;
+
+/** The forms that names and ids take. */
+public final class Names {
+  /** Tools, runbooks and namespaces. */
+  public static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,62}");
+
+  public static final Pattern STEP_ID = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,62}");
+  public static final Pattern WORKFLOW_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,199}");
+
+  /** Also the name of an environment variable or a file, so it holds no dot or slash. */
+  public static final Pattern SECRET = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
+
+  private Names() {}
+}

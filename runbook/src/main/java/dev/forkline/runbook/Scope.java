@@ -1,0 +1,49 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What a workflow's expressions can see: its input and the outputs known so far. Immutable. */
+public final class Scope {
+  private final JsonNode input;
+  private final JsonNode workflow;
+  private final @Nullable JsonNode[] views;
+
+  private Scope(JsonNode input, JsonNode workflow, @Nullable JsonNode[] views) {
+    this.input = input;
+    this.workflow = workflow;
+    this.views = views;
+  }
+
+  /** The scope of a workflow in which no step has an output yet. */
+  public static Scope start(Runbook runbook, String workflowId, long startedAtMillis, Json input) {
+    JsonNode workflow =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("id", workflowId)
+            .putPOJO("started_at", Instant.ofEpochMilli(startedAtMillis));
+    return new Scope(input.tree(), workflow, new @Nullable JsonNode[runbook.steps().size()]);
+  }
+
+  /** Adds a step's view: a null node if it was skipped, or failed and carried on. */
+  public Scope with(int step, JsonNode view) {
+    @Nullable JsonNode[] extended = views.clone();
+    extended[step] = view;
+    return new Scope(input, workflow, extended);
+  }
+
+  /** A step's view, or null while it is unknown. */
+  public @Nullable JsonNode view(int step) {
+    return views[step];
+  }
+
+  public JsonNode input() {
+    return input;
+  }
+
+  JsonNode workflow() {
+    return workflow;
+  }
+}

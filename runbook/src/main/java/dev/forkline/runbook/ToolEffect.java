@@ -1,0 +1,22 @@
+package dev.forkline.runbook;
+
+/** What calling a tool does to the world, and so how early it may be called. */
+public enum ToolEffect {
+  /** Harmless with any arguments, so it may be asked on a guess. */
+  READ("read"),
+  /** Harmless, but asked only when every earlier step is confirmed. */
+  LIVE_READ("live-read"),
+  /** Changes the world, so it is held until every earlier step is committed. */
+  WRITE("write");
+
+  private final String word;
+
+  ToolEffect(String word) {
+    this.word = word;
+  }
+
+  /** The effect as a tool's definition spells it. */
+  public String word() {
+    return word;
+  }
+}

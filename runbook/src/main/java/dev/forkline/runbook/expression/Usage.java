@@ -1,0 +1,158 @@
+package dev.forkline.runbook.expression;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of a JSON value that some expressions read: a tree of keys and constant indexes.
+ *
+ * <p>A leaf is read whole, or only for its kind (as by {@code has(x)} and {@code x != null}).
+ */
+public final class Usage {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+  private static final Usage WHOLE = new Usage(true, Map.of());
+  private static final Usage KIND = new Usage(false, Map.of());
+
+  private final boolean whole;
+
+  /** By key, or by an index's digits. Which of the two is meant depends on the value met. */
+  private final Map<String, Usage> parts;
+
+  private Usage(boolean whole, Map<String, Usage> parts) {
+    this.whole = whole;
+    this.parts = parts;
+  }
+
+  /** All of the value is read. */
+  public static Usage whole() {
+    return WHOLE;
+  }
+
+  /** At most the value's kind is read: whether it is there, and whether it is null. */
+  public static Usage kind() {
+    return KIND;
+  }
+
+  public boolean isWhole() {
+    return whole;
+  }
+
+  /** The parts that are read, in order of their keys. Empty if the value is read whole. */
+  public Map<String, Usage> parts() {
+    return parts;
+  }
+
+  /** What is read of one part, or null if nothing is. */
+  public @Nullable Usage part(String key) {
+    return whole ? WHOLE : parts.get(key);
+  }
+
+  /** The usage of a value that holds this one under {@code key}. */
+  public Usage under(String key) {
+    return new Usage(false, Map.of(key, this));
+  }
+
+  /** What either usage reads. */
+  public Usage and(Usage other) {
+    if (whole || other.whole) {
+      return WHOLE;
+    }
+    var merged = new TreeMap<>(parts);
+    other.parts.forEach((key, part) -> merged.merge(key, part, Usage::and));
+    return new Usage(false, Collections.unmodifiableMap(new LinkedHashMap<>(merged)));
+  }
+
+  /** Where the leaves are, in order. */
+  public List<JsonPointer> leaves() {
+    if (parts.isEmpty()) {
+      return List.of(JsonPointer.empty());
+    }
+    var leaves = new ArrayList<JsonPointer>();
+    parts.forEach(
+        (key, part) -> {
+          for (JsonPointer leaf : part.leaves()) {
+            leaves.add(JsonPointer.empty().appendProperty(key).append(leaf));
+          }
+        });
+    return List.copyOf(leaves);
+  }
+
+  /**
+   * Reads the used parts of the parser's value, skips the rest undecoded, and closes the parser.
+   */
+  public JsonNode read(JsonParser parser) {
+    try (parser) {
+      parser.nextToken();
+      return value(parser);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private JsonNode value(JsonParser parser) throws IOException {
+    // A scalar that is read only for its kind gives way to a blank one, so that replies which
+    // differ only there have equal views.
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> object(parser);
+      case START_ARRAY -> array(parser);
+      case VALUE_STRING -> NODES.textNode(whole ? parser.getText() : "");
+      case VALUE_NUMBER_INT -> whole ? integer(parser) : NODES.numberNode(0);
+      case VALUE_NUMBER_FLOAT -> NODES.numberNode(whole ? parser.getDoubleValue() : 0.0);
+      case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(whole && parser.getBooleanValue());
+      default -> NODES.nullNode();
+    };
+  }
+
+  private static JsonNode integer(JsonParser parser) throws IOException {
+    return switch (parser.getNumberType()) {
+      case INT -> NODES.numberNode(parser.getIntValue());
+      case LONG -> NODES.numberNode(parser.getLongValue());
+      default -> NODES.numberNode(parser.getBigIntegerValue());
+    };
+  }
+
+  private JsonNode object(JsonParser parser) throws IOException {
+    ObjectNode object = NODES.objectNode();
+    for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+      parser.nextToken();
+      Usage part = part(key);
+      if (part == null) {
+        parser.skipChildren();
+      } else {
+        object.set(key, part.value(parser));
+      }
+    }
+    return object;
+  }
+
+  /** Unused items become nulls that hold the used ones' places, and those after the last one go. */
+  private JsonNode array(JsonParser parser) throws IOException {
+    ArrayNode array = NODES.arrayNode();
+    for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
+      Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
+      if (part == null) {
+        parser.skipChildren();
+        continue;
+      }
+      while (array.size() < i) {
+        array.addNull();
+      }
+      array.add(part.value(parser));
+    }
+    return array;
+  }
+}
