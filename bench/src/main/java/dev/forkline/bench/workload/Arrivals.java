@@ -1,0 +1,99 @@
+package dev.forkline.bench.workload;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Who arrives when. Generators with different prefixes draw independent arrivals. */
+public final class Arrivals {
+  private final Workload workload;
+  private final String prefix;
+  private final Draw seed;
+  private final double[] zipfTotals;
+
+  public Arrivals(Workload workload, long seed, String prefix) {
+    this.workload = workload;
+    this.prefix = prefix;
+    this.seed = new Draw(seed).and(prefix);
+    zipfTotals = IntStream.rangeClosed(1, workload.services()).mapToDouble(n -> 1.0 / n).toArray();
+    for (int i = 1; i < zipfTotals.length; i++) {
+      zipfTotals[i] += zipfTotals[i - 1];
+    }
+  }
+
+  /** The whole run in order of time, at {@code rate} workflows a second outside bursts. */
+  public Stream<Arrival> schedule(double rate) {
+    if (workload.learning() != null) {
+      return trials(workload.learning());
+    }
+    return Stream.iterate(
+        after(0, 0, rate),
+        arrival -> arrival.seconds() < workload.end(),
+        arrival -> after(arrival.index() + 1, arrival.seconds(), rate));
+  }
+
+  /** Ordinary workflows that all arrive at time 0. */
+  public Stream<Arrival> atOnce(int count) {
+    return LongStream.range(0, count).mapToObj(index -> ordinary(index, 0));
+  }
+
+  // Draws at the highest rate, then thins: what a burst adds is dropped outside of bursts.
+  private Arrival after(long index, double previous, double rate) {
+    var bursts = workload.bursts();
+    double factor = bursts == null ? 1 : bursts.factor();
+    double seconds = previous;
+    for (var draw = seed.and(index).and("gap"); ; draw = draw.and("again")) {
+      seconds -= Math.log(1 - draw.fraction()) / (rate * factor);
+      if (bursts == null || draw.and("kind").fraction() * factor < 1) {
+        return ordinary(index, seconds);
+      }
+      double sinceFirst = seconds - workload.warmup() - bursts.at();
+      long burst = (long) Math.floor(sinceFirst / bursts.every());
+      if (sinceFirst - burst * bursts.every() < bursts.lasts()) {
+        return inBurst(index, seconds, bursts, burst);
+      }
+    }
+  }
+
+  private Arrival ordinary(long index, double seconds) {
+    double point = seed.and(index).and("service").fraction() * zipfTotals[zipfTotals.length - 1];
+    int found = Arrays.binarySearch(zipfTotals, point);
+    var service = "svc-" + (found < 0 ? -found - 1 : found);
+    return new Arrival(
+        Arrival.id(prefix, index, seconds),
+        index,
+        runbook(index),
+        service,
+        prefix + "-" + index,
+        false);
+  }
+
+  private Arrival inBurst(long index, double seconds, Workload.Bursts bursts, long burst) {
+    var draw = seed.and(index);
+    var service = "new" + burst + "-" + draw.and("service").below(bursts.services());
+    return new Arrival(
+        Arrival.id(prefix, index, seconds),
+        index,
+        runbook(index),
+        service,
+        prefix + "-" + service,
+        draw.and("twice").fraction() < bursts.repeats());
+  }
+
+  private RunbookSpec runbook(long index) {
+    var runbooks = workload.runbooks();
+    return runbooks.get(seed.and(index).and("runbook").below(runbooks.size()));
+  }
+
+  private Stream<Arrival> trials(Workload.Learning learning) {
+    return IntStream.range(0, learning.trials() * learning.runs())
+        .mapToObj(
+            index -> {
+              int trial = index % learning.trials();
+              var id = Arrival.id(prefix, index, index * learning.every() / learning.trials());
+              var runbook = workload.runbooks().get(trial % workload.runbooks().size());
+              return new Arrival(id, index, runbook, "svc-" + trial, prefix + "-" + index, false);
+            });
+  }
+}

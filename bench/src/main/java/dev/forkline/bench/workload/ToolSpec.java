@@ -1,0 +1,65 @@
+package dev.forkline.bench.workload;
+
+import static dev.forkline.bench.workload.Workload.require;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one simulated tool behaves.
+ *
+ * @param refuses whether it answers 429 when it is full, instead of queueing the call
+ * @param fails the share of attempts that do nothing and answer 503
+ * @param loses the share of attempts that do their work and then break the connection
+ * @param timeout the seconds that Forkline gives an attempt; 0 leaves its default
+ */
+public record ToolSpec(
+    String effect,
+    double median,
+    double sigma,
+    boolean deduplicates,
+    @Nullable List<String> affects,
+    boolean refuses,
+    double fails,
+    double loses,
+    int timeout) {
+
+  public ToolSpec {
+    require("read".equals(effect) || "write".equals(effect), "effect must be read or write");
+    require(median > 0 && sigma >= 0, "median must be more than 0, and sigma 0 or more");
+    require(fails + loses < 1, "some attempts must succeed");
+  }
+
+  public boolean writes() {
+    return effect.equals("write");
+  }
+
+  /** Whether a later call of {@code readTool} has to wait for this tool's reply. */
+  public boolean holdsBack(String readTool) {
+    return writes() && (affects == null || affects.contains(readTool));
+  }
+
+  /** All that Forkline is told about the tool. A {@code maxConcurrency} of 0 declares none. */
+  public Map<String, Object> document(String name, String url, int maxConcurrency) {
+    var document = new LinkedHashMap<String, Object>();
+    document.put("kind", "tool");
+    document.put("name", name);
+    document.put("effect", effect);
+    document.put("url", url);
+    if (deduplicates) {
+      document.put("deduplicates", "24h");
+    }
+    if (affects != null) {
+      document.put("affects", affects);
+    }
+    if (timeout > 0) {
+      document.put("timeout", timeout + "s");
+    }
+    if (maxConcurrency > 0) {
+      document.put("max_concurrency", maxConcurrency);
+    }
+    return document;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.forkline.bench.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workload file, as docs/workloads.md describes it. Times are seconds of workload time, which a
+ * quick run shrinks.
+ *
+ * @param share the arrival rate as a share of peak, used when {@code rate} is 0
+ * @param latency the least and the most that a call takes
+ * @param drift how long a drifting field keeps its usual answer; 0 for ever
+ * @param topOdds if not 0, replaces the odds of every field's usual answer
+ * @param answers the fields of a reply, by the call's {@code query} argument, tool, or "default"
+ */
+public record Workload(
+    String name,
+    double warmup,
+    double measure,
+    double share,
+    double rate,
+    List<String> modes,
+    int services,
+    List<Double> latency,
+    List<Integer> textBytes,
+    double drift,
+    double topOdds,
+    Map<String, ToolSpec> tools,
+    Map<String, Map<String, Field>> answers,
+    List<RunbookSpec> runbooks,
+    @Nullable Capacity capacity,
+    @Nullable Outage outage,
+    @Nullable Bursts bursts,
+    @Nullable Learning learning,
+    @Nullable Probes probes) {
+
+  public Workload {
+    require(runbooks != null && !runbooks.isEmpty(), "it has no runbooks");
+    require(tools != null && answers != null && modes != null, "it needs tools, answers and modes");
+    require(latency != null && latency.size() == 2, "latency must be [least, most]");
+    require(textBytes != null && textBytes.size() == 2, "text_bytes must be [least, most]");
+    require(
+        textBytes.getFirst() > 0 && textBytes.getLast() <= LogText.MAX_BYTES,
+        "text_bytes must be from 1 to " + LogText.MAX_BYTES);
+    require(warmup >= 0 && measure > 0, "warmup must be 0 or more, and measure more than 0");
+    require(rate > 0 || (rate == 0 && share > 0), "share or rate must be more than 0");
+    require(services > 0, "services must be 1 or more");
+    require(topOdds >= 0 && topOdds <= 1, "top_odds must be from 0 to 1");
+    require(
+        List.of("serial", "parallel", "speculative").containsAll(modes)
+            && !modes.isEmpty()
+            && modes.stream().distinct().count() == modes.size(),
+        "modes must be some of serial, parallel and speculative, each once");
+    for (var runbook : runbooks) {
+      for (var step : runbook.steps()) {
+        require(
+            tools.containsKey(step.tool()),
+            "step %s of %s calls an unknown tool".formatted(step.id(), runbook.name()));
+      }
+    }
+  }
+
+  /** Each tool has {@code factor} times the slots that the serial run keeps busy on average. */
+  public record Capacity(double factor, boolean declared) {
+    public Capacity {
+      require(factor > 0, "capacity.factor must be more than 0");
+    }
+  }
+
+  /**
+   * Other odds and slower tools for the arrivals from {@code at}, counted from the warm-up's end.
+   */
+  public record Outage(double at, double lasts, List<Double> odds, double slowdown) {}
+
+  /**
+   * Spells of {@code factor} times the rate, one of them {@code at} after the warm-up's end.
+   *
+   * @param repeats the share of a burst's submissions that are sent twice
+   * @param shared the write tool whose steps take a key from the alert's group
+   */
+  public record Bursts(
+      double at,
+      double every,
+      double lasts,
+      double factor,
+      int services,
+      double repeats,
+      String shared) {
+    public Bursts {
+      require(every > 0 && factor >= 1 && services > 0, "bursts need every, factor and services");
+    }
+  }
+
+  /** Replaces Poisson arrivals: each trial runs one runbook for one service at a steady pace. */
+  public record Learning(int trials, int runs, double every) {
+    public Learning {
+      require(trials > 0 && runs > 0 && every > 0, "learning needs trials, runs and every");
+    }
+  }
+
+  /** How many workflows run one by one on instant tools, and how many are held inside a call. */
+  public record Probes(int idle, int held) {}
+
+  public ToolSpec tool(String name) {
+    return requireNonNull(tools.get(name), name);
+  }
+
+  /** When the last workflow has arrived. */
+  public double end() {
+    return learning == null ? warmup + measure : learning.runs() * learning.every();
+  }
+
+  static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

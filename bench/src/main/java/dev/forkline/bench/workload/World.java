@@ -1,0 +1,179 @@
+package dev.forkline.bench.workload;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** What the tools of a workload answer, and how long they take. Safe for any number of threads. */
+public final class World {
+  /** The share of a latency's variance that every attempt at one call has in common. */
+  private static final double FIXED_VARIANCE = 0.75;
+
+  private final Workload workload;
+  private final Draw seed;
+  private final Map<Draw, List<Integer>> shuffles = new ConcurrentHashMap<>();
+
+  public World(Workload workload, long seed) {
+    this.workload = workload;
+    this.seed = new Draw(seed);
+  }
+
+  public Workload workload() {
+    return workload;
+  }
+
+  /** The {@code number}th attempt at a call, counted from 0. */
+  public Attempt attempt(Call call, int number) {
+    var tool = workload.tool(call.tool());
+    var fixed = draw(call).and("latency");
+    var own = fixed.and("attempt").and(number);
+    double normal =
+        Math.sqrt(FIXED_VARIANCE) * fixed.normal() + Math.sqrt(1 - FIXED_VARIANCE) * own.normal();
+    double seconds =
+        Math.clamp(
+            tool.median() * Math.exp(tool.sigma() * normal),
+            workload.latency().getFirst(),
+            workload.latency().getLast());
+    var outage = workload.outage();
+    if (outage != null && periodOf(call, outage) == Period.DURING) {
+      seconds *= outage.slowdown();
+    }
+    double luck = own.and("fate").fraction();
+    if (luck < tool.fails()) {
+      return new Attempt(seconds, Attempt.Fate.FAILED);
+    }
+    return new Attempt(
+        seconds, luck < tool.fails() + tool.loses() ? Attempt.Fate.LOST : Attempt.Fate.ANSWERED);
+  }
+
+  /**
+   * The fields that steps may use, once the workflow has called the write tools in {@code made}.
+   */
+  public Map<String, Object> answer(Call call, Collection<String> made) {
+    var draw = draw(call);
+    var answer = new LinkedHashMap<String, Object>();
+    for (var entry : fields(call).entrySet()) {
+      var field = entry.getValue();
+      var own = draw.and(entry.getKey());
+      while (field.after() != null && made.contains(field.after().write())) {
+        field = field.after().then();
+        own = own.and("after");
+      }
+      answer.put(entry.getKey(), value(call, entry.getKey(), field, own));
+    }
+    return answer;
+  }
+
+  /** A whole reply: the answer, and two fields that no step uses. */
+  public Map<String, Object> reply(Call call, Map<String, Object> answer, String requestId) {
+    var reply = new LinkedHashMap<>(answer);
+    var sizes = workload.textBytes();
+    reply.put("request_id", requestId);
+    reply.put("text", LogText.cut(draw(call).and("text"), sizes.getFirst(), sizes.getLast()));
+    return reply;
+  }
+
+  /** How the reply to this call is drawn. */
+  public Map<String, Field> fields(Call call) {
+    var answers = workload.answers();
+    var forTool = answers.getOrDefault(call.tool(), answers.getOrDefault("default", Map.of()));
+    return call.args().get("query") instanceof String query
+        ? answers.getOrDefault(query, forTool)
+        : forTool;
+  }
+
+  private Object value(Call call, String name, Field field, Draw draw) {
+    if (field.unique() != null) {
+      return field.unique() + Long.toHexString(draw.bits());
+    }
+    var value = field.values().get(choice(call, name, field, draw));
+    if (value instanceof List<?> range
+        && range.getFirst() instanceof Long least
+        && range.getLast() instanceof Long most) {
+      return least + (long) (draw.and("within").fraction() * (most - least + 1));
+    }
+    return value;
+  }
+
+  private int choice(Call call, String name, Field field, Draw draw) {
+    int count = field.values().size();
+    var odds = odds(call, field);
+    double point = draw.fraction();
+    for (int rank = 0; rank < odds.size(); rank++) {
+      point -= odds.get(rank);
+      if (point < 0) {
+        var question = seed.and(call.tool()).and(call.args().get("query")).and(name);
+        int place = (usualPlace(call, field, question) + rank) % count;
+        return field.ranked() ? place : shuffle(question.and(count), count).get(place);
+      }
+    }
+    return draw.and("any").below(count);
+  }
+
+  private List<Double> odds(Call call, Field field) {
+    var outage = workload.outage();
+    if (outage != null && periodOf(call, outage) == Period.DURING) {
+      return outage.odds();
+    }
+    double top = workload.topOdds();
+    // The runners-up keep chain's odds until there is no room left for them.
+    return top == 0
+        ? field.odds()
+        : List.of(top, Math.min(0.12, 0.6 * (1 - top)), Math.min(0.05, 0.25 * (1 - top)));
+  }
+
+  /** Where in the question's order of values the usual one stands; the runners-up follow it. */
+  private int usualPlace(Call call, Field field, Draw question) {
+    int count = field.values().size();
+    var subject = field.by() == null ? null : call.args().get(field.by());
+    var own = question.and(subject);
+    int place = 0;
+    if (subject != null) {
+      // In a chain the subject is one of the values. Using its position gives no two subjects the
+      // same usual answer, which a hash would.
+      int position = field.values().indexOf(subject);
+      place = position >= 0 ? position : own.below(count);
+    }
+    if (field.drifts() && workload.drift() > 0) {
+      // Each subject changes at a moment of its own.
+      double eras = Arrival.secondsOf(call.workflow()) / workload.drift();
+      place += own.and((long) (eras + own.and("phase").fraction())).below(count);
+    }
+    var outage = workload.outage();
+    return outage != null && periodOf(call, outage) == Period.AFTER ? place + count / 2 : place;
+  }
+
+  private List<Integer> shuffle(Draw question, int count) {
+    return shuffles.computeIfAbsent(
+        question,
+        _ -> {
+          var order = IntStream.range(0, count).boxed().collect(Collectors.toList());
+          Collections.shuffle(order, new Random(question.bits()));
+          return order;
+        });
+  }
+
+  private Period periodOf(Call call, Workload.Outage outage) {
+    double since = Arrival.secondsOf(call.workflow()) - workload.warmup() - outage.at();
+    if (since < 0) {
+      return Period.BEFORE;
+    }
+    return since < outage.lasts() ? Period.DURING : Period.AFTER;
+  }
+
+  private Draw draw(Call call) {
+    return seed.and(call.workflow()).and(call.tool()).and(call.args());
+  }
+
+  private enum Period {
+    BEFORE,
+    DURING,
+    AFTER
+  }
+}
