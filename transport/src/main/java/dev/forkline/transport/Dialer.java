@@ -1,0 +1,82 @@
+package dev.forkline.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one address dialled until it is closed. */
+public final class Dialer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 1_000;
+
+  private final Bootstrap bootstrap;
+  private final EventLoop loop;
+  private final Address address;
+  private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private String lastTrouble = "";
+  private volatile @Nullable Channel channel;
+  private volatile boolean closed;
+
+  Dialer(Bootstrap bootstrap, EventLoop loop, Address address) {
+    this.bootstrap = bootstrap;
+    this.loop = loop;
+    this.address = address;
+  }
+
+  /** Stops dialling, and closes the link if there is one. */
+  @Override
+  public void close() {
+    closed = true;
+    Channel current = channel;
+    if (current != null && current.isOpen()) {
+      current.close();
+    }
+  }
+
+  void connect() {
+    if (closed) {
+      return;
+    }
+    var connecting = bootstrap.connect(address.host(), address.port());
+    Channel next = connecting.channel();
+    channel = next;
+    connecting.addListener(
+        _ -> {
+          if (!connecting.isSuccess()) {
+            redial(String.valueOf(connecting.cause().getMessage()));
+          } else if (closed) {
+            next.close();
+          } else {
+            next.closeFuture().addListener(_ -> ended(next));
+          }
+        });
+  }
+
+  private void ended(Channel ended) {
+    String trouble = ended.attr(Handshake.TROUBLE).get();
+    if (trouble == null) {
+      pauseMillis = FIRST_PAUSE_MILLIS;
+    }
+    redial(trouble == null ? "the link closed" : trouble);
+  }
+
+  private void redial(String trouble) {
+    if (closed || loop.isShuttingDown()) {
+      return;
+    }
+    if (!trouble.equals(lastTrouble)) {
+      LOG.info("No link to {}: {}. Dialling again.", address, trouble);
+      lastTrouble = trouble;
+    }
+    // Spread out, so that a restarted coordinator is not met by every worker at one instant.
+    long wait = ThreadLocalRandom.current().nextLong(pauseMillis / 2, pauseMillis + 1);
+    pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);
+    loop.schedule(this::connect, wait, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.forkline.transport;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.security.SecureRandom;
+
+/** The first frame from each end: the format, a nonce, and who it claims to be. */
+final class Hello {
+  private static final int MAGIC = 0x466b4c6e;
+  private static final int FORMAT = 1;
+  private static final int NONCE_BYTES = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Hello() {}
+
+  static byte[] write(Peer self) throws IOException {
+    var nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    var bytes = new ByteArrayOutputStream();
+    var out = new DataOutputStream(bytes);
+    out.writeInt(MAGIC);
+    out.writeInt(FORMAT);
+    out.write(nonce);
+    out.writeUTF(self.id());
+    out.writeUTF(self.role().name());
+    out.writeUTF(self.zone());
+    out.writeUTF(self.incarnation());
+    return bytes.toByteArray();
+  }
+
+  static Peer read(byte[] frame) throws IOException {
+    var in = new DataInputStream(new ByteArrayInputStream(frame));
+    if (frame.length < 2 * Integer.BYTES || in.readInt() != MAGIC) {
+      throw new IOException("it does not speak Forkline's protocol");
+    }
+    int format = in.readInt();
+    if (format != FORMAT) {
+      throw new IOException(
+          "it speaks format %d and this node format %d, so upgrade the older one"
+              .formatted(format, FORMAT));
+    }
+    in.skipNBytes(NONCE_BYTES);
+    return new Peer(in.readUTF(), Role.valueOf(in.readUTF()), in.readUTF(), in.readUTF());
+  }
+}

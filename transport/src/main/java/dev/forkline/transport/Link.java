@@ -1,0 +1,32 @@
+package dev.forkline.transport;
+
+/** One authenticated connection. Once closed it stays closed: a redial makes a new link. */
+public interface Link {
+  int MAX_MESSAGE_BYTES = 256 << 20;
+
+  Peer peer();
+
+  /**
+   * Queues a message, from any thread, without blocking. The array must not be empty, and must not
+   * change afterwards. A closed link drops it. So does one whose peer has fallen too far behind,
+   * which then closes.
+   */
+  void send(byte[] message);
+
+  boolean isOpen();
+
+  void close();
+
+  /**
+   * Hears of links. One link's calls come in order on one network thread, so they must not block.
+   * An exception closes the link.
+   */
+  interface Handler {
+    void opened(Link link);
+
+    void received(Link link, byte[] message);
+
+    /** Comes once for each link that opened, but maybe after its successor has opened. */
+    void closed(Link link);
+  }
+}

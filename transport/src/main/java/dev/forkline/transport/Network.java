@@ -1,0 +1,143 @@
+package dev.forkline.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node's end of all its links, and the threads that serve them. */
+public final class Network implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 2_000;
+
+  private final Peer self;
+  private final String token;
+  private final @Nullable SslContext dialling;
+  private final @Nullable SslContext listening;
+  private final EventLoopGroup threads;
+  private final Bootstrap connections;
+
+  /** With null for {@code tls}, it keeps to loopback. */
+  public Network(Peer self, String token, @Nullable TlsFiles tls, int threadCount) {
+    if (token.isBlank()) {
+      throw new IllegalArgumentException("the cluster token is empty");
+    }
+    this.self = self;
+    this.token = token;
+    this.dialling = tls == null ? null : context(tls, false);
+    this.listening = tls == null ? null : context(tls, true);
+    this.threads =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("net-" + self.id(), true),
+            NioIoHandler.newFactory());
+    this.connections =
+        new Bootstrap().group(threads).channel(NioSocketChannel.class).resolver(new Lookups());
+  }
+
+  /** Accepts links until the network closes. Returns the address, with its port if that was 0. */
+  public Address listen(Address address, Link.Handler handler) throws IOException {
+    requireSafe(address);
+    var bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(initializer(channel -> accept(channel, handler)))
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return new Address(address.host(), port);
+  }
+
+  /** Keeps a link to this address, dialling again whenever it breaks. */
+  public Dialer dial(Address address, Link.Handler handler) {
+    requireSafe(address);
+    var loop = threads.next();
+    var bootstrap =
+        connections
+            .clone(loop)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(initializer(channel -> greet(channel, address, handler)));
+    var dialer = new Dialer(bootstrap, loop, address);
+    loop.execute(dialer::connect);
+    return dialer;
+  }
+
+  /** For other connections that are to share these threads. Its lookups never block them. */
+  public Bootstrap bootstrap() {
+    return connections.clone();
+  }
+
+  /** Closes every link, and stops listening and dialling. Not for a network thread to call. */
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void accept(Channel channel, Link.Handler handler) {
+    if (listening != null) {
+      channel.pipeline().addLast(listening.newHandler(channel.alloc()));
+    }
+    Handshake.begin(channel, Handshake.Side.LISTENER, self, token, handler);
+  }
+
+  private void greet(Channel channel, Address address, Link.Handler handler) {
+    if (dialling != null) {
+      channel
+          .pipeline()
+          .addLast(dialling.newHandler(channel.alloc(), address.host(), address.port()));
+    }
+    Handshake.begin(channel, Handshake.Side.DIALER, self, token, handler);
+  }
+
+  private void requireSafe(Address address) {
+    if (dialling == null && !address.isLoopback()) {
+      throw new IllegalArgumentException(
+          address + " is not on loopback, so this node needs \"tls\" in its config file");
+    }
+  }
+
+  private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        setUp.accept(channel);
+      }
+    };
+  }
+
+  private static SslContext context(TlsFiles tls, boolean server) {
+    var cert = tls.cert().toFile();
+    var key = tls.key().toFile();
+    var builder =
+        server
+            ? SslContextBuilder.forServer(cert, key).clientAuth(ClientAuth.REQUIRE)
+            : SslContextBuilder.forClient()
+                .keyManager(cert, key)
+                .endpointIdentificationAlgorithm("HTTPS");
+    try {
+      return builder.trustManager(tls.ca().toFile()).protocols("TLSv1.3").build();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use the TLS files: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package dev.forkline.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A link after its handshake. All that is queued when its thread gets to it leaves in one write.
+ */
+final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
+  private static final long MAX_BACKLOG_BYTES = 256L << 20;
+  private static final int PACKET_BYTES = 64 << 10;
+
+  /** A quiet link carries an empty frame this often, so that silence means a lost peer. */
+  private static final long CHECK_MILLIS = 2_000;
+
+  private static final int MAX_SILENT_CHECKS = 4;
+  private static final byte[] PING = {};
+
+  private final Channel channel;
+  private final Peer peer;
+  private final Handler handler;
+  private final Queue<byte[]> backlog = new ConcurrentLinkedQueue<>();
+  private final AtomicLong backlogBytes = new AtomicLong();
+  private final AtomicBoolean flushQueued = new AtomicBoolean();
+  private volatile boolean open = true;
+  private boolean wrote;
+  private int silentChecks;
+
+  private OpenLink(Channel channel, Peer peer, Handler handler) {
+    this.channel = channel;
+    this.peer = peer;
+    this.handler = handler;
+  }
+
+  static void begin(Channel channel, Peer peer, Handler handler) {
+    var link = new OpenLink(channel, peer, handler);
+    channel.pipeline().addLast(link);
+    // Checks are counted, not timed, so that a pause of this process is not blamed on the peer.
+    var checks =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(link::check, CHECK_MILLIS, CHECK_MILLIS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> checks.cancel(false));
+    try {
+      handler.opened(link);
+    } catch (RuntimeException e) {
+      link.fail(e);
+    }
+  }
+
+  @Override
+  public Peer peer() {
+    return peer;
+  }
+
+  @Override
+  public void send(byte[] message) {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      drop("a message of " + message.length + " bytes is too large");
+    } else if (backlogBytes.get() > MAX_BACKLOG_BYTES) {
+      drop("it has fallen too far behind");
+    } else if (open) {
+      backlogBytes.addAndGet(message.length);
+      backlog.add(message);
+      queueFlush();
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open;
+  }
+
+  @Override
+  public void close() {
+    open = false;
+    onOwnThread(
+        () -> {
+          flush();
+          channel.close();
+        });
+  }
+
+  @Override
+  public String toString() {
+    return "link to " + peer;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object frame) {
+    byte[] message = (byte[]) frame;
+    if (open && message.length > 0) {
+      handler.received(this, message);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    silentChecks = 0;
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      queueFlush();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    open = false;
+    backlog.clear();
+    handler.closed(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    fail(cause);
+  }
+
+  private void fail(Throwable cause) {
+    if (!(cause instanceof IOException)) {
+      LOG.warn("Closing the link to {}", peer, cause);
+    }
+    close();
+  }
+
+  private void drop(String why) {
+    if (open) {
+      LOG.warn("Closing the link to {}: {}", peer, why);
+      close();
+    }
+  }
+
+  private void queueFlush() {
+    if (flushQueued.compareAndSet(false, true)) {
+      onOwnThread(this::flush);
+    }
+  }
+
+  private void onOwnThread(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException networkClosed) {
+      open = false;
+    }
+  }
+
+  private void flush() {
+    flushQueued.set(false);
+    // What the socket has no room for stays on the heap, where it is counted.
+    while (channel.isWritable() && !backlog.isEmpty()) {
+      writePacket();
+      wrote = true;
+    }
+    channel.flush();
+  }
+
+  private void writePacket() {
+    ByteBuf packet =
+        channel.alloc().ioBuffer((int) Math.min(backlogBytes.get() + 64, PACKET_BYTES));
+    byte[] message;
+    while (packet.readableBytes() < PACKET_BYTES && (message = backlog.poll()) != null) {
+      backlogBytes.addAndGet(-message.length);
+      if (message.length > PACKET_BYTES) {
+        channel.write(packet.writeInt(message.length), channel.voidPromise());
+        channel.write(Unpooled.wrappedBuffer(message), channel.voidPromise());
+        return;
+      }
+      Frames.write(packet, message);
+    }
+    channel.write(packet, channel.voidPromise());
+  }
+
+  private void check() {
+    if (++silentChecks > MAX_SILENT_CHECKS) {
+      drop("it has gone silent");
+    } else if (!wrote) {
+      backlog.add(PING);
+      flush();
+    }
+    wrote = false;
+  }
+}

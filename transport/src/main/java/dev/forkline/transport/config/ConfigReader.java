@@ -1,0 +1,210 @@
+package dev.forkline.transport.config;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.transport.Address;
+import dev.forkline.transport.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one config file, and gathers all its mistakes. */
+final class ConfigReader {
+  private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+  private static final Address DEFAULT_API = Address.parse("7400");
+  private static final Address DEFAULT_LISTEN = Address.parse("7401");
+
+  private final Path file;
+  private final JsonNode root;
+  private final Set<String> known = new LinkedHashSet<>();
+  private final List<String> mistakes = new ArrayList<>();
+  private final Set<Address> exposed = new LinkedHashSet<>();
+
+  ConfigReader(Path file) {
+    this.file = file;
+    try {
+      root = Documents.readValue(new SourceFile(file.toString(), Files.readAllBytes(file))).tree();
+    } catch (IOException e) {
+      throw new IllegalArgumentException(file + ": cannot read this config file", e);
+    }
+  }
+
+  NodeConfig read() {
+    String role = text("role", "");
+    if (!role.equals("worker") && !role.equals("coordinator")) {
+      throw new IllegalArgumentException(file + ": \"role\" must be coordinator or worker");
+    }
+    var config =
+        new NodeConfig(
+            name("id", ""),
+            name("zone", "default"),
+            coordinators(),
+            token(),
+            tls(),
+            role.equals("worker") ? worker() : coordinator());
+    checkWhole(config, role);
+    if (!mistakes.isEmpty()) {
+      throw new IllegalArgumentException(String.join("\n", mistakes));
+    }
+    return config;
+  }
+
+  private void checkWhole(NodeConfig config, String role) {
+    if (role.equals("worker") && config.coordinators().isEmpty()) {
+      mistake("coordinators", "must list at least one address");
+    }
+    if (config.tls() == null && !exposed.isEmpty()) {
+      mistake(
+          "tls",
+          "is required, because %s is not on loopback. `forkline certs` makes the files"
+              .formatted(exposed.iterator().next()));
+    }
+    for (var field : root.properties()) {
+      if (!known.contains(field.getKey())) {
+        mistake(
+            field.getKey(),
+            "is not a field of a %s. Its fields are %s".formatted(role, String.join(", ", known)));
+      }
+    }
+  }
+
+  private NodeConfig.Worker worker() {
+    String secrets = text("secrets", "");
+    Path directory = secrets.isEmpty() ? null : path(secrets);
+    if (directory != null && !Files.isDirectory(directory)) {
+      mistake("secrets", "names " + directory + ", which is not a directory");
+    }
+    return new NodeConfig.Worker(directory, number("count", 1, 1_000));
+  }
+
+  private NodeConfig.Coordinator coordinator() {
+    Address listen = address("listen", DEFAULT_LISTEN);
+    Address advertise = address("advertise", listen);
+    if (advertise.isWildcard()) {
+      mistake("advertise", "must say where other nodes reach this one: " + advertise + " does not");
+    }
+    String data = text("data", "");
+    if (data.isEmpty()) {
+      mistake("data", "must name this coordinator's directory");
+    }
+    return new NodeConfig.Coordinator(
+        listen,
+        advertise,
+        address("replication", new Address(listen.host(), listen.port() + 1)),
+        address("api", DEFAULT_API),
+        path(data),
+        number("shards", 0, 1_024),
+        number("replicas", 0, 5));
+  }
+
+  private List<Address> coordinators() {
+    JsonNode list = field("coordinators");
+    if (!list.isArray() && !list.isMissingNode()) {
+      mistake("coordinators", "must be a list of addresses");
+    }
+    return list.valueStream().map(item -> parse("coordinators", item)).toList();
+  }
+
+  private String token() {
+    String token = text("token", "");
+    String tokenFile = text("token_file", "");
+    if (token.isBlank() == tokenFile.isEmpty()) {
+      mistake("token", "or \"token_file\" must be given, and not both");
+    } else if (!tokenFile.isEmpty()) {
+      try {
+        token = Files.readString(path(tokenFile)).replace("\uFEFF", "").strip();
+        if (token.isEmpty()) {
+          mistake("token_file", "names " + path(tokenFile) + ", which is empty");
+        }
+      } catch (IOException e) {
+        mistake("token_file", "names " + path(tokenFile) + ", which cannot be read as UTF-8 text");
+      }
+    }
+    return token;
+  }
+
+  private @Nullable TlsFiles tls() {
+    JsonNode tls = field("tls");
+    if (tls.isMissingNode()) {
+      return null;
+    }
+    if (tls.size() > 3) {
+      mistake("tls", "has only the fields ca, cert and key");
+    }
+    return new TlsFiles(pem(tls, "ca"), pem(tls, "cert"), pem(tls, "key"));
+  }
+
+  private Path pem(JsonNode tls, String name) {
+    Path pem = path(tls.path(name).asText());
+    if (!tls.path(name).isTextual()) {
+      mistake("tls." + name, "must name a PEM file");
+    } else if (!Files.isRegularFile(pem) || !Files.isReadable(pem)) {
+      mistake("tls." + name, "names " + pem + ", which cannot be read");
+    }
+    return pem;
+  }
+
+  private Address address(String name, Address fallback) {
+    JsonNode value = field(name);
+    return value.isMissingNode() ? fallback : parse(name, value);
+  }
+
+  private Address parse(String name, JsonNode value) {
+    try {
+      Address address = Address.parse(value.asText());
+      if (!address.isLoopback()) {
+        exposed.add(address);
+      }
+      return address;
+    } catch (IllegalArgumentException e) {
+      mistake(name, "is wrong: " + e.getMessage());
+      return DEFAULT_LISTEN;
+    }
+  }
+
+  private String name(String name, String fallback) {
+    String value = text(name, fallback);
+    if (!value.matches(NAME)) {
+      mistake(name, "must be a name of 1 to 63 letters, digits, dots, dashes and underscores");
+    }
+    return value;
+  }
+
+  private int number(String name, int fallback, int max) {
+    JsonNode value = field(name);
+    if (value.isMissingNode()) {
+      return fallback;
+    }
+    if (!value.isIntegralNumber() || value.asDouble() < 1 || value.asDouble() > max) {
+      mistake(name, "must be a whole number from 1 to " + max);
+    }
+    return value.asInt();
+  }
+
+  private String text(String name, String fallback) {
+    JsonNode value = field(name);
+    if (!value.isTextual() && !value.isMissingNode()) {
+      mistake(name, "must be text. Put it in quotes");
+    }
+    return value.asText(fallback);
+  }
+
+  private JsonNode field(String name) {
+    known.add(name);
+    return root.path(name);
+  }
+
+  private Path path(String text) {
+    return file.toAbsolutePath().resolveSibling(text).normalize();
+  }
+
+  private void mistake(String field, String what) {
+    mistakes.add("%s: \"%s\" %s".formatted(file, field, what));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.forkline.transport.config;
+
+import dev.forkline.transport.Address;
+import dev.forkline.transport.Role;
+import dev.forkline.transport.TlsFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's config file, whose fields have these names. Paths are absolute.
+ *
+ * @param coordinators the {@code advertise} addresses of some coordinators
+ * @param token from {@code token} or {@code token_file}
+ */
+public record NodeConfig(
+    String id,
+    String zone,
+    List<Address> coordinators,
+    String token,
+    @Nullable TlsFiles tls,
+    Duties duties) {
+
+  /** The fields that only one role has. */
+  public sealed interface Duties {}
+
+  /**
+   * @param listen for links from workers and coordinators
+   * @param advertise where others dial {@code listen}
+   * @param replication for Raft; by default the port after {@code listen}'s
+   * @param shards for a new cluster; 0 if not given
+   * @param replicas for a new cluster; 0 if not given
+   */
+  public record Coordinator(
+      Address listen,
+      Address advertise,
+      Address replication,
+      Address api,
+      Path data,
+      int shards,
+      int replicas)
+      implements Duties {
+    /** Where others dial {@code replication}. */
+    public Address advertisedReplication() {
+      return new Address(advertise.host(), replication.port());
+    }
+  }
+
+  /**
+   * @param secrets a directory with a directory of secrets for each namespace
+   * @param count how many workers the process hosts
+   */
+  public record Worker(@Nullable Path secrets, int count) implements Duties {}
+
+  /**
+   * Reads YAML or JSON. Relative paths start at the file's directory.
+   *
+   * @throws IllegalArgumentException with a line for each mistake
+   */
+  public static NodeConfig read(Path file) {
+    return new ConfigReader(file).read();
+  }
+
+  public Role role() {
+    return duties instanceof Worker ? Role.WORKER : Role.COORDINATOR;
+  }
+
+  /** Leaves the token out. */
+  @Override
+  public String toString() {
+    return id;
+  }
+}
