@@ -15,5 +15,9 @@
       <artifactId>forkline-runbook</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-smile</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,95 @@
+package dev.forkline.core.codec;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
+import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One byte of format version, then Smile. A member of a sealed interface is tagged with its simple
+ * name, so the names of records and of their components are part of the format.
+ */
+public final class Codec {
+  public static final int FORMAT = 1;
+
+  private static final ObjectMapper MAPPER =
+      SmileMapper.builder()
+          .annotationIntrospector(new SealedTypes())
+          .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private Codec() {}
+
+  /** Encodes a record. */
+  public static byte[] encode(Object value) {
+    var bytes = new ByteArrayOutputStream(256);
+    bytes.write(FORMAT);
+    try {
+      MAPPER.writeValue(bytes, value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Decodes a record, or a member of a sealed interface. */
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    if (bytes[0] != FORMAT) {
+      throw new IllegalArgumentException(
+          "This data has format %d, and this version of Forkline reads format %d. Upgrade this node."
+              .formatted(bytes[0], FORMAT));
+    }
+    try {
+      return MAPPER.readValue(bytes, 1, bytes.length - 1, type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes sealed interfaces polymorphic without an annotation on each. */
+  private static final class SealedTypes extends JacksonAnnotationIntrospector {
+    private static final long serialVersionUID = 1;
+    private static final JsonTypeInfo.Value TAGGED =
+        JsonTypeInfo.Value.construct(
+            JsonTypeInfo.Id.SIMPLE_NAME, JsonTypeInfo.As.WRAPPER_ARRAY, null, null, false, null);
+
+    @Override
+    public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
+        MapperConfig<?> config, Annotated annotated) {
+      return annotated.getAnnotated() instanceof Class<?> type && isTagged(type) ? TAGGED : null;
+    }
+
+    @Override
+    public List<NamedType> findSubtypes(Annotated annotated) {
+      Class<?> type = annotated.getRawType();
+      return isTagged(type) && type.isSealed()
+          ? Arrays.stream(type.getPermittedSubclasses()).map(NamedType::new).toList()
+          : List.of();
+    }
+
+    private static boolean isTagged(Class<?> type) {
+      return (type.isInterface() && type.isSealed())
+          || (type.isRecord() && Arrays.stream(type.getInterfaces()).anyMatch(Class::isSealed));
+    }
+  }
+}

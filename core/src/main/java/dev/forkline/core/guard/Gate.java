@@ -1,0 +1,47 @@
+package dev.forkline.core.guard;
+
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/** Admits calls to tools. One serves all the shards of a node, from their several threads. */
+public interface Gate {
+  /**
+   * Asks for a confirmed call, which is never refused. If the permit is not granted at once, it
+   * queues, oldest workflow first, and {@code onGrant} runs later, on any thread.
+   */
+  Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now);
+
+  /** Asks for a guessed or hedged call. It is granted now, or not at all. */
+  @Nullable Permit speculative(Target target, Bid bid, long now);
+
+  /** Counts a call that an earlier leader started, and that is still open. */
+  Permit adopted(Target target, long now);
+
+  /** The call that is asked for. */
+  record Target(String namespace, String runbook, Tool tool, Json args) {}
+
+  /**
+   * What a speculative call is worth.
+   *
+   * @param odds that its result will be committed
+   * @param savedMillis the wait that it is expected to save, with the odds counted in
+   */
+  record Bid(double odds, double savedMillis, boolean hedge) {}
+
+  /** One attempt's share of a tool. */
+  interface Permit {
+    boolean isGranted();
+
+    /** A speculative call turned out to be needed, or not. Called once, before or after the end. */
+    void settle(boolean needed, long now);
+
+    /**
+     * The call has left the tool, or the queue. Called once. {@link Outcome.NotSent} says that it
+     * never reached the tool; null, that this leader has stopped and the call may still be open.
+     */
+    void end(@Nullable Outcome outcome, long tookMillis, long now);
+  }
+}

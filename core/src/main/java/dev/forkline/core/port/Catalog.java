@@ -1,0 +1,31 @@
+package dev.forkline.core.port;
+
+
+import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/** This node's copy of the definitions and the operator's controls. */
+public interface Catalog {
+  /** The current version of a runbook, with its tools. */
+  @Nullable Program program(String namespace, String runbook);
+
+  /** The current definition of a tool. */
+  @Nullable Tool tool(String namespace, String name);
+
+  /** Whether an operator holds this write. */
+  boolean holds(String namespace, String runbook, String tool);
+
+  /** The strictest of the settings for the cluster, the namespace, the runbook and the tool. */
+  Guessing guessing(String namespace, String runbook, String tool);
+
+  /**
+   * An operator's word on guessing.
+   *
+   * @param budget wasted calls for each confirmed call; null for the default
+   * @param unlimited switches the guard off, to show what it prevents
+   */
+  record Guessing(boolean enabled, @Nullable Double budget, boolean unlimited) {
+    public static final Guessing DEFAULT = new Guessing(true, null, false);
+  }
+}

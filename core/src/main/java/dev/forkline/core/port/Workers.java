@@ -1,0 +1,24 @@
+package dev.forkline.core.port;
+
+
+import dev.forkline.core.state.WorkerId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The workers that this node has links to. */
+public interface Workers {
+  /** A worker that is up and not draining, for one call; null if there is none. */
+  @Nullable WorkerId pick();
+
+  /** Those that are up, draining or not, in a repeatable order. */
+  List<WorkerId> all();
+
+  /** Whether it is up and not draining. */
+  boolean takesCalls(WorkerId worker);
+
+  /** The last reading of the worker's own monotonic clock that reached this node. */
+  long clockMillis(WorkerId worker);
+
+  /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
+  boolean hasStopped(WorkerId worker);
+}

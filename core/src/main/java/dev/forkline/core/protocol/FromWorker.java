@@ -1,0 +1,58 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WriteId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** From a worker to the leader of one shard. */
+public sealed interface FromWorker {
+  /** The shard that it is for. */
+  int shard();
+
+  /** A read has ended. */
+  record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /**
+   * A write's attempt has ended. It is repeated until acknowledged. A success may follow a time-out
+   * of the same attempt; no other outcome ever changes.
+   */
+  record WriteEnded(CallId call, WriteId write, Outcome outcome, long tookMillis)
+      implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** Answers {@link ToWorker.Inquire} while the attempt is open at the tool. */
+  record WriteOpen(CallId call, WriteId write) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** Answers {@link ToWorker.Adopt} with the reads of earlier terms that are not forgotten. */
+  record Holding(int shard, long term, List<HeldRead> reads) implements FromWorker {}
+
+  /**
+   * An open or finished read.
+   *
+   * @param ageMillis since the worker was asked to make it, by its monotonic clock, rounded up
+   * @param outcome null while it is open
+   */
+  record HeldRead(
+      CallId call,
+      Version version,
+      boolean speculative,
+      long ageMillis,
+      @Nullable Outcome outcome,
+      long tookMillis) {}
+}

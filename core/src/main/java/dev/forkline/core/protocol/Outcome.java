@@ -1,0 +1,27 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.runbook.Json;
+import org.jspecify.annotations.Nullable;
+
+/** What became of one attempt. Reasons are shown to users, and never hold a secret. */
+public sealed interface Outcome {
+  /** A 2xx reply. {@code error} is set for a write whose reply could not be used. */
+  record Succeeded(Json output, @Nullable String error) implements Outcome {}
+
+  /**
+   * Nothing happened, and a retry may work: no connection, a 429, or a {@code not_applied} status.
+   *
+   * @param throttled whether the tool said that it has too much to do
+   */
+  record NotApplied(String reason, long retryAfterMillis, boolean throttled) implements Outcome {}
+
+  /** Nothing happened, and a retry would not help. {@code conflict} marks a 409. */
+  record Rejected(String reason, boolean conflict) implements Outcome {}
+
+  /** A time-out, a broken connection, a 408 or a 5xx. */
+  record Unknown(String reason, long retryAfterMillis) implements Outcome {}
+
+  /** The worker has not sent this attempt, and never will. */
+  record NotSent() implements Outcome {}
+}

@@ -1,0 +1,36 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's answer. It is given only after the leader has proved that it still leads. */
+public sealed interface Reply {
+  /** A workflow's committed state. {@code steps} starts at the step that was asked for. */
+  record Found(Submission submission, Progress progress, List<StepRecord> steps, boolean created)
+      implements Reply {}
+
+  /** The workflow has ended and its history has been dropped, but its id is still taken. */
+  record Expired(Status status) implements Reply {}
+
+  /** The request changed nothing. */
+  record Refused(Cause cause, String message) implements Reply {}
+
+  /**
+   * Send {@code next} to its shard. Unless that is refused, send {@code then}, if there is one. The
+   * last reply is the answer.
+   */
+  record Elsewhere(Request next, @Nullable Request then) implements Reply {}
+
+  /** Why a request was refused. */
+  enum Cause {
+    NOT_FOUND,
+    INVALID,
+    CONFLICT,
+    OVERLOADED
+  }
+}

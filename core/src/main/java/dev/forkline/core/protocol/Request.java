@@ -1,0 +1,80 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A client's request to the leader of a workflow's shard. Each is safe to repeat. */
+public sealed interface Request {
+  WorkflowKey key();
+
+  /** Starts a workflow. {@code input} is canonical. */
+  record Submit(
+      WorkflowKey key,
+      String runbook,
+      Json input,
+      Mode mode,
+      boolean dryRun,
+      String by,
+      @Nullable String traceParent)
+      implements Request {}
+
+  /**
+   * Reads a workflow, once it has ended, its status is not {@code whileStatus}, more than {@code
+   * afterSteps} steps are committed, or {@code waitMillis} have passed.
+   *
+   * @param fromStep the first step to put in the reply
+   */
+  record Get(WorkflowKey key, int fromStep, long waitMillis, Status whileStatus, int afterSteps)
+      implements Request {
+    /** Reads the whole workflow now. */
+    public static Get now(WorkflowKey key) {
+      return new Get(key, 0, 0, Status.RUNNING, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Stops a workflow. */
+  record Cancel(WorkflowKey key, String by) implements Request {}
+
+  /** Settles a doubt. {@code output} is null for "not applied". */
+  record Resolve(
+      WorkflowKey key, String step, int attempt, @Nullable Json output, boolean force, String by)
+      implements Request {}
+
+  /** A {@link Resolve} on its way to the workflow that holds the shared key. */
+  record ResolveShared(WriteId write, Resolve resolve) implements Request {
+    @Override
+    public WorkflowKey key() {
+      return write.workflow();
+    }
+  }
+
+  /** Approves or refuses an approval step. */
+  record Decide(WorkflowKey key, String step, boolean approved, String comment, String by)
+      implements Request {}
+
+  /** Starts a failed workflow again at its failed step, under an id made from its own. */
+  record Resume(WorkflowKey key, String by) implements Request {}
+
+  /** A {@link Resume} on its way to the new workflow's shard. */
+  record Inherit(
+      Submit submit,
+      Submission from,
+      Program program,
+      List<StepRecord> steps,
+      List<StepRecord> items)
+      implements Request {
+    @Override
+    public WorkflowKey key() {
+      return submit.key();
+    }
+  }
+}

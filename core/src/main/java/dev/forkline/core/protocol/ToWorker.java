@@ -1,0 +1,46 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import java.util.List;
+
+/** From a shard's leader to a worker. A worker never retries a call by itself. */
+public sealed interface ToWorker {
+  /** Make this read, report it, and keep its result until it is forgotten. */
+  record Read(ToolCall call, Version version) implements ToWorker {}
+
+  /**
+   * These reads are cancelled or committed: drop their results. One that is still open is left to
+   * finish, and reported without its output, since the leader counts it against the tool's limit.
+   */
+  record Forget(List<CallId> calls) implements ToWorker {}
+
+  /**
+   * A new leader asks for the shard's reads. Unless the worker has seen a higher term, it answers
+   * with {@link FromWorker.Holding}, and reports the shard's calls to this leader from then on.
+   */
+  record Adopt(int shard, long term) implements ToWorker {}
+
+  /**
+   * Send this write, unless it was seen or asked about before, or the worker's clock has passed
+   * {@code deadline}. Report its outcome, and keep that until it is acknowledged.
+   */
+  record Release(ToolCall call, WriteId write, long deadline) implements ToWorker {}
+
+  /**
+   * Say, to whoever asks, what became of this attempt. If it was never seen, it must never be sent:
+   * remember that until {@code deadline}, and report {@link Outcome.NotSent}.
+   */
+  record Inquire(CallId call, WriteId write, long deadline) implements ToWorker {}
+
+  /**
+   * The reported outcome is committed. Remember the attempt only until its deadline. Where {@code
+   * succeeded} is false, a late success is still to be kept and reported.
+   */
+  record Acknowledge(CallId call, boolean succeeded) implements ToWorker {}
+
+  /** A write to this tool may come soon: have a connection ready. */
+  record Warm(Json tool) implements ToWorker {}
+}

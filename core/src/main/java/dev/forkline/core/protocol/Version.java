@@ -1,0 +1,22 @@
+package dev.forkline.core.protocol;
+
+
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+
+/**
+ * Names one read's output by its content, so the name is the same under every leader.
+ *
+ * @param nonce the workflow's {@link Submission#nonce}
+ * @param round counts the polls of an {@code until} step
+ * @param tool the digest of the tool's definition
+ * @param args canonical; they may rest on a guess, so {@link #toString} leaves them out
+ * @param after the last step that must be committed before the read is sent, or -1
+ */
+public record Version(
+    WorkflowKey workflow, String nonce, int step, int round, String tool, Json args, int after) {
+  @Override
+  public String toString() {
+    return workflow + " step " + step;
+  }
+}

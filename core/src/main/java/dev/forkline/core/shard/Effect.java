@@ -1,0 +1,39 @@
+package dev.forkline.core.shard;
+
+
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WriteId;
+import org.jspecify.annotations.Nullable;
+
+/** An order from a leader to its shell. */
+public sealed interface Effect {
+  /** Answer a client. */
+  record Answer(long id, Reply reply) implements Effect {}
+
+  /** Send to a worker, or drop it if there is no link. */
+  record Send(WorkerId worker, ToWorker message) implements Effect {}
+
+  /** Send to a shard's leader, or drop it if none is known. */
+  record Tell(int shard, KeyMessage message) implements Effect {}
+
+  /** For metrics, traces and logs: a workflow's step or phase is committed. */
+  record Observe(Submission workflow, Observation what) implements Effect {}
+
+  /** For the log: a notice of a failure or a doubt may not have reached anyone. */
+  record NoticeLost(WriteId notice, String reason) implements Effect {}
+
+  /** What an operator may want to count. */
+  sealed interface Observation {
+    /** A step is committed. {@code tool} is null for a wait or an approval. */
+    record StepCommitted(StepRecord step, @Nullable String tool) implements Observation {}
+
+    /** The workflow has entered another phase. */
+    record Entered(Phase phase) implements Observation {}
+  }
+}

@@ -1,0 +1,31 @@
+package dev.forkline.core.shard;
+
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.WorkerId;
+
+/** Something that happened to a leader. */
+public sealed interface Event {
+  /** A client asked. {@code id} is the shell's, and comes back in the one answer. */
+  record Asked(long id, Request request) implements Event {}
+
+  /** The batch in flight is committed, and the store holds it. */
+  record Committed() implements Event {}
+
+  /** {@link Leader#nextWakeAt} has come. */
+  record TimePassed() implements Event {}
+
+  /** A worker sent a message. */
+  record Reported(WorkerId worker, FromWorker message) implements Event {}
+
+  /** A shard's leader, maybe this one, sent a message. */
+  record Told(KeyMessage message) implements Event {}
+
+  /** A worker's link broke or fell silent. The worker may still be running. */
+  record WorkerLost(WorkerId worker) implements Event {}
+
+  /** The gate has granted a permit that was queued. */
+  record Admitted(long ticket) implements Event {}
+}

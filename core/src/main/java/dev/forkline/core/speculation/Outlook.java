@@ -1,0 +1,58 @@
+package dev.forkline.core.speculation;
+
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/** What a planner may know of one workflow. */
+public interface Outlook {
+  Submission submission();
+
+  Runbook runbook();
+
+  /** The definition that a call of this step would use now. */
+  Tool tool(Step step);
+
+  /** The index of the first step that is not confirmed. Its own calls need no plan. */
+  int turn();
+
+  /** The input and the views of the confirmed steps. */
+  Scope scope();
+
+  /**
+   * Names a read as if no barrier lay between the turn and it. If one does, the call is wasted. A
+   * barrier is a wait, an approval, or a write that affects the tool, unless it is skipped. For a
+   * live read, every earlier step is one.
+   */
+  Version version(Step step, Json args);
+
+  /** The call for a version; null if none was asked for. */
+  @Nullable Call call(Version version);
+
+  /** The attempts at one version. */
+  interface Call {
+    Version version();
+
+    /** How many attempts are at the tool now. */
+    int open();
+
+    /** When the attempt that gave the result was sent, or else the oldest open one. */
+    long sentAt();
+
+    /** The tool's time for the result. */
+    long tookMillis();
+
+    /** The real output, cut down by {@link Step#view}; null until it has arrived. */
+    @Nullable JsonNode view();
+
+    /** Whether the tool refused it for good. */
+    boolean hasFailed();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.forkline.core.speculation;
+
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the reads that start before their turn. It only advises: whatever it asks for, a step
+ * commits only on the real result of the version that the confirmed steps lead to.
+ */
+public interface Planner {
+  /** Starts planning for one workflow, in any mode. Called from every shard's thread. */
+  Lookahead open(Outlook outlook);
+
+  /** The plans for one workflow, used on its shard's thread only. */
+  interface Lookahead {
+    /** Called after every change. A call that is left out keeps running, in case it is wanted. */
+    Plan plan(long now);
+
+    /** A step is confirmed, and the outlook has moved past it. {@code calls} gave its output. */
+    void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now);
+
+    /** The workflow has ended, or its leader has. */
+    void close(long now);
+  }
+
+  /**
+   * The reads to start now, best first.
+   *
+   * @param againAt when to ask again if nothing else happens; {@code Long.MAX_VALUE} for never
+   */
+  record Plan(List<Want> wants, long againAt) {
+    public static final Plan NOTHING = new Plan(List.of(), Long.MAX_VALUE);
+  }
+
+  /**
+   * A read to start, unless it is already open or finished.
+   *
+   * @param sure whether its arguments and condition rest on real results alone. A sure read queues
+   *     and is retried, so it must be in every plan until it ends; any other starts now or not at all
+   * @param bid null only for a sure read; a hedge starts a second attempt beside an open one
+   */
+  record Want(Version version, boolean sure, Gate.@Nullable Bid bid) {}
+}

@@ -1,0 +1,31 @@
+package dev.forkline.core.state;
+
+
+
+/** Something that a leader has decided. Replicas store facts without judging them. */
+public sealed interface Fact {
+  /** A program that a later submission names. */
+  record ProgramLogged(Program program) implements Fact {}
+
+  /** A new workflow. It replaces all that is left of an expired one with the same id. */
+  record Started(Submission submission) implements Fact {}
+
+  /** The step at {@code index}. The same batch holds the progress that counts it. */
+  record StepCommitted(WorkflowKey key, int index, StepRecord step) implements Fact {}
+
+  /** A workflow's new progress. Its runbook and start are repeated for the store's indexes. */
+  record Advanced(WorkflowKey key, String runbook, long startedAt, Progress progress)
+      implements Fact {}
+
+  /** A write's new state. */
+  record WriteChanged(Write write) implements Fact {}
+
+  /** A write that nothing needs any more. It may never have been stored. */
+  record WriteForgotten(WriteId id) implements Fact {}
+
+  /** A shared key's new state. */
+  record KeyChanged(SharedKey key) implements Fact {}
+
+  /** A shared key whose holder did not apply its write. */
+  record KeyFreed(KeyId id) implements Fact {}
+}

@@ -1,0 +1,44 @@
+package dev.forkline.core.state;
+
+
+import dev.forkline.runbook.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a workflow is doing at the step whose turn it is. */
+public sealed interface Phase {
+  Running RUNNING = new Running();
+
+  /** Calling tools. */
+  record Running() implements Phase {}
+
+  /** In a {@code wait} step. */
+  record Sleeping(String step, long since, long until) implements Phase {}
+
+  /** Waiting for a person. {@code until} is {@code Long.MAX_VALUE} without a time-out. */
+  record Approving(String step, String message, long since, long until) implements Phase {}
+
+  /** An operator holds the write that comes next. */
+  record Held(String step, String tool) implements Phase {}
+
+  /** Nobody knows whether the step's write was applied. */
+  record Doubting(String step, Doubt doubt) implements Phase {}
+
+  /**
+   * Over. A dry run that reached a write is cancelled, with that write as its output.
+   *
+   * @param discarded the calls that no committed step used, as far as the last leader knew
+   * @param committedAt when each step became durable; 0 where the last leader did not see it
+   */
+  record Ended(
+      Status status,
+      @Nullable Json output,
+      @Nullable String error,
+      long at,
+      List<Discarded> discarded,
+      List<Long> committedAt)
+      implements Phase {}
+
+  /** A wasted call, without its guessed arguments. {@code repliedAt} is 0 if it was still open. */
+  record Discarded(int step, long sentAt, long repliedAt) {}
+}

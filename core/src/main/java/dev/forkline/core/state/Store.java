@@ -1,0 +1,36 @@
+package dev.forkline.core.state;
+
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's committed state. It may be read while a batch is applied on another thread.
+ *
+ * <p>A store may drop an ended workflow's submission and steps at any time, its progress from 24
+ * hours after it ended, and a shared key once it has expired. It drops nothing else.
+ */
+public interface Store {
+  /** Stores a committed batch, all or nothing. */
+  void apply(Batch batch);
+
+  /** The workflows that have not ended, in a repeatable order. */
+  List<WorkflowKey> live();
+
+  @Nullable Progress progress(WorkflowKey key);
+
+  @Nullable Submission submission(WorkflowKey key);
+
+  /** The steps from {@code from} up to, but without, {@code to}; fewer if the history has gone. */
+  List<StepRecord> steps(WorkflowKey key, int from, int to);
+
+  @Nullable Program program(String digest);
+
+  /** Every write that is not forgotten, in a repeatable order. */
+  List<Write> writes();
+
+  @Nullable SharedKey key(KeyId id);
+
+  /** The keys without a receipt, in a repeatable order. */
+  List<SharedKey> openKeys();
+}

@@ -1,0 +1,73 @@
+package dev.forkline.core.state;
+
+
+import dev.forkline.runbook.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A write that has not been settled and forgotten yet. */
+public record Write(Order order, State state) {
+
+  /**
+   * What is to be sent. Every attempt uses this tool definition and these bytes.
+   *
+   * @param idempotencyKey the header's value
+   */
+  public record Order(
+      WriteId id,
+      String runbook,
+      Json tool,
+      Json args,
+      String idempotencyKey,
+      @Nullable KeyId sharedKey,
+      @Nullable String traceParent,
+      long workflowStartedAt) {}
+
+  /**
+   * How far it has got.
+   *
+   * @param senders released attempts that have no outcome yet
+   * @param maybeApplied whether an attempt has ended with an unknown outcome
+   * @param doubted whether any outcome was ever unknown, after which the write cannot fail
+   * @param halted whether no further attempt may be released
+   * @param detached whether no step waits for it
+   * @param firstAt when the first attempt that the tool may remember was released
+   * @param revision grows with each change
+   */
+  public record State(
+      Stage stage,
+      int attempts,
+      List<Attempt> senders,
+      boolean maybeApplied,
+      boolean doubted,
+      boolean halted,
+      boolean detached,
+      long firstAt,
+      long retryUntil,
+      @Nullable Resolution resolved,
+      int revision) {}
+
+  /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
+  public record Attempt(CallId call, WorkerId worker, long deadline) {}
+
+  /** The stages; {@code write.WriteRules} maps the moves between them. */
+  public sealed interface Stage {
+    /** The next attempt may be released from {@code at}. */
+    record Due(long at, String reason) implements Stage {}
+
+    /** An attempt is with its worker. */
+    record Released(Attempt attempt, long at) implements Stage {}
+
+    /** Only a person or a late outcome can move it on. */
+    record InDoubt(String reason) implements Stage {}
+
+    /** It took effect. */
+    record Applied(Json output, @Nullable String error, long sentAt, long at) implements Stage {}
+
+    /** It certainly took no effect, and will not be tried again. */
+    record Failed(String error) implements Stage {}
+
+    /** It was halted, and certainly took no effect. */
+    record Withdrawn() implements Stage {}
+  }
+}
