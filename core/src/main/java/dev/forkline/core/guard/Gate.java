@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;

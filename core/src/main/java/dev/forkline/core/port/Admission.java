@@ -1,6 +1,5 @@
 package dev.forkline.core.port;
 
-
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the node can take another workflow. */

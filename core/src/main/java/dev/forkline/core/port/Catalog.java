@@ -1,6 +1,5 @@
 package dev.forkline.core.port;
 
-
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;

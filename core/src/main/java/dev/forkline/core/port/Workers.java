@@ -1,6 +1,5 @@
 package dev.forkline.core.port;
 
-
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

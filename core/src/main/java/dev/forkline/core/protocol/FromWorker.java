@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import java.util.List;
@@ -13,6 +12,14 @@ public sealed interface FromWorker {
 
   /** A read has ended. */
   record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** A read that was forgotten while open has ended. A success comes without its output. */
+  record ReadDropped(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
     @Override
     public int shard() {
       return call.shard();

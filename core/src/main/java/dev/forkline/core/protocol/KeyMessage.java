@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;

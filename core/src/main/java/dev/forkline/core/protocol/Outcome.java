@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 

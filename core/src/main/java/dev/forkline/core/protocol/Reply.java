@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;

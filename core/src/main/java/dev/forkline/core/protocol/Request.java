@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;

@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -13,7 +12,7 @@ public sealed interface ToWorker {
 
   /**
    * These reads are cancelled or committed: drop their results. One that is still open is left to
-   * finish, and reported without its output, since the leader counts it against the tool's limit.
+   * finish, and reported as dropped, since the leader counts it against the tool's limit.
    */
   record Forget(List<CallId> calls) implements ToWorker {}
 

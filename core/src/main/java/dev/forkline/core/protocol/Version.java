@@ -1,6 +1,5 @@
 package dev.forkline.core.protocol;
 
-
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 

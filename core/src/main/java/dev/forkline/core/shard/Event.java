@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Request;

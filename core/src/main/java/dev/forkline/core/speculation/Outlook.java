@@ -1,6 +1,5 @@
 package dev.forkline.core.speculation;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Submission;
@@ -49,7 +48,10 @@ public interface Outlook {
     /** The tool's time for the result. */
     long tookMillis();
 
-    /** The real output, cut down by {@link Step#view}; null until it has arrived. */
+    /** The real output; null until it has arrived. */
+    @Nullable Json output();
+
+    /** The output, cut down by {@link Step#view}. Not for an item of a {@code for_each} step. */
     @Nullable JsonNode view();
 
     /** Whether the tool refused it for good. */

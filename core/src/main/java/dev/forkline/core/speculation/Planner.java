@@ -1,6 +1,5 @@
 package dev.forkline.core.speculation;
 
-
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.StepRecord;
@@ -41,7 +40,8 @@ public interface Planner {
    * A read to start, unless it is already open or finished.
    *
    * @param sure whether its arguments and condition rest on real results alone. A sure read queues
-   *     and is retried, so it must be in every plan until it ends; any other starts now or not at all
+   *     and is retried, so it must be in every plan until it ends; any other starts now or not at
+   *     all
    * @param bid null only for a sure read; a hedge starts a second attempt beside an open one
    */
   record Want(Version version, boolean sure, Gate.@Nullable Bid bid) {}

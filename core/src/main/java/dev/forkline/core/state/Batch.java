@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import java.util.List;
 
 /** One log entry. Its facts are stored atomically. An empty one only proves who leads. */

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /**
  * A write whose outcome is unknown. With a shared key, {@code write} may be another workflow's.
  *

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /** Something that a leader has decided. Replicas store facts without judging them. */
 public sealed interface Fact {
   /** A program that a later submission names. */

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /** Names a shared idempotency key. {@code digest} is the hash of the key's text. */
 public record KeyId(String namespace, String tool, String digest) {
   /** The shard that guards this key. */

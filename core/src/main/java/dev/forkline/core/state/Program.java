@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.Collections;

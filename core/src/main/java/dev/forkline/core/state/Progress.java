@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Progress(
     String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
 
-  /** Why a workflow ends early: a person cancelled it, or, with no {@code by}, its deadline came. */
+  /**
+   * Why a workflow ends early: a person cancelled it, or, with no {@code by}, its deadline came.
+   */
   public record Stop(@Nullable String by, long at) {}
 
   /** The status that clients see. */

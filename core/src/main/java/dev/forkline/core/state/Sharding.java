@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /** Maps names to shards. Stored data depends on this function, so it never changes. */
 public final class Sharding {
   private Sharding() {}

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /** A workflow's status, as clients see it. */
 public enum Status {
   RUNNING,

@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /** Names a workflow in the cluster. */
 public record WorkflowKey(String namespace, String id) {
   /** The shard that holds this workflow. */

@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-
 import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public record Write(Order order, State state) {
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}
 
-  /** The stages; {@code write.WriteRules} maps the moves between them. */
+  /** The stages; {@code shard.WriteMachine} maps the moves between them. */
   public sealed interface Stage {
     /** The next attempt may be released from {@code at}. */
     record Due(long at, String reason) implements Stage {}

@@ -1,7 +1,5 @@
 package dev.forkline.core.state;
 
-
-
 /**
  * Names a write for all its attempts.
  *
