@@ -1,0 +1,22 @@
+package dev.forkline.coordinator.catalog;
+
+import dev.forkline.core.state.Mode;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a runbook for each firing alert whose labels fit.
+ *
+ * @param match labels that must have exactly these values
+ * @param input the workflow's input fields, each with the part of the alert that fills it; null to
+ *     pass the whole alert
+ */
+public record AlertRoute(
+    Map<String, String> match, String runbook, @Nullable Map<String, String> input, Mode mode) {
+
+  /** As in Alertmanager, a missing label equals an empty one. */
+  public boolean matches(Map<String, String> labels) {
+    return match.entrySet().stream()
+        .allMatch(wanted -> wanted.getValue().equals(labels.getOrDefault(wanted.getKey(), "")));
+  }
+}

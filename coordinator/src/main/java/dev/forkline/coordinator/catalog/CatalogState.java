@@ -1,0 +1,40 @@
+package dev.forkline.coordinator.catalog;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The whole catalog at one revision. Nothing in it is ever modified.
+ *
+ * @param revision grows with each change
+ * @param tokens by the hash of their secret
+ * @param alerts when each alert was last heard of, by its workflow's key, oldest first
+ * @param audit oldest first
+ */
+public record CatalogState(
+    long revision,
+    Map<String, Namespace> namespaces,
+    Map<String, Token> tokens,
+    List<Hold> holds,
+    List<GuessingRule> guessing,
+    Map<String, Long> alerts,
+    List<AuditEntry> audit) {
+
+  public static final CatalogState INITIAL =
+      new CatalogState(
+          0,
+          Map.of(Namespace.DEFAULT, Namespace.EMPTY),
+          Map.of(),
+          List.of(),
+          List.of(),
+          Map.of(),
+          List.of());
+
+  /** The state after a command, and the answer for its sender. */
+  public record Applied(CatalogState state, Verdict verdict) {}
+
+  /** Deterministic. A command that is refused, repeated or changes nothing leaves this state. */
+  public Applied apply(Command command) {
+    return new Edit(this, command).apply();
+  }
+}

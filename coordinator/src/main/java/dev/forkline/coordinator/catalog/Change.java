@@ -1,0 +1,56 @@
+package dev.forkline.coordinator.catalog;
+
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.ToolEffect;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a command asks for. */
+public sealed interface Change {
+  record PutNamespace(String namespace) implements Change {}
+
+  /**
+   * Defines a tool.
+   *
+   * @param checked the digests of the runbooks that the sender found valid under {@code effect}
+   */
+  record PutTool(
+      String namespace, String name, Json source, ToolEffect effect, List<String> checked)
+      implements Change {}
+
+  record DeleteTool(String namespace, String name) implements Change {}
+
+  /**
+   * Defines a runbook.
+   *
+   * @param tools those that it calls, with the effects under which the sender found it valid
+   */
+  record PutRunbook(String namespace, String name, Json source, Map<String, ToolEffect> tools)
+      implements Change {}
+
+  record DeleteRunbook(String namespace, String name) implements Change {}
+
+  record PutAlertRoutes(String namespace, List<AlertRoute> routes) implements Change {}
+
+  /** Notes that these workflows' alerts still fire. It is left out of the audit trail. */
+  record RememberAlerts(List<WorkflowKey> workflows) implements Change {}
+
+  record CreateToken(String hash, String name, @Nullable String namespace, Role role)
+      implements Change {}
+
+  /** With a namespace, only a token of that namespace is revoked. */
+  record RevokeToken(String name, @Nullable String namespace) implements Change {}
+
+  record HoldWrites(Level level, String reason) implements Change {}
+
+  record ReleaseWrites(Level level) implements Change {}
+
+  /** A null setting removes the level's rule. */
+  record SetGuessing(Level level, Catalog.@Nullable Guessing setting) implements Change {}
+
+  /** Puts in the audit trail something that was done outside the catalog. */
+  record Note(@Nullable String namespace, String action) implements Change {}
+}

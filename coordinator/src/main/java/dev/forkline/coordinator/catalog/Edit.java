@@ -1,0 +1,249 @@
+package dev.forkline.coordinator.catalog;
+
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Applies one command to one state. */
+final class Edit {
+  private final CatalogState before;
+  private final Command command;
+  private Map<String, Namespace> namespaces;
+  private Map<String, Token> tokens;
+  private List<Hold> holds;
+  private List<GuessingRule> guessing;
+  private Map<String, Long> alerts;
+  private List<AuditEntry> audit;
+  private boolean changed;
+  private boolean created;
+
+  Edit(CatalogState before, Command command) {
+    this.before = before;
+    this.command = command;
+    namespaces = before.namespaces();
+    tokens = before.tokens();
+    holds = before.holds();
+    guessing = before.guessing();
+    alerts = before.alerts();
+    audit = before.audit();
+  }
+
+  CatalogState.Applied apply() {
+    // A retry can land after someone else's later change, which it must not undo.
+    for (AuditEntry entry : audit) {
+      if (entry.command().equals(command.id())) {
+        return new CatalogState.Applied(
+            before, new Verdict.Accepted(entry.revision(), entry.created()));
+      }
+    }
+    try {
+      make(command.change());
+    } catch (Refusal refusal) {
+      return new CatalogState.Applied(before, refusal.verdict());
+    }
+    CatalogState after =
+        changed
+            ? new CatalogState(
+                before.revision() + 1, namespaces, tokens, holds, guessing, alerts, audit)
+            : before;
+    return new CatalogState.Applied(after, new Verdict.Accepted(after.revision(), created));
+  }
+
+  private void make(Change change) {
+    switch (change) {
+      case Change.PutNamespace(var name) -> putNamespace(name);
+      case Change.PutTool put -> {
+        Namespace in = namespace(put.namespace());
+        created = !in.tools().containsKey(put.name());
+        define(
+            put.namespace(), Definitions.putTool(in, put, command), "defined tool " + put.name());
+      }
+      case Change.PutRunbook put -> {
+        Namespace in = namespace(put.namespace());
+        created = !in.runbooks().containsKey(put.name());
+        define(
+            put.namespace(),
+            Definitions.putRunbook(in, put, command),
+            "defined runbook " + put.name());
+      }
+      case Change.DeleteTool(var in, var name) ->
+          delete(Level.tool(in, name), Definitions.deleteTool(namespace(in), name));
+      case Change.DeleteRunbook(var in, var name) ->
+          delete(Level.runbook(in, name), Definitions.deleteRunbook(namespace(in), name));
+      case Change.PutAlertRoutes(var in, var routes) ->
+          define(in, Definitions.putAlertRoutes(namespace(in), routes), "set the alert routes");
+      case Change.RememberAlerts(var workflows) -> rememberAlerts(workflows);
+      case Change.CreateToken create -> createToken(create);
+      case Change.RevokeToken(var name, var in) -> revokeToken(name, in);
+      case Change.HoldWrites(var level, var reason) -> hold(level, reason);
+      case Change.ReleaseWrites(var level) -> release(level);
+      case Change.SetGuessing(var level, var setting) -> setGuessing(level, setting);
+      case Change.Note(var in, var action) -> log(in, action);
+    }
+  }
+
+  private void putNamespace(String name) {
+    if (namespaces.containsKey(name)) {
+      return;
+    }
+    if (namespaces.size() >= CatalogLimits.MAX_NAMESPACES) {
+      throw Refusal.conflict(
+          "A cluster holds at most %d namespaces.".formatted(CatalogLimits.MAX_NAMESPACES));
+    }
+    namespaces = Copies.with(namespaces, name, Namespace.EMPTY);
+    created = true;
+    log(name, "created the namespace");
+  }
+
+  private void define(String name, Namespace after, String action) {
+    if (after.equals(namespace(name))) {
+      return;
+    }
+    namespaces = Copies.with(namespaces, name, after);
+    if (namespaces.values().stream().mapToLong(Namespace::bytes).sum()
+        > CatalogLimits.MAX_DEFINITION_BYTES) {
+      throw Refusal.conflict(
+          "The cluster's definitions would pass %d MiB. Delete runbooks that are no longer used."
+              .formatted(CatalogLimits.MAX_DEFINITION_BYTES >> 20));
+    }
+    log(name, action);
+  }
+
+  private void delete(Level level, Namespace after) {
+    // Running workflows outlive their definitions, so dropping the hold would release their writes.
+    if (isHeld(level)) {
+      throw Refusal.conflict("The writes of %s are held. Release them first.".formatted(level));
+    }
+    guessing = Copies.replaced(guessing, rule -> rule.level().equals(level), null);
+    define(level.namespace(), after, "deleted " + level);
+  }
+
+  private void rememberAlerts(List<WorkflowKey> workflows) {
+    var heard = new LinkedHashMap<>(alerts);
+    workflows.forEach(workflow -> heard.putLast(workflow.toString(), command.at()));
+    while (!heard.isEmpty()
+        && (heard.size() > CatalogLimits.KEPT_ALERTS
+            || heard.firstEntry().getValue() < command.at() - CatalogLimits.ALERT_MEMORY_MILLIS)) {
+      heard.pollFirstEntry();
+    }
+    alerts = Collections.unmodifiableMap(heard);
+    changed = true;
+  }
+
+  private void createToken(Change.CreateToken create) {
+    String name = create.name();
+    if (create.namespace() != null) {
+      requireExists(Level.namespace(create.namespace()));
+    }
+    if (name.equals(Token.ROOT) || tokens.values().stream().anyMatch(t -> t.name().equals(name))) {
+      throw Refusal.conflict("The token name %s is taken. Choose another.".formatted(name));
+    }
+    if (tokens.size() >= CatalogLimits.MAX_TOKENS) {
+      throw Refusal.conflict(
+          "A cluster holds at most %d tokens. Revoke some.".formatted(CatalogLimits.MAX_TOKENS));
+    }
+    var token = new Token(name, create.namespace(), create.role(), command.by(), command.at());
+    tokens = Copies.with(tokens, create.hash(), token);
+    created = true;
+    log(
+        token.namespace(),
+        "created token " + name + " with role " + token.role().name().toLowerCase(Locale.ROOT));
+  }
+
+  private void revokeToken(String name, @Nullable String in) {
+    var found =
+        tokens.entrySet().stream()
+            .filter(token -> token.getValue().name().equals(name))
+            .filter(token -> in == null || in.equals(token.getValue().namespace()))
+            .findFirst()
+            .orElseThrow(() -> Refusal.missing("token " + name));
+    tokens = Copies.with(tokens, found.getKey(), null);
+    log(found.getValue().namespace(), "revoked token " + name);
+  }
+
+  private void hold(Level level, String reason) {
+    requireExists(level);
+    created = !isHeld(level);
+    var hold = new Hold(level, reason, command.by(), command.at());
+    holds = Copies.replaced(holds, old -> old.level().equals(level), hold);
+    logAt(level, "held the writes of " + level + (reason.isEmpty() ? "" : ": " + reason));
+  }
+
+  private void release(Level level) {
+    requireExists(level);
+    if (isHeld(level)) {
+      holds = Copies.replaced(holds, old -> old.level().equals(level), null);
+      logAt(level, "released the writes of " + level);
+    }
+  }
+
+  private void setGuessing(Level level, Catalog.@Nullable Guessing setting) {
+    requireExists(level);
+    var rule =
+        setting == null ? null : new GuessingRule(level, setting, command.by(), command.at());
+    guessing = Copies.replaced(guessing, old -> old.level().equals(level), rule);
+    logAt(level, "set guessing for " + level + " to " + describe(setting));
+  }
+
+  private static String describe(Catalog.@Nullable Guessing setting) {
+    if (setting == null) {
+      return "the default";
+    }
+    if (!setting.enabled()) {
+      return "off";
+    }
+    if (setting.unlimited()) {
+      return "unlimited";
+    }
+    return setting.budget() == null ? "on" : "a budget of " + setting.budget();
+  }
+
+  private boolean isHeld(Level level) {
+    return holds.stream().anyMatch(hold -> hold.level().equals(level));
+  }
+
+  /** A mistyped name in an emergency must not look like a hold that works. */
+  private void requireExists(Level level) {
+    boolean exists =
+        switch (level.kind()) {
+          case CLUSTER -> true;
+          case NAMESPACE -> namespaces.containsKey(level.namespace());
+          case RUNBOOK -> namespace(level.namespace()).runbooks().containsKey(level.name());
+          case TOOL -> namespace(level.namespace()).tools().containsKey(level.name());
+        };
+    if (!exists) {
+      throw Refusal.missing(level);
+    }
+  }
+
+  private Namespace namespace(String name) {
+    Namespace found = namespaces.get(name);
+    if (found == null) {
+      throw Refusal.missing("namespace " + name);
+    }
+    return found;
+  }
+
+  private void logAt(Level level, String action) {
+    log(level.equals(Level.CLUSTER) ? null : level.namespace(), action);
+  }
+
+  private void log(@Nullable String namespace, String action) {
+    var entry =
+        new AuditEntry(
+            before.revision() + 1,
+            command.id(),
+            command.at(),
+            command.by(),
+            namespace,
+            action,
+            created);
+    audit = Copies.appended(audit, entry, CatalogLimits.KEPT_AUDIT_ENTRIES);
+    changed = true;
+  }
+}

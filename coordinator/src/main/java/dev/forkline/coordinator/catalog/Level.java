@@ -1,0 +1,36 @@
+package dev.forkline.coordinator.catalog;
+
+/** What a hold or a guessing setting covers. Parts that a kind does not have are empty. */
+public record Level(Kind kind, String namespace, String name) {
+  public static final Level CLUSTER = new Level(Kind.CLUSTER, "", "");
+
+  /** The levels, widest first. */
+  public enum Kind {
+    CLUSTER,
+    NAMESPACE,
+    RUNBOOK,
+    TOOL
+  }
+
+  public static Level namespace(String namespace) {
+    return new Level(Kind.NAMESPACE, namespace, "");
+  }
+
+  public static Level runbook(String namespace, String name) {
+    return new Level(Kind.RUNBOOK, namespace, name);
+  }
+
+  public static Level tool(String namespace, String name) {
+    return new Level(Kind.TOOL, namespace, name);
+  }
+
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case CLUSTER -> "the cluster";
+      case NAMESPACE -> "namespace " + namespace;
+      case RUNBOOK -> "runbook " + name;
+      case TOOL -> "tool " + name;
+    };
+  }
+}

@@ -1,0 +1,18 @@
+package dev.forkline.coordinator.catalog;
+
+/** What became of a command. */
+public sealed interface Verdict {
+  /** The catalog is as the command asked, from {@code revision} on. */
+  record Accepted(long revision, boolean created) implements Verdict {}
+
+  /** Nothing changed. */
+  record Refused(Cause cause, String message) implements Verdict {}
+
+  /** Why a command was refused. */
+  enum Cause {
+    NOT_FOUND,
+    CONFLICT,
+    /** The sender checked it against definitions that have changed since. It should check again. */
+    STALE
+  }
+}
