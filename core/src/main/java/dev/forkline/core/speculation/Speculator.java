@@ -1,0 +1,62 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A node's planner. Every method may be called from any thread. */
+@SuppressWarnings("UnusedVariable") // Signatures only, until the next commit.
+public final class Speculator implements Planner {
+  private final Catalog catalog;
+
+  /** Plans with the built-in predictor. */
+  public Speculator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  @Override
+  public Lookahead open(Outlook outlook) {
+    return new Lookahead() {
+      @Override
+      public Plan plan(long now) {
+        return Plan.NOTHING;
+      }
+
+      @Override
+      public void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now) {}
+
+      @Override
+      public void close(long now) {}
+    };
+  }
+
+  /**
+   * What this node has learned since the last call, for every other coordinator to {@link #absorb};
+   * null if there is nothing. Call it about four times a second. A message may be lost.
+   */
+  public byte @Nullable [] gossip() {
+    return null;
+  }
+
+  /** Learns from another coordinator's {@link #gossip}. */
+  public void absorb(byte[] gossip, long now) {}
+
+  /** All that has been learned, for a later {@link #load} here or on a new node. */
+  public byte[] save() {
+    return new byte[0];
+  }
+
+  /**
+   * Takes in what {@link #save} gave.
+   *
+   * @throws RuntimeException if the bytes are damaged; the planner can still be used
+   */
+  public void load(byte[] saved) {}
+
+  /** How well each step of a namespace's runbooks has been guessed lately. */
+  public List<StepStatistics> statistics(String namespace) {
+    return List.of();
+  }
+}
