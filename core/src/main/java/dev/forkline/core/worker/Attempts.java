@@ -1,0 +1,152 @@
+package dev.forkline.core.worker;
+
+import static dev.forkline.core.Invariants.invariant;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WriteId;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts at writes that a worker has heard of.
+ *
+ * <pre>
+ * unheard of --release in time--> open --ends--> ended --acknowledged, deadline past--> dropped
+ * unheard of --inquiry, late release or drain--> ended, as NotSent
+ * ended as Unknown --late reply--> ended, as Succeeded, and to be acknowledged afresh
+ * </pre>
+ *
+ * An attempt is remembered for as long as its release would be in time, so it is never sent twice.
+ * And it is remembered until its outcome is committed, so "unheard of" means "not sent" for every
+ * attempt that a leader still has open.
+ */
+final class Attempts {
+  static final long REPEAT_MILLIS = 1_000;
+
+  private final Map<CallId, Attempt> attempts = new LinkedHashMap<>();
+  private final Leaders leaders;
+  private final Consumer<DeskEffect> effects;
+  private int open;
+
+  Attempts(Leaders leaders, Consumer<DeskEffect> effects) {
+    this.leaders = leaders;
+    this.effects = effects;
+  }
+
+  int open() {
+    return open;
+  }
+
+  int size() {
+    return attempts.size();
+  }
+
+  boolean allAcknowledged() {
+    return attempts.values().stream().allMatch(attempt -> attempt.acknowledged);
+  }
+
+  void released(String from, ToWorker.Release release, boolean draining, long now) {
+    CallId call = release.call().id();
+    if (attempts.containsKey(call) || draining || now > release.deadline()) {
+      inquired(from, new ToWorker.Inquire(call, release.write(), release.deadline()), now);
+      return;
+    }
+    attempts.put(call, new Attempt(call, release.write(), release.deadline(), from, now));
+    open++;
+    effects.accept(new DeskEffect.SendWrite(release.call(), release.deadline()));
+  }
+
+  void inquired(String from, ToWorker.Inquire inquiry, long now) {
+    Attempt attempt = attempts.get(inquiry.call());
+    if (attempt == null) {
+      attempt = new Attempt(inquiry.call(), inquiry.write(), inquiry.deadline(), from, now);
+      attempt.outcome = new Outcome.NotSent();
+      attempts.put(inquiry.call(), attempt);
+    }
+    attempt.asker = from;
+    attempt.repeatAt = now + REPEAT_MILLIS;
+    effects.accept(new DeskEffect.Tell(from, attempt.report()));
+  }
+
+  void ended(CallId call, Outcome outcome, long now) {
+    Attempt attempt = attempts.get(call);
+    if (attempt == null) {
+      return;
+    }
+    if (attempt.outcome == null) {
+      open--;
+    } else {
+      invariant(outcome instanceof Outcome.Succeeded, "only a success may come late", call);
+      if (!(attempt.outcome instanceof Outcome.Unknown)) {
+        return;
+      }
+    }
+    attempt.outcome = outcome;
+    attempt.tookMillis = now - attempt.heardAt;
+    attempt.acknowledged = false;
+    if (outcome instanceof Outcome.Unknown) {
+      attempt.keepUntil = Math.max(attempt.keepUntil, now + Desk.LATE_REPLY_MILLIS + REPEAT_MILLIS);
+    }
+    announce(attempt, now);
+  }
+
+  void acknowledged(CallId call, boolean succeeded) {
+    Attempt attempt = attempts.get(call);
+    // The acknowledgement of a time-out can cross the report of the success that followed it.
+    if (attempt != null
+        && attempt.outcome != null
+        && (succeeded || !(attempt.outcome instanceof Outcome.Succeeded))) {
+      attempt.acknowledged = true;
+    }
+  }
+
+  void sweep(long now) {
+    attempts.values().removeIf(attempt -> attempt.acknowledged && now > attempt.keepUntil);
+    for (Attempt attempt : attempts.values()) {
+      if (attempt.outcome != null && !attempt.acknowledged && now >= attempt.repeatAt) {
+        announce(attempt, now);
+      }
+    }
+  }
+
+  /** Tells both: the last to ask may be deposed, and the newest known may have a successor. */
+  private void announce(Attempt attempt, long now) {
+    attempt.repeatAt = now + REPEAT_MILLIS;
+    effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report()));
+    String newest = leaders.newest(attempt.call.shard());
+    if (newest != null && !newest.equals(attempt.asker)) {
+      effects.accept(new DeskEffect.Tell(newest, attempt.report()));
+    }
+  }
+
+  private static final class Attempt {
+    final CallId call;
+    final WriteId write;
+    final long heardAt;
+    long keepUntil;
+    String asker;
+    @Nullable Outcome outcome;
+    long tookMillis;
+    long repeatAt;
+    boolean acknowledged;
+
+    Attempt(CallId call, WriteId write, long deadline, String asker, long heardAt) {
+      this.call = call;
+      this.write = write;
+      this.keepUntil = deadline;
+      this.asker = asker;
+      this.heardAt = heardAt;
+    }
+
+    FromWorker report() {
+      return outcome == null
+          ? new FromWorker.WriteOpen(call, write)
+          : new FromWorker.WriteEnded(call, write, outcome, tookMillis);
+    }
+  }
+}

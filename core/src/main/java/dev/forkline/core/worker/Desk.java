@@ -1,0 +1,101 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All that one incarnation of a worker decides and remembers. It has no clock, thread or socket:
+ * {@code now} is the worker's own monotonic time, in milliseconds.
+ */
+public final class Desk {
+  /** How long after its time-out a write's connection is kept open for a reply. */
+  public static final long LATE_REPLY_MILLIS = 60_000;
+
+  private static final long SWEEP_MILLIS = 500;
+
+  private final List<DeskEffect> effects = new ArrayList<>();
+  private final Leaders leaders = new Leaders();
+  private final Reads reads = new Reads(effects::add);
+  private final Attempts attempts = new Attempts(leaders, effects::add);
+  private boolean draining;
+  private long sweepAt = Long.MAX_VALUE;
+
+  public List<DeskEffect> on(DeskEvent event, long now) {
+    switch (event) {
+      case DeskEvent.Ordered(var coordinator, var message) -> obey(coordinator, message, now);
+      case DeskEvent.CallEnded(var call, var outcome) -> {
+        reads.ended(call, outcome, now);
+        attempts.ended(call, outcome, now);
+      }
+      case DeskEvent.TimePassed() -> sweep(now);
+      case DeskEvent.DrainBegan() -> draining = true;
+    }
+    if (sweepAt == Long.MAX_VALUE && remembered() > 0) {
+      sweepAt = now + SWEEP_MILLIS;
+    }
+    var result = List.copyOf(effects);
+    effects.clear();
+    return result;
+  }
+
+  /** When a {@code TimePassed} is due, or {@code Long.MAX_VALUE} while nothing is remembered. */
+  public long nextWakeAt() {
+    return sweepAt;
+  }
+
+  public boolean isDraining() {
+    return draining;
+  }
+
+  /** Reads and writes that are open at their tools. */
+  public int openCalls() {
+    return reads.open() + attempts.open();
+  }
+
+  /** Reads and attempts that are remembered, open or not. */
+  public int remembered() {
+    return reads.size() + attempts.size();
+  }
+
+  /** Whether no call is open, and the outcome of every write is committed. */
+  public boolean isSettled() {
+    return reads.open() == 0 && attempts.allAcknowledged();
+  }
+
+  private void obey(String from, ToWorker message, long now) {
+    switch (message) {
+      case ToWorker.Read read -> {
+        leaders.heard(read.call().id().shard(), read.call().id().term(), from);
+        reads.asked(from, read, draining, now);
+      }
+      case ToWorker.Forget(var calls) -> calls.forEach(reads::forget);
+      case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
+      case ToWorker.Release release -> {
+        leaders.heard(release.call().id().shard(), release.call().id().term(), from);
+        attempts.released(from, release, draining, now);
+      }
+      case ToWorker.Inquire inquiry -> attempts.inquired(from, inquiry, now);
+      case ToWorker.Acknowledge(var call, var succeeded) -> attempts.acknowledged(call, succeeded);
+      case ToWorker.Warm(var tool) -> {
+        if (!draining) {
+          effects.add(new DeskEffect.Connect(tool));
+        }
+      }
+    }
+  }
+
+  private void adopt(String from, int shard, long term, long now) {
+    if (leaders.heard(shard, term, from)) {
+      var held = reads.handOver(shard, term, from, now);
+      effects.add(new DeskEffect.Tell(from, new FromWorker.Holding(shard, term, held)));
+    }
+  }
+
+  private void sweep(long now) {
+    reads.sweep(now);
+    attempts.sweep(now);
+    sweepAt = Long.MAX_VALUE;
+  }
+}

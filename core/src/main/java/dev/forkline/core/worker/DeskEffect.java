@@ -1,0 +1,23 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Json;
+
+/** What a worker's shell must do. Each call that it starts must end in a {@code CallEnded}. */
+public sealed interface DeskEffect {
+  /** Send this to the coordinator with this id, or drop it if there is no link. */
+  record Tell(String coordinator, FromWorker message) implements DeskEffect {}
+
+  /** Make this read, once. */
+  record MakeRead(ToolCall call) implements DeskEffect {}
+
+  /**
+   * Send this write, once. If the clock has passed {@code deadline} when its first byte is about to
+   * leave, end it as {@code NotSent} instead.
+   */
+  record SendWrite(ToolCall call, long deadline) implements DeskEffect {}
+
+  /** Have a connection to this tool ready. */
+  record Connect(Json tool) implements DeskEffect {}
+}

@@ -1,0 +1,27 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.WorkerId;
+import java.util.List;
+
+/** From a coordinator to a worker. */
+public sealed interface Downlink {
+  /** From the leader of a shard. */
+  record Order(ToWorker message) implements Downlink {}
+
+  /**
+   * Every coordinator's advertised {@code host:port}, sent when a link opens and when they change.
+   * A worker follows the list with the highest revision.
+   */
+  record Coordinators(long revision, List<String> addresses) implements Downlink {}
+
+  /** Asks a worker in the same place whether this other one has exited. */
+  record Check(WorkerId worker) implements Downlink {}
+
+  /**
+   * Answers a draining worker's heartbeat: this coordinator will pick it no more, and leads these
+   * shards, none of which has an open attempt that names it. Once every coordinator has answered
+   * and every shard is named, the worker need not wait for intents that might be on their way.
+   */
+  record Clear(List<Integer> shards, int shardCount) implements Downlink {}
+}
