@@ -1,0 +1,116 @@
+package dev.forkline.coordinator;
+
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.speculation.Speculator;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running coordinator. Any one serves every request, whichever shards it holds.
+ *
+ * <p>No method blocks unless it says so. Futures complete on this node's own threads, so move real
+ * work elsewhere. They fail with {@link UnavailableException}, which means "ask again".
+ */
+public interface Coordinator extends AutoCloseable {
+  /** How long a request is worth trying, which covers a failover. */
+  long PATIENCE_MILLIS = 5_000;
+
+  /**
+   * Makes a stopped coordinator one of a new cluster's first. It is done once on each of them, with
+   * the same {@code founding}, and is no part of starting: so a wiped node can never found a second
+   * cluster. Later coordinators need only start.
+   *
+   * @throws IOException also if the data directory has been used
+   */
+  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
+  static void found(NodeConfig config, Founding founding) throws IOException {
+    throw new IOException("the implementation follows");
+  }
+
+  /** Starts listening. Joining, catching up and leading follow in the background. */
+  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
+  static Coordinator start(NodeConfig config, Observer observer) throws IOException {
+    throw new IOException("the implementation follows");
+  }
+
+  String id();
+
+  /** The cluster's steady clock, in epoch milliseconds. */
+  long now();
+
+  /**
+   * Takes a request to its shard's leader. The reply is never {@link Reply.Elsewhere}. Cancel the
+   * future when the client goes away.
+   *
+   * @param patienceMillis how long to try, beyond the wait of a {@link Request.Get}
+   */
+  CompletableFuture<Reply> ask(Request request, long patienceMillis);
+
+  default CompletableFuture<Reply> ask(Request request) {
+    return ask(request, PATIENCE_MILLIS);
+  }
+
+  /** This node's copy of the catalog. */
+  LocalCatalog catalog();
+
+  /**
+   * Whether the copy holds every change that has been answered. If not, a token or a name that it
+   * lacks deserves 503, not 401 or 404.
+   */
+  boolean catalogIsCurrent();
+
+  /** Completes once every node has the change, or knows that its copy is not current. */
+  CompletableFuture<Verdict> change(Command command);
+
+  /** Null if every replica on this node has caught up and votes; else what it waits for. */
+  @Nullable String whyNotReady();
+
+  NodeStatus nodeStatus();
+
+  /** Never fails: it leaves out what cannot be learned within a second or two. */
+  CompletableFuture<ClusterStatus> status();
+
+  /**
+   * Starts moving a coordinator's replicas away, whether it is alive or dead. It can be stopped
+   * once {@link #status} no longer lists it.
+   */
+  CompletableFuture<Verdict> removeCoordinator(String id);
+
+  /** Undoes {@link #removeCoordinator}. A coordinator with a new id joins without this. */
+  CompletableFuture<Verdict> readmitCoordinator(String id);
+
+  /**
+   * The operator's word that the replicas which do not answer hold nothing that the others lack.
+   * Each group that is waiting for them after a restart goes on without them.
+   *
+   * @return what became of each such group, in words
+   */
+  CompletableFuture<Map<Integer, String>> resumeRecovery();
+
+  /** This node's planner, for its statistics. */
+  Speculator speculator();
+
+  /** For other packages' messages between coordinators. */
+  Peers peers();
+
+  /**
+   * The first half of stopping: reports not ready, and gives its leaderships away, blocking for a
+   * few seconds at most. Requests are still served, so the API can finish those that it has.
+   */
+  void handOff();
+
+  /** Hands off, then stops. It blocks. */
+  @Override
+  void close();
+}

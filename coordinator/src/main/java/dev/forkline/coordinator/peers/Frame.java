@@ -1,0 +1,36 @@
+package dev.forkline.coordinator.peers;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.placement.Contact;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What travels on a link between coordinators. */
+sealed interface Frame {
+  /**
+   * A link's first frame, repeated several times a second and whenever {@code leads} changes.
+   *
+   * @param cluster null until the sender has learned it
+   * @param number orders one incarnation's beats, which may come over two links
+   * @param leads the term of each group that the sender leads
+   * @param fit whether it is ready, and so can be given more to lead
+   */
+  record Beat(
+      Contact contact,
+      @Nullable String cluster,
+      long number,
+      ClusterClock.Reading clock,
+      Map<Integer, Long> leads,
+      boolean fit)
+      implements Frame {}
+
+  record Message(String topic, byte[] body) implements Frame {}
+
+  record Ask(long id, String question, byte[] body) implements Frame {}
+
+  record Answer(long id, byte[] body) implements Frame {}
+
+  record Failure(long id, String reason) implements Frame {}
+
+  record GiveUp(long id) implements Frame {}
+}

@@ -1,0 +1,108 @@
+package dev.forkline.coordinator.peers;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.placement.Topology;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One question, which follows a group's leadership until it is answered or time is up. */
+final class LeaderCall<A> {
+  private static final long RETRY_MILLIS = 100;
+
+  /** A try that stayed open this long had found a leader, so its end starts a new spell. */
+  private static final long SETTLED_MILLIS = 1_000;
+
+  private final Directory directory;
+  private final int group;
+  private final Function<String, CompletableFuture<A>> ask;
+  private final long patienceMillis;
+  private final CompletableFuture<A> result = new CompletableFuture<>();
+  private final AtomicInteger tries = new AtomicInteger();
+  private volatile @Nullable CompletableFuture<A> open;
+  private volatile long triedAt = ClusterClock.monotonicMillis();
+  private volatile long troubledSince = triedAt;
+  private volatile String trouble = "Its leader does not answer.";
+
+  LeaderCall(
+      Directory directory,
+      int group,
+      Function<String, CompletableFuture<A>> ask,
+      long patienceMillis) {
+    this.directory = directory;
+    this.group = group;
+    this.ask = ask;
+    this.patienceMillis = patienceMillis;
+  }
+
+  CompletableFuture<A> start(long waitMillis) {
+    Runnable onChange = () -> retry(tries.get());
+    directory.watchers(group).add(onChange);
+    result.whenComplete(
+        (_, _) -> {
+          directory.watchers(group).remove(onChange);
+          cancelOpenTry();
+        });
+    retry(0);
+    return Futures.expire(result, waitMillis + patienceMillis, this::describe);
+  }
+
+  /** Replaces try number {@code last}, unless a timer or a change of leader already has. */
+  private void retry(int last) {
+    if (result.isDone() || !tries.compareAndSet(last, last + 1)) {
+      return;
+    }
+    cancelOpenTry();
+    long now = ClusterClock.monotonicMillis();
+    if (now - triedAt > SETTLED_MILLIS) {
+      troubledSince = now;
+    }
+    triedAt = now;
+    Directory.Claim claim = directory.leader(group);
+    if (now - troubledSince > patienceMillis) {
+      result.completeExceptionally(new UnavailableException(describe()));
+    } else if (claim == null) {
+      retryLater(last + 1, "It has no leader.");
+    } else {
+      send(claim.leader(), last + 1);
+    }
+  }
+
+  private void send(String leader, int number) {
+    CompletableFuture<A> attempt = ask.apply(leader);
+    open = attempt;
+    attempt.whenComplete(
+        (answer, failure) -> {
+          if (failure == null) {
+            result.complete(answer);
+          } else if (!result.isDone()) {
+            retryLater(number, UnavailableException.reason(failure));
+          }
+        });
+    if ((result.isDone() || tries.get() != number) && !attempt.isDone()) {
+      attempt.cancel(false);
+    }
+  }
+
+  private void retryLater(int number, String why) {
+    if (tries.get() == number) {
+      trouble = why;
+      ForkJoinPool.commonPool().schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private void cancelOpenTry() {
+    CompletableFuture<A> attempt = open;
+    if (attempt != null && !attempt.isDone()) {
+      attempt.cancel(false);
+    }
+  }
+
+  private String describe() {
+    return Topology.nameOf(group) + " is not available. " + trouble;
+  }
+}

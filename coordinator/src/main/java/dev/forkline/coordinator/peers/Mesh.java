@@ -1,0 +1,301 @@
+package dev.forkline.coordinator.peers;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.transport.Address;
+import dev.forkline.transport.Dialer;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Network;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links from this coordinator to the others, and what their beats say. */
+public final class Mesh implements Peers, Link.Handler {
+  public static final long BEAT_MILLIS = 200;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
+
+  private final Contact self;
+  private final Network network;
+  private final ClusterClock clock;
+  private final Handlers handlers = new Handlers();
+  private final Directory directory = new Directory();
+  private final Map<String, Dialer> dialers = new HashMap<>();
+  private final Map<Link, Conversation> conversations = new ConcurrentHashMap<>();
+  private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
+  private final Set<String> strangers = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> leads = new ConcurrentHashMap<>();
+  private long beats;
+  private volatile @Nullable String cluster;
+  private volatile boolean fit;
+
+  public Mesh(Contact self, Network network, ClusterClock clock) {
+    this.self = self;
+    this.network = network;
+    this.clock = clock;
+  }
+
+  /** Keeps exactly these addresses dialled. */
+  public synchronized void dial(Set<String> addresses) {
+    for (String address : Set.copyOf(dialers.keySet())) {
+      if (!addresses.contains(address)) {
+        requireNonNull(dialers.remove(address)).close();
+      }
+    }
+    for (String address : addresses) {
+      if (!address.equals(self.linkAddress())) {
+        dialers.computeIfAbsent(address, _ -> network.dial(Address.parse(address), this));
+      }
+    }
+  }
+
+  /** From now on, ignores coordinators of any other cluster. */
+  public void belongTo(String clusterId) {
+    cluster = clusterId;
+  }
+
+  /** Tells the others that this node lives, and whether it is ready. */
+  public void beat(boolean ready) {
+    fit = ready;
+    announce();
+  }
+
+  /** Tells all that this node leads a group. */
+  public void claim(int group, long term) {
+    leads.put(group, term);
+    claimsChanged();
+  }
+
+  public void disclaim(int group) {
+    leads.remove(group);
+    claimsChanged();
+  }
+
+  /** Called at every pulse. */
+  public void findSilent() {
+    neighbours.forEach(
+        (id, neighbour) -> {
+          if (neighbour.fallsSilent()) {
+            LOG.warn("Coordinator {} has fallen silent: it is paused, cut off or dead", id);
+            lost(id, neighbour);
+            neighbour.abandonQuestions();
+          }
+        });
+  }
+
+  /** The live coordinators, as they describe themselves. */
+  public List<Contact> contacts() {
+    var others = neighbours.values().stream().map(Neighbour::beat).filter(Objects::nonNull);
+    return Stream.concat(Stream.of(self), others.map(Frame.Beat::contact))
+        .sorted(Comparator.comparing(Contact::id))
+        .toList();
+  }
+
+  /** Whether another coordinator has been ready for this long without a break. */
+  public boolean hasBeenFit(String id, long millis) {
+    Neighbour neighbour = neighbours.get(id);
+    return neighbour != null && neighbour.hasBeenFit(millis);
+  }
+
+  @Override
+  public String self() {
+    return self.id();
+  }
+
+  @Override
+  public List<String> live() {
+    return contacts().stream().map(Contact::id).toList();
+  }
+
+  @Override
+  public @Nullable String leader(int group) {
+    Directory.Claim claim = directory.leader(group);
+    return claim == null ? null : claim.leader();
+  }
+
+  @Override
+  public <T> void listen(Topic<T> topic, BiConsumer<String, T> handler) {
+    handlers.add(topic, handler);
+  }
+
+  @Override
+  public <T> void send(String coordinator, Topic<T> topic, T message) {
+    Conversation conversation = conversation(coordinator);
+    if (coordinator.equals(self())) {
+      handlers.hear(topic.name(), coordinator, _ -> message);
+    } else if (conversation != null) {
+      conversation.send(new Frame.Message(topic.name(), Codec.encode(message)));
+    }
+  }
+
+  @Override
+  public <T> void broadcast(Topic<T> topic, T message) {
+    byte[] frame = Codec.encode(new Frame.Message(topic.name(), Codec.encode(message)));
+    neighbours.values().stream()
+        .map(Neighbour::conversation)
+        .filter(Objects::nonNull)
+        .forEach(conversation -> conversation.link().send(frame));
+  }
+
+  @Override
+  public <Q, A> void answer(Question<Q, A> question, Function<Q, CompletableFuture<A>> handler) {
+    handlers.add(question, handler);
+  }
+
+  @Override
+  public <Q, A> CompletableFuture<A> ask(
+      String coordinator, Question<Q, A> question, Q content, long timeoutMillis) {
+    return Futures.expire(
+        ask(coordinator, question, content),
+        timeoutMillis,
+        () -> "Coordinator " + coordinator + " does not answer.");
+  }
+
+  private <Q, A> CompletableFuture<A> ask(String coordinator, Question<Q, A> question, Q content) {
+    if (coordinator.equals(self())) {
+      CompletableFuture<?> own = handlers.answer(question.name(), _ -> content);
+      CompletableFuture<A> answer = own.thenApply(question.answer()::cast);
+      Futures.within(answer, own);
+      return answer;
+    }
+    Conversation conversation = conversation(coordinator);
+    return conversation == null
+        ? failedFuture(new UnavailableException("Coordinator " + coordinator + " is out of reach."))
+        : conversation.ask(question, content);
+  }
+
+  @Override
+  public <Q, A> CompletableFuture<A> askLeader(
+      int group,
+      Question<Q, A> question,
+      Supplier<Q> content,
+      long waitMillis,
+      long patienceMillis) {
+    return new LeaderCall<A>(
+            directory, group, leader -> ask(leader, question, content.get()), patienceMillis)
+        .start(waitMillis);
+  }
+
+  @Override
+  public <Q, A> CompletableFuture<Map<String, A>> askAll(
+      Question<Q, A> question, Q content, long timeoutMillis) {
+    var answers = new ConcurrentHashMap<String, A>();
+    return CompletableFuture.allOf(
+            live().stream()
+                .map(
+                    id ->
+                        ask(id, question, content, timeoutMillis)
+                            .thenAccept(a -> answers.put(id, a)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> new TreeMap<>(answers));
+  }
+
+  @Override
+  public void opened(Link link) {
+    conversations.put(link, new Conversation(link));
+    link.send(nextBeat());
+  }
+
+  @Override
+  public void received(Link link, byte[] message) {
+    Conversation conversation = requireNonNull(conversations.get(link));
+    String from = link.peer().id();
+    Frame frame = Codec.decode(message, Frame.class);
+    if (isStranger(from, frame)) {
+      return;
+    }
+    switch (frame) {
+      case Frame.Beat beat -> heard(conversation, beat);
+      case Frame.Message(var topic, var body) ->
+          handlers.hear(topic, from, type -> Codec.decode(body, type));
+      case Frame.Ask(long id, var question, var body) ->
+          conversation.answer(id, handlers.answer(question, type -> Codec.decode(body, type)));
+      case Frame.Answer(long id, var body) -> conversation.answered(id, body);
+      case Frame.Failure(long id, var reason) -> conversation.failed(id, reason);
+      case Frame.GiveUp(long id) -> conversation.gaveUp(id);
+    }
+  }
+
+  @Override
+  public void closed(Link link) {
+    Conversation conversation = requireNonNull(conversations.remove(link));
+    Neighbour neighbour = neighbours.get(link.peer().id());
+    if (neighbour != null) {
+      neighbour.closed(conversation);
+      if (neighbour.beat() == null) {
+        lost(link.peer().id(), neighbour);
+      }
+    }
+    conversation.closed();
+  }
+
+  /**
+   * A seed may be this node under another name, or a node of the cluster that a backup came from.
+   */
+  private boolean isStranger(String from, Frame frame) {
+    if (frame instanceof Frame.Beat beat) {
+      if (beat.cluster() == null || cluster == null || beat.cluster().equals(cluster)) {
+        strangers.remove(from);
+      } else if (strangers.add(from)) {
+        LOG.error(
+            "Ignoring {} at {}: it belongs to cluster {}, not to {}. Stop it, or give it another token.",
+            from,
+            beat.contact().linkAddress(),
+            beat.cluster(),
+            cluster);
+      }
+    }
+    return from.equals(self()) || strangers.contains(from);
+  }
+
+  private void heard(Conversation conversation, Frame.Beat beat) {
+    String id = conversation.link().peer().id();
+    Neighbour neighbour = neighbours.computeIfAbsent(id, _ -> new Neighbour());
+    neighbour.heard(conversation, beat);
+    clock.heard(id, beat.clock());
+    directory.update(id, neighbour::leads);
+  }
+
+  private void lost(String id, Neighbour neighbour) {
+    clock.forget(id);
+    directory.update(id, neighbour::leads);
+  }
+
+  private void claimsChanged() {
+    announce();
+    directory.update(self(), () -> Map.copyOf(leads));
+  }
+
+  private void announce() {
+    byte[] beat = nextBeat();
+    conversations.keySet().forEach(link -> link.send(beat));
+  }
+
+  private synchronized byte[] nextBeat() {
+    return Codec.encode(
+        new Frame.Beat(self, cluster, ++beats, clock.read(), Map.copyOf(leads), fit));
+  }
+
+  private @Nullable Conversation conversation(String coordinator) {
+    Neighbour neighbour = neighbours.get(coordinator);
+    return neighbour == null ? null : neighbour.conversation();
+  }
+}

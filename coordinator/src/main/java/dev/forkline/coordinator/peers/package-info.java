@@ -1,0 +1,5 @@
+/** Messages and questions between coordinators. Any may be lost; none is repeated here. */
+@NullMarked
+package dev.forkline.coordinator.peers;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,145 @@
+package dev.forkline.coordinator.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Sharding;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves replicas, one of a group at a time, until no move helps. In order of weight: a group has
+ * all its replicas, none on a removed coordinator, over as many zones as there are, and
+ * coordinators hold equally many. Each move improves one of these without harming an earlier one,
+ * so it ends.
+ */
+public final class Placement {
+  /** A newcomer is sent whole shards while it serves, so it takes only a few at a time. */
+  static final int MAX_MOVES = 4;
+
+  private final Topology topology;
+  private final List<String> available;
+  private final Map<String, Integer> load = new HashMap<>();
+
+  private Placement(Topology topology, Collection<String> healthy) {
+    this.topology = topology;
+    available = topology.staying().stream().filter(healthy::contains).toList();
+    topology.groups().entrySet().stream()
+        .filter(group -> group.getKey() != Topology.METADATA)
+        .flatMap(group -> group.getValue().members().stream())
+        .forEach(id -> load.merge(id, 1, Integer::sum));
+  }
+
+  /** Starts the moves that are due. An equal topology comes back if there are none. */
+  public static Topology next(Topology topology, Collection<String> healthy) {
+    Topology next = topology;
+    for (int group : topology.groups().keySet()) {
+      Assignment now = next.group(group);
+      // A move to a coordinator that was then removed, perhaps because it died, may never end.
+      boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
+      List<String> better = free ? new Placement(next, healthy).improve(group) : null;
+      if (better != null) {
+        next = next.assign(group, now.movingTo(better));
+      }
+    }
+    return (moves(next) == 0 ? Leadership.balance(next) : next).withoutDeparted();
+  }
+
+  static Topology initial(Topology empty) {
+    List<String> all = empty.staying();
+    Topology topology = empty;
+    for (int i = 0; i <= empty.shards(); i++) {
+      int group = i < empty.shards() ? i : Topology.METADATA;
+      var placement = new Placement(topology, all);
+      List<String> members = List.of();
+      while (members.size() < Math.min(empty.replicas(), all.size())) {
+        members = requireNonNull(placement.grow(group, members));
+      }
+      topology =
+          topology.assign(group, new Assignment(members, List.of(), members.getFirst(), 0, false));
+    }
+    for (Topology before = empty; !topology.equals(before); ) {
+      before = topology;
+      topology = next(topology, all);
+      for (int group : before.groups().keySet()) {
+        topology = topology.assign(group, topology.group(group).arrived());
+      }
+    }
+    return topology;
+  }
+
+  private static long moves(Topology topology) {
+    return topology.groups().values().stream().filter(Assignment::moving).count();
+  }
+
+  private static boolean hasRemovedMember(Topology topology, Assignment group) {
+    return group.members().stream().anyMatch(topology.removed()::contains);
+  }
+
+  /** Better members for a group, or null. */
+  private @Nullable List<String> improve(int group) {
+    List<String> members = topology.group(group).members();
+    for (String member : members) {
+      if (topology.removed().contains(member)) {
+        return grow(group, without(members, member));
+      }
+    }
+    if (!available.containsAll(members)) {
+      return null; // A group that lacks a member is not put at further risk for balance.
+    }
+    if (members.size() < topology.replicas()) {
+      return grow(group, members);
+    }
+    return members.stream()
+        .sorted(Comparator.comparingInt(this::load).reversed())
+        .map(member -> replace(group, members, member))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable List<String> replace(int group, List<String> members, String out) {
+    List<String> others = without(members, out);
+    List<String> next = grow(group, others);
+    if (next == null) {
+      return null;
+    }
+    String in = next.getLast();
+    long spread = neighbours(out, others) - neighbours(in, others);
+    boolean evens = group != Topology.METADATA && load(out) - load(in) > 1;
+    return spread > 0 || (spread == 0 && evens) ? next : null;
+  }
+
+  /** The members followed by the best newcomer; null if there is none. */
+  private @Nullable List<String> grow(int group, List<String> members) {
+    return available.stream()
+        .filter(id -> !members.contains(id))
+        .min(
+            Comparator.<String>comparingLong(id -> neighbours(id, members))
+                .thenComparingInt(this::load)
+                // Scatters the groups, so that many coordinators share a dead one's work.
+                .thenComparingInt(id -> Sharding.shardOf(id + group, Integer.MAX_VALUE)))
+        .map(id -> Stream.concat(members.stream(), Stream.of(id)).toList())
+        .orElse(null);
+  }
+
+  private long neighbours(String id, List<String> members) {
+    String zone = topology.coordinator(id).zone();
+    return members.stream()
+        .filter(other -> topology.coordinator(other).zone().equals(zone))
+        .count();
+  }
+
+  private int load(String id) {
+    return load.getOrDefault(id, 0);
+  }
+
+  private static List<String> without(List<String> members, String id) {
+    return members.stream().filter(other -> !other.equals(id)).toList();
+  }
+}

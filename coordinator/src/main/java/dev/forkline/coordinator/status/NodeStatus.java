@@ -1,0 +1,52 @@
+package dev.forkline.coordinator.status;
+
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.replication.GroupStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator's account of itself.
+ *
+ * @param waitingFor why it is not ready, in words for an operator; null if it is
+ * @param refusing why it refuses new workflows; null if it takes them
+ * @param clockSkewMillis its wall clock less the cluster's clock
+ * @param loopLagMillis how long an event waits for a leader's thread
+ */
+public record NodeStatus(
+    String id,
+    @Nullable String waitingFor,
+    @Nullable String refusing,
+    long uptimeMillis,
+    long clockSkewMillis,
+    long loopLagMillis,
+    long heapUsedBytes,
+    long heapMaxBytes,
+    long diskFreeBytes,
+    long diskTotalBytes,
+    long metadataVersion,
+    @Nullable GroupStatus metadata,
+    List<Replica> replicas,
+    List<Worker> workers) {
+
+  /**
+   * A replica of a shard.
+   *
+   * @param work null unless it leads
+   */
+  public record Replica(GroupStatus log, long storeBytes, @Nullable Work work) {}
+
+  /** What a leader has in hand, and how many batches and bytes it has appended in its term. */
+  public record Work(
+      int workflows,
+      int calls,
+      int openAttempts,
+      int writes,
+      int openKeys,
+      int watchers,
+      long batches,
+      long batchBytes) {}
+
+  /** A worker that is up, with the calls that it last reported open. */
+  public record Worker(WorkerId id, int openCalls, boolean draining) {}
+}
