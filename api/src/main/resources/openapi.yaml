@@ -1,0 +1,1471 @@
+openapi: 3.1.0
+info:
+  title: Forkline
+  version: 0.1.0
+  summary: Runs incident runbooks faster by guessing slow steps' outputs.
+  description: |
+    Every coordinator serves every route, for any workflow. Errors are RFC 9457 problem documents.
+    503 and 429 carry `Retry-After` and mean "ask again, here or at another node".
+
+    `x-role` is the least role that a route needs: read, run, approve or admin, each including those
+    before it. With `cluster`, the token must be one for the whole cluster. `any` takes every valid
+    token, and `none` needs no token.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security:
+  - token: []
+paths:
+  /v1/namespaces/{namespace}/workflows/{id}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    put:
+      operationId: submitWorkflow
+      summary: Start a workflow
+      tags: [workflows]
+      x-role: run
+      parameters:
+        - {$ref: "#/components/parameters/traceparent"}
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
+      responses:
+        "200":
+          description: The same request was made before.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "201":
+          description: Started, and durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: A different request has taken the id.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getWorkflow
+      summary: Read a workflow's committed state
+      tags: [workflows]
+      x-role: read
+      parameters:
+        - {$ref: "#/components/parameters/wait"}
+        - {$ref: "#/components/parameters/after"}
+        - {$ref: "#/components/parameters/while"}
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/events:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    get:
+      operationId: watchWorkflow
+      summary: Follow a workflow as server-sent events
+      tags: [workflows]
+      x-role: read
+      description: |
+        A `step` event carries a Step, with the count of committed steps as its id. The last event, `end`, carries the
+        final Workflow. With `statuses=true`, a `status` event carries the Workflow, without its steps, whenever the status changes.
+        If the stream closes before `end`, reconnect to any node.
+      parameters:
+        - {$ref: "#/components/parameters/lastEventId"}
+        - {$ref: "#/components/parameters/statuses"}
+      responses:
+        "200":
+          description: The stream.
+          content: {text/event-stream: {schema: {type: string}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/timeline:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    get:
+      operationId: getTimeline
+      summary: See where a workflow's time went
+      tags: [workflows]
+      x-role: read
+      responses:
+        "200":
+          description: The timeline.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/cancel:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    post:
+      operationId: cancelWorkflow
+      summary: Cancel a workflow
+      tags: [workflows]
+      x-role: run
+      responses:
+        "200":
+          description: No further write will be released.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/resolve:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    post:
+      operationId: resolveWrite
+      summary: Settle a write that is in doubt
+      tags: [workflows]
+      x-role: approve
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Resolve"}}}
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: That attempt is not in doubt, or its sender might still send it.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/approve:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    post:
+      operationId: approveStep
+      summary: Approve a step
+      tags: [workflows]
+      x-role: approve
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Decision"}}}
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: That step is not waiting for approval.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/refuse:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    post:
+      operationId: refuseStep
+      summary: Refuse a step, which fails it
+      tags: [workflows]
+      x-role: approve
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Decision"}}}
+      responses:
+        "200":
+          description: The state.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: That step is not waiting for approval.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/resume:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    post:
+      operationId: resumeWorkflow
+      summary: Start a failed workflow again at its failed step, under a new id
+      tags: [workflows]
+      x-role: run
+      responses:
+        "200":
+          description: It was resumed before. This is the new workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "201":
+          description: The new workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "409":
+          description: The workflow has not failed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "410": {$ref: "#/components/responses/Gone"}
+        "429": {$ref: "#/components/responses/Busy"}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listWorkflows
+      summary: "List workflows: those in doubt, then those waiting, then the rest, each newest first"
+      tags: [workflows]
+      x-role: read
+      parameters:
+        - {$ref: "#/components/parameters/status"}
+        - {$ref: "#/components/parameters/runbook"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorkflowPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/bulk/cancel:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    post:
+      operationId: cancelMany
+      summary: Preview or cancel many workflows
+      tags: [workflows]
+      x-role: approve
+      description: |
+        Without `workflows`, nothing changes and the answer lists the live workflows that fit the filter.
+        Send that list back as `workflows` to cancel exactly those.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkCancel"}}}
+      responses:
+        "200":
+          description: The preview, or what became of each workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/bulk/resolve:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    post:
+      operationId: resolveMany
+      summary: Preview or settle many doubts
+      tags: [workflows]
+      x-role: approve
+      description: |
+        Without `workflows`, nothing changes and the answer lists the doubts that fit the filter.
+        Send that list back as `workflows`, with an `outcome`, to settle exactly those attempts.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkResolve"}}}
+      responses:
+        "200":
+          description: The preview, or what became of each workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces:
+    get:
+      operationId: listNamespaces
+      summary: List the namespaces that the token may read
+      tags: [definitions]
+      x-role: any
+      responses:
+        "200":
+          description: The namespaces.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Namespaces"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    put:
+      operationId: putNamespace
+      summary: Make a namespace
+      tags: [definitions]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+      responses:
+        "200":
+          description: It existed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Namespace"}}}
+        "201":
+          description: Made.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Namespace"}}}
+        "409": {$ref: "#/components/responses/Full"}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getNamespace
+      summary: Read a namespace
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The namespace.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Namespace"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tools:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listTools
+      summary: List the tools
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: Their current versions, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tools"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tools/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: putTool
+      summary: Define a tool, as JSON or YAML
+      tags: [definitions]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+      responses:
+        "200":
+          description: Replaced, or unchanged. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "201":
+          description: Made. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "409":
+          description: The change would make a runbook invalid, or the catalog is full.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getTool
+      summary: Read a tool
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The definition.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteTool
+      summary: Delete a tool; running workflows keep their copy
+      tags: [definitions]
+      x-role: admin
+      responses:
+        "204": {description: Deleted.}
+        "409":
+          description: Something still uses it, or its writes are held.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/runbooks:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listRunbooks
+      summary: List the runbooks
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: Their current versions, by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Runbooks"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/runbooks/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: putRunbook
+      summary: Define a runbook, as JSON or YAML
+      tags: [definitions]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+      responses:
+        "200":
+          description: Replaced, or unchanged. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "201":
+          description: Made. Every node uses it from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        "409": {$ref: "#/components/responses/Full"}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getRunbook
+      summary: Read a runbook
+      tags: [definitions]
+      x-role: read
+      parameters:
+        - {$ref: "#/components/parameters/version"}
+      responses:
+        "200":
+          description: The definition.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Definition"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteRunbook
+      summary: Delete a runbook; running workflows keep their copy
+      tags: [definitions]
+      x-role: admin
+      responses:
+        "204": {description: Deleted.}
+        "409":
+          description: Something still uses it, or its writes are held.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/alert-routes:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: getAlertRoutes
+      summary: Read the alert routes
+      tags: [alerts]
+      x-role: read
+      responses:
+        "200":
+          description: The routes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertRoutes"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: putAlertRoutes
+      summary: Replace the alert routes
+      tags: [alerts]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/AlertRoutes"}}}
+      responses:
+        "200":
+          description: The routes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertRoutes"}}}
+        "409":
+          description: A route names a runbook that does not exist.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/alertmanager:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    post:
+      operationId: receiveAlerts
+      summary: Alertmanager's webhook
+      tags: [alerts]
+      x-role: run
+      description: |
+        Overload is 503 and never 429, which Alertmanager would not retry.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Alerts"}}}
+      responses:
+        "200":
+          description: Every workflow that an alert starts is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertResults"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/controls:
+    get:
+      operationId: getClusterControls
+      summary: List every hold and guessing setting
+      tags: [controls]
+      x-role: cluster read
+      responses:
+        "200":
+          description: The controls.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/controls:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: getControls
+      summary: List the holds and guessing settings that bear on a namespace
+      tags: [controls]
+      x-role: read
+      responses:
+        "200":
+          description: The controls.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/hold:
+    put:
+      operationId: holdCluster
+      summary: Hold the writes of the cluster
+      tags: [controls]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+      responses:
+        "200":
+          description: Held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: releaseCluster
+      summary: Release the writes of the cluster
+      tags: [controls]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: Released, unless another level holds them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/guessing:
+    put:
+      operationId: setClusterGuessing
+      summary: Set guessing for the cluster
+      tags: [controls]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Guessing"}}}
+      responses:
+        "200":
+          description: Set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: resetClusterGuessing
+      summary: Remove the guessing setting of the cluster
+      tags: [controls]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/hold:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    put:
+      operationId: holdNamespace
+      summary: Hold the writes of a namespace
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+      responses:
+        "200":
+          description: Held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: releaseNamespace
+      summary: Release the writes of a namespace
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Released, unless another level holds them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/guessing:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    put:
+      operationId: setNamespaceGuessing
+      summary: Set guessing for a namespace
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Guessing"}}}
+      responses:
+        "200":
+          description: Set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: resetNamespaceGuessing
+      summary: Remove the guessing setting of a namespace
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/runbooks/{name}/hold:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: holdRunbook
+      summary: Hold the writes of a runbook
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+      responses:
+        "200":
+          description: Held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: releaseRunbook
+      summary: Release the writes of a runbook
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Released, unless another level holds them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/runbooks/{name}/guessing:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: setRunbookGuessing
+      summary: Set guessing for a runbook
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Guessing"}}}
+      responses:
+        "200":
+          description: Set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: resetRunbookGuessing
+      summary: Remove the guessing setting of a runbook
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tools/{name}/hold:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: holdTool
+      summary: Hold the writes of a tool
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
+      responses:
+        "200":
+          description: Held.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: releaseTool
+      summary: Release the writes of a tool
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Released, unless another level holds them.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tools/{name}/guessing:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    put:
+      operationId: setToolGuessing
+      summary: Set guessing for a tool
+      tags: [controls]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Guessing"}}}
+      responses:
+        "200":
+          description: Set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: resetToolGuessing
+      summary: Remove the guessing setting of a tool
+      tags: [controls]
+      x-role: admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/statistics:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: getStatistics
+      summary: See what guessing saves and costs, for each runbook and tool
+      tags: [controls]
+      x-role: read
+      responses:
+        "200":
+          description: The sums over the coordinators that answered.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Statistics"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/whoami:
+    get:
+      operationId: whoAmI
+      summary: Read the caller's own token
+      tags: [access]
+      x-role: any
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/tokens:
+    get:
+      operationId: listClusterTokens
+      summary: List the tokens
+      tags: [access]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: The tokens, without their secrets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: createClusterToken
+      summary: Make a token for the whole cluster
+      tags: [access]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201":
+          description: The token. Its secret is never shown again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        "409":
+          description: The name is taken.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/tokens/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/name"}
+    delete:
+      operationId: revokeClusterToken
+      summary: Revoke a token
+      tags: [access]
+      x-role: cluster admin
+      responses:
+        "204": {description: Revoked.}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/audit:
+    get:
+      operationId: getClusterAudit
+      summary: Read the audit trail, newest first
+      tags: [access]
+      x-role: cluster admin
+      parameters:
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tokens:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: listTokens
+      summary: List the tokens of a namespace
+      tags: [access]
+      x-role: admin
+      responses:
+        "200":
+          description: The tokens, without their secrets.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    post:
+      operationId: createToken
+      summary: Make a token for a namespace
+      tags: [access]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "201":
+          description: The token. Its secret is never shown again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+        "409":
+          description: The name is taken.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/tokens/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/name"}
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token of a namespace
+      tags: [access]
+      x-role: admin
+      responses:
+        "204": {description: Revoked.}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/audit:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    get:
+      operationId: getAudit
+      summary: Read the audit trail of a namespace, newest first
+      tags: [access]
+      x-role: admin
+      parameters:
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read the state of nodes and shards, even while no shard has a leader
+      tags: [cluster]
+      x-role: cluster read
+      responses:
+        "200":
+          description: The cluster, as this node sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/coordinators/{node}:
+    parameters:
+      - {$ref: "#/components/parameters/node"}
+    delete:
+      operationId: removeCoordinator
+      summary: Move every replica off a coordinator, alive or dead
+      tags: [cluster]
+      x-role: cluster admin
+      responses:
+        "202":
+          description: Its replicas are moving. Stop it once the cluster no longer lists it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "409":
+          description: It cannot be removed.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    put:
+      operationId: readmitCoordinator
+      summary: Let a removed coordinator back in; one with a new id joins by itself
+      tags: [cluster]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: It may hold replicas again.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        "409":
+          description: It cannot be readmitted.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/go-on:
+    post:
+      operationId: goOn
+      summary: Let recovering groups go on without the replicas that do not answer
+      tags: [cluster]
+      x-role: cluster admin
+      description: |
+        Whatever only the missing replicas held is lost.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/GoOn"}}}
+      responses:
+        "200":
+          description: What became of each group that was waiting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WentOn"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/backups:
+    post:
+      operationId: backUp
+      summary: Back the cluster up
+      tags: [cluster]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BackupRequest"}}}
+      responses:
+        "201":
+          description: Written.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        "409":
+          description: The directory cannot be used.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics
+      tags: [node]
+      x-role: cluster read
+      responses:
+        "200":
+          description: Prometheus's text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Ask whether the process is up
+      tags: [node]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: It is.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Ask whether another node may be stopped
+      tags: [node]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: Every replica on this node has caught up and votes.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: Read this description
+      tags: [node]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: This file.
+          content: {application/yaml: {schema: {type: string}}}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    namespace: {name: namespace, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/WorkflowId"}}
+    node: {name: node, in: path, required: true, schema: {type: string}}
+    wait:
+      name: wait
+      in: query
+      description: Answer once the status is not `running`, or after this long. More than 10m counts as 10m.
+      schema: {type: string, examples: [30s]}
+    after:
+      name: after
+      in: query
+      description: With `wait`, also answer once more than this many steps are committed.
+      schema: {type: integer, minimum: 0}
+    while:
+      name: while
+      in: query
+      description: With `wait`, the status to wait out, in place of `running`.
+      schema: {$ref: "#/components/schemas/Status"}
+    statuses: {name: statuses, in: query, schema: {type: boolean, default: false}}
+    lastEventId: {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
+    traceparent:
+      name: traceparent
+      in: header
+      description: A W3C trace context, which the workflow's spans and its calls to tools carry on.
+      schema: {type: string}
+    status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
+    runbook: {name: runbook, in: query, schema: {$ref: "#/components/schemas/Name"}}
+    since: {name: since, in: query, description: Started at or after., schema: {$ref: "#/components/schemas/Time"}}
+    until: {name: until, in: query, description: Started before., schema: {$ref: "#/components/schemas/Time"}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    cursor: {name: cursor, in: query, description: The last page's `next`., schema: {type: string}}
+    version: {name: version, in: query, description: One of the last 20 versions., schema: {type: integer, minimum: 1}}
+  responses:
+    Refused:
+      description: |
+        400: the request is wrong. 401: no valid token. 403: the wrong role or namespace. 404: no such thing.
+        408: the body came too slowly. 413: the body is too large. 503: ask again.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Gone:
+      description: The workflow has ended and its history was dropped. Its id is still taken.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Full:
+      description: The catalog is at one of its limits.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Busy:
+      description: The cluster takes no new workflow just now.
+      headers: {Retry-After: {schema: {type: integer}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unavailable:
+      description: Not ready. `detail` says what the node waits for.
+      headers: {Retry-After: {schema: {type: integer}}}
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Name: {type: string, pattern: "^[A-Za-z][A-Za-z0-9_-]{0,62}$"}
+    WorkflowId: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,199}$"}
+    Time: {type: string, format: date-time}
+    Status: {enum: [running, waiting, in_doubt, completed, failed, cancelled]}
+    Mode: {enum: [speculative, parallel, serial], default: speculative}
+    Role: {enum: [read, run, approve, admin]}
+    Empty: {type: object, additionalProperties: false}
+    Health:
+      type: object
+      required: [status]
+      properties:
+        status: {const: ok}
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: "What is wrong, and what to do."}
+        workflow_status: {$ref: "#/components/schemas/Status"}
+        errors:
+          description: Every mistake in a tool or a runbook.
+          type: array
+          items:
+            type: object
+            required: [line, pointer, cause, fix]
+            properties:
+              file: {type: string}
+              line: {type: integer}
+              pointer: {type: string}
+              step: {type: string}
+              cause: {type: string}
+              fix: {type: string}
+    Submission:
+      type: object
+      required: [runbook]
+      additionalProperties: false
+      properties:
+        runbook: {$ref: "#/components/schemas/Name"}
+        input: {default: {}}
+        mode: {$ref: "#/components/schemas/Mode"}
+        dry_run: {type: boolean, description: "Make the reads, and stop at the first write."}
+    Workflow:
+      type: object
+      required: [id, namespace, runbook, input, mode, status, started_at, started_by]
+      properties:
+        id: {$ref: "#/components/schemas/WorkflowId"}
+        namespace: {$ref: "#/components/schemas/Name"}
+        runbook: {$ref: "#/components/schemas/Name"}
+        input: {}
+        mode: {$ref: "#/components/schemas/Mode"}
+        dry_run: {const: true}
+        status: {$ref: "#/components/schemas/Status"}
+        started_at: {$ref: "#/components/schemas/Time"}
+        started_by: {type: string, description: The token's name.}
+        resumed_from: {$ref: "#/components/schemas/WorkflowId"}
+        trace_id: {type: string}
+        steps:
+          description: The committed steps. Only a `status` event leaves them out.
+          type: array
+          items: {$ref: "#/components/schemas/Step"}
+        waiting: {$ref: "#/components/schemas/Waiting"}
+        in_doubt: {$ref: "#/components/schemas/Doubt"}
+        cancelled:
+          description: Set from the cancel on, while a released write may keep the workflow from ending.
+          type: object
+          required: [by, at]
+          properties:
+            by: {type: string}
+            at: {$ref: "#/components/schemas/Time"}
+        ended_at: {$ref: "#/components/schemas/Time"}
+        output: {description: Of a completed workflow.}
+        error: {type: string}
+        would_write: {description: "The write at which a dry run stopped, with the status `cancelled`."}
+    Waiting:
+      type: object
+      required: [for, step]
+      properties:
+        for: {enum: [approval, timer, hold]}
+        step: {type: string}
+        message: {type: string}
+        tool: {$ref: "#/components/schemas/Name"}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+    Doubt:
+      type: object
+      required: [step, attempt, sender_stopped, reason]
+      properties:
+        step: {type: string}
+        attempt: {type: integer}
+        sender_stopped: {type: boolean}
+        reason: {type: string}
+        shared_from: {$ref: "#/components/schemas/WorkflowId"}
+    Step:
+      type: object
+      required: [id, status]
+      properties:
+        id: {type: string}
+        status: {enum: [completed, skipped, failed, in_doubt]}
+        args: {}
+        output: {description: "An approval's is {approved, by, at, comment}."}
+        error: {type: string}
+        shared_from: {$ref: "#/components/schemas/WorkflowId"}
+        carried_on: {const: true, description: The runbook says to go on after this failure or doubt.}
+        resolved:
+          type: object
+          required: [by, at, outcome, forced]
+          properties:
+            by: {type: string}
+            at: {$ref: "#/components/schemas/Time"}
+            outcome: {enum: [applied, not_applied]}
+            forced: {type: boolean}
+    Resolve:
+      type: object
+      required: [step, attempt, outcome]
+      additionalProperties: false
+      properties:
+        step: {type: string}
+        attempt: {type: integer}
+        outcome: {enum: [applied, not_applied]}
+        output: {description: "With `applied`: what to commit as the tool's reply.", default: null}
+        force: {type: boolean, description: "With `not_applied`: even if the sender might still send."}
+    Decision:
+      type: object
+      required: [step]
+      additionalProperties: false
+      properties:
+        step: {type: string}
+        comment: {type: string, maxLength: 4096}
+    Timeline:
+      description: Fields that end in `_at_ms` count from the workflow's start. No guessed value is in it.
+      type: object
+      required: [id, runbook, mode, status, started_at, wait_ms, serial_ms, steps]
+      properties:
+        id: {$ref: "#/components/schemas/WorkflowId"}
+        runbook: {$ref: "#/components/schemas/Name"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        status: {$ref: "#/components/schemas/Status"}
+        started_at: {$ref: "#/components/schemas/Time"}
+        wait_ms: {type: integer, description: "To the end, or else to the last committed step."}
+        serial_ms: {type: integer, description: "The same steps, with the same tool times, one after another."}
+        steps:
+          type: array
+          items:
+            type: object
+            required: [id, status, turn_at_ms, sent_at_ms, replied_at_ms, confirmed_at_ms, queue_ms, tool_ms,
+                       serial_start_at_ms, serial_end_at_ms, attempts, guessed]
+            properties:
+              id: {type: string}
+              status: {enum: [completed, skipped, failed, in_doubt]}
+              turn_at_ms: {type: integer, description: When every earlier step was confirmed.}
+              sent_at_ms: {type: integer, description: Before `turn_at_ms` for a call made early.}
+              replied_at_ms: {type: integer}
+              confirmed_at_ms: {type: integer}
+              queue_ms: {type: integer, description: From its turn until its last attempt was sent.}
+              tool_ms: {type: integer}
+              commit_ms: {type: integer, description: From confirmed to durable. Known once the workflow has ended.}
+              serial_start_at_ms: {type: integer}
+              serial_end_at_ms: {type: integer}
+              attempts: {type: integer}
+              guessed: {type: boolean, description: The call was made on a guess that proved right.}
+        discarded:
+          description: Calls that no committed step used. Shown once the workflow has ended.
+          type: array
+          items:
+            type: object
+            required: [index, sent_at_ms]
+            properties:
+              index: {type: integer, description: The step's place in the runbook.}
+              step: {type: string, description: Absent for a step that the workflow never reached.}
+              sent_at_ms: {type: integer}
+              replied_at_ms: {type: integer, description: Absent if the call was still open.}
+    WorkflowPage:
+      type: object
+      required: [workflows]
+      properties:
+        workflows: {type: array, items: {$ref: "#/components/schemas/WorkflowSummary"}}
+        next: {type: string, description: Absent on the last page.}
+    WorkflowSummary:
+      type: object
+      required: [id, runbook, status, started_at, committed_steps]
+      properties:
+        id: {$ref: "#/components/schemas/WorkflowId"}
+        runbook: {$ref: "#/components/schemas/Name"}
+        status: {$ref: "#/components/schemas/Status"}
+        started_at: {$ref: "#/components/schemas/Time"}
+        ended_at: {$ref: "#/components/schemas/Time"}
+        committed_steps: {type: integer}
+        waiting: {$ref: "#/components/schemas/Waiting"}
+        in_doubt: {$ref: "#/components/schemas/Doubt"}
+    BulkCancel:
+      type: object
+      additionalProperties: false
+      properties:
+        status: {enum: [running, waiting, in_doubt]}
+        runbook: {$ref: "#/components/schemas/Name"}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+        workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
+    BulkResolve:
+      type: object
+      additionalProperties: false
+      properties:
+        runbook: {$ref: "#/components/schemas/Name"}
+        step: {type: string}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+        workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
+        outcome: {enum: [applied, not_applied]}
+        output: {default: null}
+        force: {type: boolean}
+    BulkItem:
+      type: object
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/WorkflowId"}
+        runbook: {$ref: "#/components/schemas/Name"}
+        status: {$ref: "#/components/schemas/Status"}
+        step: {type: string, description: The step in doubt. Resolving needs it.}
+        attempt: {type: integer, description: The attempt in doubt. Resolving needs it.}
+        error: {type: string, description: Why this one was refused.}
+    BulkResult:
+      type: object
+      required: [preview, workflows, more]
+      properties:
+        preview: {type: boolean}
+        workflows: {type: array, items: {$ref: "#/components/schemas/BulkItem"}}
+        more: {type: boolean, description: More may fit the filter than a preview shows.}
+    Namespace:
+      type: object
+      required: [name, tools, runbooks]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        tools: {type: integer}
+        runbooks: {type: integer}
+    Namespaces:
+      type: object
+      required: [namespaces]
+      properties:
+        namespaces: {type: array, items: {$ref: "#/components/schemas/Namespace"}}
+    Document: {type: object, description: One tool or runbook. Its `kind` and `name` may be left out.}
+    Definition:
+      type: object
+      required: [name, version, digest, changed_by, changed_at]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        version: {type: integer}
+        digest: {type: string}
+        changed_by: {type: string}
+        changed_at: {$ref: "#/components/schemas/Time"}
+        effect: {enum: [read, live-read, write], description: Of a tool.}
+        tools: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a runbook calls.}
+        document: {type: object, description: Left out of lists.}
+    Tools:
+      type: object
+      required: [tools]
+      properties:
+        tools: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    Runbooks:
+      type: object
+      required: [runbooks]
+      properties:
+        runbooks: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    AlertRoutes:
+      type: object
+      required: [routes]
+      additionalProperties: false
+      properties:
+        routes:
+          description: The first that fits an alert is used.
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            required: [runbook]
+            additionalProperties: false
+            properties:
+              match: {type: object, additionalProperties: {type: string}, description: Labels and their exact values.}
+              runbook: {$ref: "#/components/schemas/Name"}
+              input:
+                description: |
+                  Input fields, each with the part of the alert that fills it: `labels.NAME`, `annotations.NAME`,
+                  `labels`, `annotations`, `startsAt`, `fingerprint` or `generatorURL`. By default, the last five.
+                type: object
+                additionalProperties: {type: string}
+              mode: {$ref: "#/components/schemas/Mode"}
+    Alerts:
+      description: Alertmanager's payload, version 4. Other fields are ignored.
+      type: object
+      required: [alerts]
+      properties:
+        alerts:
+          type: array
+          maxItems: 10000
+          items:
+            type: object
+            required: [status, labels, startsAt, fingerprint]
+    AlertResults:
+      type: object
+      required: [alerts]
+      properties:
+        alerts:
+          type: array
+          items:
+            type: object
+            required: [fingerprint, result]
+            properties:
+              fingerprint: {type: string}
+              result: {enum: [started, repeat, resolved, no_route, invalid]}
+              workflow: {$ref: "#/components/schemas/WorkflowId"}
+              error: {type: string}
+    HoldRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        reason: {type: string, maxLength: 4096}
+    Guessing:
+      description: The strictest of the settings for the cluster, the namespace, the runbook and the tool applies.
+      type: object
+      additionalProperties: false
+      properties:
+        enabled: {type: boolean, default: true}
+        budget: {type: number, minimum: 0, maximum: 100, description: Wasted calls for each confirmed call.}
+        unlimited: {type: boolean, default: false, description: Switches the guard off. Tools can be swamped.}
+    Controls:
+      type: object
+      required: [holds, guessing]
+      properties:
+        holds: {type: array, items: {$ref: "#/components/schemas/Control"}}
+        guessing: {type: array, items: {$ref: "#/components/schemas/Control"}}
+    Control:
+      type: object
+      required: [level, by, at]
+      properties:
+        level: {enum: [cluster, namespace, runbook, tool]}
+        namespace: {$ref: "#/components/schemas/Name"}
+        name: {$ref: "#/components/schemas/Name"}
+        by: {type: string}
+        at: {$ref: "#/components/schemas/Time"}
+        reason: {type: string}
+        enabled: {type: boolean}
+        budget: {type: number}
+        unlimited: {type: boolean}
+    Statistics:
+      description: Each coordinator counts from its own start.
+      type: object
+      required: [coordinators, runbooks, tools]
+      properties:
+        coordinators: {type: array, items: {type: string}, description: Those that answered.}
+        runbooks:
+          type: array
+          items:
+            type: object
+            required: [name, completed, failed, cancelled, wait_ms, serial_ms, saved_ms, calls, guessed_calls, wasted_calls]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              completed: {type: integer}
+              failed: {type: integer}
+              cancelled: {type: integer}
+              wait_ms: {type: integer, description: "Summed over completed workflows, like the next two."}
+              serial_ms: {type: integer}
+              saved_ms: {type: integer}
+              calls: {type: integer, description: Attempts of committed steps.}
+              guessed_calls: {type: integer, description: Steps whose call was made on a right guess.}
+              wasted_calls: {type: integer}
+              waste: {type: number, description: Wasted calls for each committed one.}
+              accuracy: {type: number, description: The share of guesses that were confirmed.}
+        tools:
+          type: array
+          items:
+            type: object
+            required: [name, calls, guessed_calls, saved_ms, tool_ms]
+            properties:
+              name: {$ref: "#/components/schemas/Name"}
+              calls: {type: integer}
+              guessed_calls: {type: integer}
+              wasted_calls: {type: integer}
+              waste: {type: number}
+              accuracy: {type: number, description: The share of speculative calls that proved needed.}
+              saved_ms: {type: integer, description: Tool time that passed before the step's turn.}
+              tool_ms: {type: integer}
+              open_calls: {type: integer}
+              queued_calls: {type: integer}
+              max_concurrency: {type: integer, description: As declared.}
+              max_rate: {type: number, description: As declared.}
+              found_concurrency: {type: number, description: As found from 429s and latency.}
+              throttled: {type: array, items: {type: string}, description: Why guessing is held back now.}
+    TokenRequest:
+      type: object
+      required: [name, role]
+      additionalProperties: false
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        role: {$ref: "#/components/schemas/Role"}
+    Token:
+      type: object
+      required: [name, role]
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        role: {$ref: "#/components/schemas/Role"}
+        namespace: {type: string, description: Absent for a token of the whole cluster.}
+        created_by: {type: string}
+        created_at: {$ref: "#/components/schemas/Time"}
+        token: {type: string, description: The secret. Only the answer that makes the token has it.}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+    Audit:
+      type: object
+      required: [entries]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required: [revision, at, by, action]
+            properties:
+              revision: {type: integer}
+              at: {$ref: "#/components/schemas/Time"}
+              by: {type: string}
+              namespace: {$ref: "#/components/schemas/Name"}
+              action: {type: string}
+        next: {type: string}
+    Cluster:
+      type: object
+      required: [coordinators, shards, workers]
+      properties:
+        cluster_id: {type: string}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        metadata: {$ref: "#/components/schemas/Group"}
+        shards: {type: array, items: {$ref: "#/components/schemas/Group"}}
+        workers:
+          type: array
+          items:
+            type: object
+            required: [id, open_calls, draining]
+            properties:
+              id: {type: string}
+              open_calls: {type: integer}
+              draining: {type: boolean}
+    Coordinator:
+      type: object
+      required: [id, zone, address, state, leaving]
+      properties:
+        id: {type: string}
+        zone: {type: string}
+        address: {type: string}
+        state: {enum: [ready, not_ready, unreachable]}
+        leaving: {type: boolean}
+        waiting_for: {type: string}
+        refusing: {type: string, description: Why it takes no new workflow.}
+        replicas: {type: integer}
+        leads: {type: integer}
+        uptime_ms: {type: integer}
+        clock_skew_ms: {type: integer}
+        heap_used_bytes: {type: integer}
+        heap_max_bytes: {type: integer}
+        disk_free_bytes: {type: integer}
+        disk_total_bytes: {type: integer}
+        store_bytes: {type: integer}
+    Group:
+      description: A shard, or the metadata group.
+      type: object
+      required: [group, term, replicas, moving, lag, live_workflows]
+      properties:
+        group: {type: integer}
+        leader: {type: string}
+        term: {type: integer}
+        replicas: {type: array, items: {type: string}}
+        moving: {type: boolean}
+        lag: {type: integer, description: The most log entries that a replica lacks.}
+        live_workflows: {type: integer}
+        waiting_for: {type: string}
+    GoOn:
+      type: object
+      required: [accept_loss]
+      additionalProperties: false
+      properties:
+        accept_loss: {const: true}
+    BackupRequest:
+      type: object
+      required: [directory]
+      additionalProperties: false
+      properties:
+        directory: {type: string, description: An absolute path on the coordinator that is asked.}
+    Backup:
+      type: object
+      required: [directory]
+      properties:
+        directory: {type: string}
+    WentOn:
+      type: object
+      required: [groups]
+      properties:
+        groups: {type: object, additionalProperties: {type: string}}
