@@ -1,15 +1,14 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.state.StepRecord;
-import dev.forkline.runbook.Step;
+import dev.forkline.core.predictor.Tables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's planner. Every method may be called from any thread. */
-@SuppressWarnings("UnusedVariable") // Signatures only, until the next commit.
 public final class Speculator implements Planner {
   private final Catalog catalog;
+  private final Tables tables = new Tables();
 
   /** Plans with the built-in predictor. */
   public Speculator(Catalog catalog) {
@@ -18,17 +17,10 @@ public final class Speculator implements Planner {
 
   @Override
   public Lookahead open(Outlook outlook) {
-    return new Lookahead() {
-      @Override
-      public Plan plan(long now) {
-        return Plan.NOTHING;
-      }
-
-      @Override
-      public void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now) {}
-
-      @Override
-      public void close(long now) {}
+    return switch (outlook.submission().mode()) {
+      case SERIAL -> SerialLookahead.INSTANCE;
+      case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
+      case SPECULATIVE -> new GuessingLookahead(outlook, tables, catalog);
     };
   }
 

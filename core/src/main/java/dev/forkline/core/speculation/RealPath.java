@@ -1,0 +1,130 @@
+package dev.forkline.core.speculation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.speculation.Planner.Want;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What real results alone say about the steps ahead of a workflow's turn. */
+final class RealPath {
+  /** Bounds the work of one plan, and the reads that one workflow has open. */
+  private static final int MAX_STEPS_AHEAD = 256;
+
+  private final Outlook outlook;
+  private final @Nullable Demand[] demands;
+  private Scope scope;
+  private int end;
+
+  RealPath(Outlook outlook) {
+    this.outlook = outlook;
+    demands = new @Nullable Demand[outlook.runbook().steps().size()];
+    scope = outlook.scope();
+  }
+
+  /** Takes in the results that have landed, and returns the sure reads that have none yet. */
+  List<Want> advance() {
+    var wants = new ArrayList<Want>(0);
+    var barriers = new ArrayList<Step>(0);
+    int turn = outlook.turn();
+    end = Math.min(demands.length, turn + MAX_STEPS_AHEAD);
+    for (int index = turn; index < end; index++) {
+      Step step = outlook.runbook().steps().get(index);
+      if (index > turn && scope.view(index) == null) {
+        follow(step, barriers, wants);
+      }
+      if (!(demands[index] instanceof Demand.Skip) && Barriers.isOne(outlook, step)) {
+        barriers.add(step);
+      }
+    }
+    return wants;
+  }
+
+  private void follow(Step step, List<Step> barriers, List<Want> wants) {
+    Demand demand = demand(step);
+    if (demand instanceof Demand.Skip) {
+      scope = scope.with(step.index(), NullNode.getInstance());
+    } else if (demand instanceof Demand.Invalid) {
+      fail(step);
+    } else if (demand instanceof Demand.Calls calls
+        && Barriers.allPassed(outlook, barriers, step)) {
+      var result = Result.of(outlook, step, calls, scope);
+      if (result.view() != null) {
+        scope = scope.with(step.index(), result.view());
+      } else if (result.failed()) {
+        fail(step);
+      } else {
+        want(step, calls, wants);
+      }
+    }
+  }
+
+  private void want(Step step, Demand.Calls calls, List<Want> wants) {
+    for (Invocation item : calls.items()) {
+      Version version = outlook.version(step, item.args());
+      wants.add(new Want(version, true, null));
+    }
+  }
+
+  private void fail(Step step) {
+    if (step.continuesOnError()) {
+      scope = scope.with(step.index(), NullNode.getInstance());
+    } else {
+      end = step.index();
+    }
+  }
+
+  /** What a step asks for; null while that depends on a result that has not landed. */
+  @Nullable Demand demand(Step step) {
+    if (demands[step.index()] == null) {
+      if (knows(step.dependencies())) {
+        demands[step.index()] = step.evaluate(scope);
+      } else if (knows(step.conditionDependencies()) && Boolean.TRUE.equals(step.skipped(scope))) {
+        demands[step.index()] = new Demand.Skip();
+      }
+    }
+    return demands[step.index()];
+  }
+
+  private boolean knows(int[] steps) {
+    for (int step : steps) {
+      if (scope.view(step) == null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Takes in a step that has just been confirmed. */
+  void confirm(Step step) {
+    JsonNode confirmed = requireNonNull(outlook.scope().view(step.index()));
+    JsonNode early = scope.view(step.index());
+    demands[step.index()] = null;
+    if (early == null) {
+      scope = scope.with(step.index(), confirmed);
+    } else if (!early.equals(confirmed)) {
+      // The early result had grown too old, and the tool has since changed its answer.
+      scope = outlook.scope();
+      Arrays.fill(demands, null);
+    }
+  }
+
+  /** The confirmed steps' views, and those of later steps that rest on no guess. */
+  Scope scope() {
+    return scope;
+  }
+
+  /** The first step that is too far ahead, or that a sure failure keeps the workflow from. */
+  int end() {
+    return end;
+  }
+}
