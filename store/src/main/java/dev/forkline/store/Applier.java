@@ -1,0 +1,133 @@
+package dev.forkline.store;
+
+import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.store.Database.Change;
+import java.util.HashMap;
+import java.util.Map;
+import org.rocksdb.RocksDBException;
+
+/** Turns one batch of facts into one atomic change. */
+final class Applier {
+  private final Tables tables;
+  private final Change change;
+
+  /** The workflows that this batch has changed so far, which readers must not see yet. */
+  private final Map<WorkflowKey, Summary> changed = new HashMap<>();
+
+  private long nextEnding;
+
+  private Applier(Tables tables, Change change) {
+    this.tables = tables;
+    this.change = change;
+    this.nextEnding = tables.marks.next();
+  }
+
+  static void apply(Tables tables, Batch batch) throws RocksDBException {
+    tables.writer.lock();
+    try (Change change = tables.database.change()) {
+      var applier = new Applier(tables, change);
+      for (Fact fact : batch.facts()) {
+        applier.add(fact);
+      }
+      applier.commit();
+    } finally {
+      tables.writer.unlock();
+    }
+  }
+
+  private void add(Fact fact) throws RocksDBException {
+    switch (fact) {
+      case Fact.ProgramLogged(var program) -> change.put(Keys.program(program.digest()), program);
+      case Fact.Started(var submission) -> start(submission);
+      case Fact.StepCommitted(var key, int index, var step) ->
+          change.put(slot(current(key), Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.Advanced advanced -> advance(advanced);
+      case Fact.WriteChanged(var write) -> change.put(Keys.write(write.order().id()), write);
+      case Fact.WriteForgotten(var id) -> change.delete(Keys.write(id));
+      case Fact.KeyChanged(var key) -> store(key);
+      case Fact.KeyFreed(var id) -> {
+        change.delete(Keys.openKey(id));
+        change.delete(Keys.appliedKey(id));
+      }
+    }
+  }
+
+  private void start(Submission submission) throws RocksDBException {
+    WorkflowKey key = submission.key();
+    // The leader has expired this id, but this replica may not have. If it kept the old ending in
+    // its queue, that would expire later and take the new workflow's id with it.
+    Ending earlier = tables.database.get(Keys.id(key), Ending.class);
+    if (earlier != null) {
+      Summary row = tables.database.get(Keys.ending(earlier.number()), Summary.class);
+      Expiry.dropHistory(change, requireNonNull(row));
+      Expiry.dropId(change, key, earlier.number());
+    }
+    var row =
+        new Summary(key, submission.runbook(), Status.RUNNING, submission.startedAt(), 0, 0, null);
+    changed.put(key, row);
+    change.put(slot(row, Keys.SUBMISSION_SLOT), submission);
+  }
+
+  private void advance(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    invariant(!current(key).status().isEnded(), "a workflow ends once", key);
+    Summary row = Summary.of(key, fact.runbook(), fact.startedAt(), fact.progress());
+    changed.put(key, row);
+    if (!row.status().isEnded()) {
+      change.put(Keys.live(key), fact);
+      return;
+    }
+    long number = nextEnding++;
+    String request = fact.progress().request();
+    change.delete(Keys.live(key));
+    change.put(slot(row, Keys.END_SLOT), fact.progress());
+    change.put(
+        Keys.id(key),
+        new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
+    change.put(Keys.ending(number), row);
+    for (Key listed : Keys.rows(row)) {
+      change.put(listed, row);
+    }
+  }
+
+  private void store(SharedKey key) throws RocksDBException {
+    if (key.receipt() == null) {
+      change.delete(Keys.appliedKey(key.id()));
+      change.put(Keys.openKey(key.id()), key);
+    } else {
+      change.delete(Keys.openKey(key.id()));
+      change.put(Keys.appliedKey(key.id()), key);
+      change.put(Keys.keyExpiry(key.expiresAt(), key.id()), new Expiry.Due(key));
+    }
+  }
+
+  private void commit() throws RocksDBException {
+    change.commit();
+    tables.marks = new Marks(tables.marks.ids(), tables.marks.history(), nextEnding);
+    for (Summary row : changed.values()) {
+      if (row.status().isEnded()) {
+        tables.live.remove(row.key());
+      } else {
+        tables.live.put(row.key(), row);
+      }
+    }
+  }
+
+  private Summary current(WorkflowKey key) {
+    Summary row = changed.getOrDefault(key, tables.live.get(key));
+    invariant(row != null, "only a live workflow changes", key);
+    return requireNonNull(row);
+  }
+
+  private static Key slot(Summary workflow, int slot) {
+    return Keys.history(workflow.key(), workflow.startedAt()).and(slot);
+  }
+}

@@ -1,0 +1,144 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Codec;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+
+/** One open RocksDB database, as a sorted map of records. No call may overlap {@link #close}. */
+final class Database implements AutoCloseable {
+  private final Engine engine;
+  private final Map<Family, ColumnFamilyHandle> handles = new EnumMap<>(Family.class);
+  private final RocksDB rocks;
+
+  Database(Engine engine, Path directory) throws RocksDBException {
+    this.engine = engine;
+    var opened = new ArrayList<ColumnFamilyHandle>();
+    this.rocks = RocksDB.open(engine.options, directory.toString(), engine.families, opened);
+    for (Family family : Family.values()) {
+      handles.put(family, opened.removeFirst());
+    }
+  }
+
+  <T> @Nullable T get(Key key, Class<T> type) throws RocksDBException {
+    byte[] value = rocks.get(handle(key.family()), key.bytes());
+    return value == null ? null : Codec.decode(value, type);
+  }
+
+  /** Every record whose key continues {@code prefix}. */
+  <T> List<T> all(Key prefix, Class<T> type) throws RocksDBException {
+    return range(prefix, prefix.end(), Integer.MAX_VALUE, type);
+  }
+
+  /** The first records from {@code from} up to, but without, {@code to}, as of one moment. */
+  <T> List<T> range(Key from, Key to, int limit, Class<T> type) throws RocksDBException {
+    var found = new ArrayList<T>();
+    try (var bound = new Slice(to.bytes());
+        var options = new ReadOptions().setIterateUpperBound(bound);
+        RocksIterator rows = rocks.newIterator(handle(from.family()), options)) {
+      for (rows.seek(from.bytes()); rows.isValid() && found.size() < limit; rows.next()) {
+        found.add(Codec.decode(rows.value(), type));
+      }
+      rows.status(); // Without this, a damaged block looks like the end of the range.
+    }
+    return found;
+  }
+
+  Change change() {
+    return new Change();
+  }
+
+  /** Flushes, and links the files into a directory that does not exist yet. */
+  void checkpoint(Path directory) throws RocksDBException {
+    try (var checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(directory.toString());
+    }
+  }
+
+  /**
+   * Frees the space of what was deleted in a range. One surviving value, such as a step of a
+   * workflow that waits for days, would keep its whole blob file. So survivors are moved out of the
+   * oldest {@code shareOfFiles}.
+   */
+  void compact(Key from, Key to, double shareOfFiles) throws RocksDBException {
+    ColumnFamilyHandle family = handle(from.family());
+    moveBlobsOutOf(family, shareOfFiles);
+    try (var options = new CompactRangeOptions()) {
+      options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      rocks.compactRange(family, from.bytes(), to.bytes(), options);
+    } finally {
+      moveBlobsOutOf(family, 0);
+    }
+  }
+
+  private void moveBlobsOutOf(ColumnFamilyHandle family, double shareOfFiles)
+      throws RocksDBException {
+    rocks.setOptions(
+        family,
+        MutableColumnFamilyOptions.builder()
+            .setBlobGarbageCollectionAgeCutoff(shareOfFiles)
+            .build());
+  }
+
+  long diskBytes() throws RocksDBException {
+    long bytes = 0;
+    for (ColumnFamilyHandle handle : handles.values()) {
+      bytes += rocks.getLongProperty(handle, "rocksdb.live-sst-files-size");
+      bytes += rocks.getLongProperty(handle, "rocksdb.live-blob-file-size");
+    }
+    return bytes;
+  }
+
+  /** Makes a running {@link #compact} fail soon. Only {@link #close} may follow. */
+  void interrupt() {
+    rocks.cancelAllBackgroundWork(false);
+  }
+
+  @Override
+  public void close() {
+    handles.values().forEach(ColumnFamilyHandle::close);
+    rocks.close();
+  }
+
+  private ColumnFamilyHandle handle(Family family) {
+    return requireNonNull(handles.get(family));
+  }
+
+  /** Puts and deletes that become visible together. */
+  final class Change implements AutoCloseable {
+    private final WriteBatch batch = new WriteBatch();
+
+    void put(Key key, Object record) throws RocksDBException {
+      batch.put(handle(key.family()), key.bytes(), Codec.encode(record));
+    }
+
+    void delete(Key key) throws RocksDBException {
+      batch.delete(handle(key.family()), key.bytes());
+    }
+
+    void commit() throws RocksDBException {
+      rocks.write(engine.unlogged, batch);
+    }
+
+    @Override
+    public void close() {
+      batch.close();
+    }
+  }
+}

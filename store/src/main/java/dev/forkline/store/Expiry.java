@@ -1,0 +1,146 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.store.Database.Change;
+import java.util.List;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One round of dropping what has expired. Two marks walk the queue of endings: the first drops
+ * histories, and the second, which never passes it, drops ids. Live workflows are not in the queue.
+ */
+final class Expiry {
+  /** How many records go under one hold of the writer's lock. */
+  private static final int CHUNK = 128;
+
+  /** A round goes this far under the budget, so that the dear compaction is rare. */
+  private static final double TARGET_SHARE_OF_BUDGET = 0.9;
+
+  /** A reminder to look at a shared key, which may have been granted again by then. */
+  record Due(long at, KeyId id) {
+    Due(SharedKey key) {
+      this(key.expiresAt(), key.id());
+    }
+  }
+
+  private final Tables tables;
+  private final Database database;
+  private final long now;
+  private long latestStartDropped = -1;
+  private Key keysFrom = Keys.ALL_KEY_EXPIRIES;
+
+  Expiry(Tables tables, long now) {
+    this.tables = tables;
+    this.database = tables.database;
+    this.now = now;
+  }
+
+  void run(long historyMillis, long budgetBytes) throws RocksDBException {
+    Marks before = tables.marks;
+    long keepFrom = firstEndingWithin(budgetBytes);
+    inChunks(change -> dropHistories(change, now - historyMillis, keepFrom));
+    inChunks(this::dropIds);
+    inChunks(this::dropKeys);
+    if (latestStartDropped >= 0) {
+      Marks after = tables.marks;
+      double share =
+          (after.history() - before.history()) / (double) (after.next() - before.history());
+      database.compact(Keys.ALL_HISTORY, Keys.ALL_HISTORY.and(latestStartDropped + 1), share);
+    }
+  }
+
+  static void dropHistory(Change change, Summary ended) throws RocksDBException {
+    Key history = Keys.history(ended.key(), ended.startedAt());
+    for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + ended.committed(); slot++) {
+      change.delete(history.and(slot));
+    }
+    for (Key row : Keys.rows(ended)) {
+      change.delete(row);
+    }
+  }
+
+  static void dropId(Change change, WorkflowKey key, long ending) throws RocksDBException {
+    change.delete(Keys.id(key));
+    change.delete(Keys.ending(ending));
+  }
+
+  /** Takes histories to be of equal size. If they are not, the next round drops more. */
+  private long firstEndingWithin(long budgetBytes) throws RocksDBException {
+    long used = database.diskBytes();
+    if (used <= budgetBytes) {
+      return 0;
+    }
+    double excess = 1 - TARGET_SHARE_OF_BUDGET * budgetBytes / used;
+    Marks marks = tables.marks;
+    return marks.history() + (long) Math.ceil(excess * (marks.next() - marks.history()));
+  }
+
+  private boolean dropHistories(Change change, long endedBefore, long keepFrom)
+      throws RocksDBException {
+    Marks marks = tables.marks;
+    long number = marks.history();
+    for (long end = Math.min(number + CHUNK, marks.next()); number < end; number++) {
+      Summary ended = database.get(Keys.ending(number), Summary.class);
+      if (ended == null) {
+        continue; // Its id was used again.
+      }
+      if (number >= keepFrom && ended.endedAt() >= endedBefore) {
+        break;
+      }
+      dropHistory(change, ended);
+      latestStartDropped = Math.max(latestStartDropped, ended.startedAt());
+    }
+    tables.marks = new Marks(marks.ids(), number, marks.next());
+    return number == marks.history() + CHUNK;
+  }
+
+  private boolean dropIds(Change change) throws RocksDBException {
+    Marks marks = tables.marks;
+    long number = marks.ids();
+    for (long end = Math.min(number + CHUNK, marks.history()); number < end; number++) {
+      Summary ended = database.get(Keys.ending(number), Summary.class);
+      if (ended == null) {
+        continue;
+      }
+      if (ended.endedAt() >= now - Retention.ID_WINDOW.toMillis()) {
+        break;
+      }
+      dropId(change, ended.key(), number);
+    }
+    tables.marks = new Marks(number, marks.history(), marks.next());
+    return number == marks.ids() + CHUNK;
+  }
+
+  private boolean dropKeys(Change change) throws RocksDBException {
+    List<Due> dues = database.range(keysFrom, Keys.ALL_KEY_EXPIRIES.and(now), CHUNK, Due.class);
+    for (Due due : dues) {
+      SharedKey key = database.get(Keys.appliedKey(due.id()), SharedKey.class);
+      if (key != null && key.expiresAt() < now) {
+        change.delete(Keys.appliedKey(due.id()));
+      }
+      keysFrom = Keys.keyExpiry(due.at(), due.id());
+      change.delete(keysFrom);
+    }
+    return dues.size() == CHUNK;
+  }
+
+  private void inChunks(Chunk chunk) throws RocksDBException {
+    boolean more = true;
+    while (more && !tables.closing) {
+      tables.writer.lock();
+      try (Change change = database.change()) {
+        more = chunk.fill(change);
+        change.commit();
+      } finally {
+        tables.writer.unlock();
+      }
+    }
+  }
+
+  private interface Chunk {
+    /** Adds some deletions, and says whether there may be more. */
+    boolean fill(Change change) throws RocksDBException;
+  }
+}

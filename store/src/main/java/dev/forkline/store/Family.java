@@ -1,0 +1,17 @@
+package dev.forkline.store;
+
+/** RocksDB column families: data that changes in different ways is compacted apart. */
+enum Family {
+  /** What is unfinished. It is small and churns, so compaction soon clears its tombstones. */
+  OPEN("default"),
+  /** Small records that are written once and found by name: ids, keys and listings. */
+  INDEX("index"),
+  /** The bulk, in order of time, so that old files are left alone until they expire. */
+  HISTORY("history");
+
+  final String storedName;
+
+  Family(String storedName) {
+    this.storedName = storedName;
+  }
+}

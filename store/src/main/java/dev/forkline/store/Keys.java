@@ -1,0 +1,93 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+
+/**
+ * The stored layout. Values are {@code Codec} records.
+ *
+ * <pre>
+ * OPEN     l workflow                           Fact.Advanced of a live workflow
+ *          w write                              Write
+ *          k key                                SharedKey without a receipt
+ *          m                                    Marks
+ * INDEX    p digest                             Program
+ *          i workflow                           Ending
+ *          e number                             Summary, in the order of ending
+ *          s namespace runbook status -start id Summary; once more with an empty runbook
+ *          k key                                SharedKey with a receipt
+ *          x expiry key                         Expiry.Due
+ * HISTORY  h start workflow slot                Submission, last Progress, then each StepRecord
+ * </pre>
+ */
+final class Keys {
+  static final int SUBMISSION_SLOT = 0;
+  static final int END_SLOT = 1;
+  static final int FIRST_STEP_SLOT = 2;
+
+  static final Key ALL_LIVE = new Key(Family.OPEN, 'l');
+  static final Key ALL_WRITES = new Key(Family.OPEN, 'w');
+  static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
+  static final Key MARKS = new Key(Family.OPEN, 'm');
+  static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
+  static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');
+  static final Key ALL_HISTORY = new Key(Family.HISTORY, 'h');
+
+  private Keys() {}
+
+  static Key live(WorkflowKey workflow) {
+    return ALL_LIVE.and(workflow);
+  }
+
+  static Key write(WriteId id) {
+    return ALL_WRITES.and(id.workflow()).and(id.nonce()).and(id.step()).and(id.item());
+  }
+
+  static Key openKey(KeyId id) {
+    return ALL_OPEN_KEYS.and(id);
+  }
+
+  static Key program(String digest) {
+    return new Key(Family.INDEX, 'p').and(digest);
+  }
+
+  static Key id(WorkflowKey workflow) {
+    return new Key(Family.INDEX, 'i').and(workflow);
+  }
+
+  static Key ending(long number) {
+    return ALL_ENDINGS.and(number);
+  }
+
+  static Key listing(String namespace, String runbook, Status status) {
+    return new Key(Family.INDEX, 's').and(namespace).and(runbook).and(status.name());
+  }
+
+  static Key row(Key listing, Cursor place) {
+    return listing.and(Long.MAX_VALUE - place.startedAt()).and(place.id());
+  }
+
+  /** An ended workflow's row among all runbooks, and its row under its own. */
+  static Key[] rows(Summary ended) {
+    String namespace = ended.key().namespace();
+    return new Key[] {
+      row(listing(namespace, "", ended.status()), ended.cursor()),
+      row(listing(namespace, ended.runbook(), ended.status()), ended.cursor())
+    };
+  }
+
+  static Key appliedKey(KeyId id) {
+    return new Key(Family.INDEX, 'k').and(id);
+  }
+
+  static Key keyExpiry(long expiresAt, KeyId id) {
+    return ALL_KEY_EXPIRIES.and(expiresAt).and(id);
+  }
+
+  /** What a workflow's slots start with. The start time tells it from an earlier one of its id. */
+  static Key history(WorkflowKey workflow, long startedAt) {
+    return ALL_HISTORY.and(startedAt).and(workflow);
+  }
+}

@@ -1,0 +1,252 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/**
+ * One shard's store. It is closed until {@link #restore}. Any thread may call it.
+ *
+ * <p>Where no checked exception is declared, a failed disk or a closed store throws {@link
+ * UncheckedIOException}; the cause is a {@link CorruptStoreException} if files are damaged. After a
+ * failed write, as on a full disk, restore the store and replay the log.
+ */
+public final class ShardStore implements Store, AutoCloseable {
+  private final Engine engine;
+  private final Path directory;
+
+  /**
+   * Says that a read met damage. The snapshot shares the damaged file, yet would open without
+   * complaint, so the next restore must refuse it, even in another process.
+   */
+  private final Path damageNote;
+
+  /** Keeps native memory from being freed under a call. */
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+
+  private volatile @Nullable Tables tables;
+  private volatile @Nullable CorruptStoreException damage;
+
+  ShardStore(Engine engine, Path directory) {
+    this.engine = engine;
+    this.directory = directory;
+    this.damageNote = directory.resolve("DAMAGED");
+  }
+
+  /**
+   * Drops all state and takes that of the snapshot, which must be on the same file system; or
+   * starts empty if there is none.
+   *
+   * @throws CorruptStoreException if the snapshot is damaged, or was found so since the last
+   *     restore
+   */
+  public synchronized void restore(@Nullable Path snapshot) throws IOException {
+    close();
+    boolean damaged = damage != null || Files.exists(damageNote);
+    Snapshots.delete(directory);
+    damage = null;
+    if (damaged && snapshot != null) {
+      throw new CorruptStoreException("a read found a damaged file in " + directory, null);
+    }
+    Files.createDirectories(directory);
+    if (snapshot != null) {
+      Snapshots.link(snapshot, directory);
+    }
+    try {
+      tables = open();
+    } catch (RocksDBException e) {
+      throw describe(e);
+    }
+  }
+
+  private Tables open() throws RocksDBException {
+    var database = new Database(engine, directory);
+    try {
+      return new Tables(database);
+    } catch (RocksDBException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  /** Creates {@code snapshot}, and fills it with hard links to the state as it is now. */
+  public void snapshot(Path snapshot) throws IOException {
+    try {
+      run(open -> open.checkpoint(snapshot));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    Snapshots.label(snapshot);
+  }
+
+  @Override
+  public void apply(Batch batch) {
+    run(open -> Applier.apply(open, batch));
+  }
+
+  /** One page of this shard's workflows that still have their history, newest first. */
+  public List<Summary> list(Query query) {
+    return read(open -> open.list(query));
+  }
+
+  /** A row for each live workflow of every namespace, in no order. It reads no disk. */
+  public List<Summary> liveRows() {
+    return read(open -> List.copyOf(open.live.values()));
+  }
+
+  /** The size of the files in use. */
+  public long diskBytes() {
+    return read(open -> open.database.diskBytes());
+  }
+
+  @Override
+  public List<WorkflowKey> live() {
+    return liveRows().stream()
+        .sorted(
+            Comparator.comparingLong(Summary::startedAt).thenComparing(row -> row.key().toString()))
+        .map(Summary::key)
+        .toList();
+  }
+
+  @Override
+  public @Nullable Progress progress(WorkflowKey key) {
+    return this.<@Nullable Progress>read(open -> open.progress(key));
+  }
+
+  @Override
+  public @Nullable Submission submission(WorkflowKey key) {
+    return this.<@Nullable Submission>read(open -> open.submission(key));
+  }
+
+  @Override
+  public List<StepRecord> steps(WorkflowKey key, int from, int to) {
+    return read(open -> open.steps(key, from, to));
+  }
+
+  @Override
+  public @Nullable Program program(String digest) {
+    return this.<@Nullable Program>read(
+        open -> open.database.get(Keys.program(digest), Program.class));
+  }
+
+  @Override
+  public List<Write> writes() {
+    return read(open -> open.database.all(Keys.ALL_WRITES, Write.class));
+  }
+
+  @Override
+  public @Nullable SharedKey key(KeyId id) {
+    return this.<@Nullable SharedKey>read(open -> open.key(id));
+  }
+
+  @Override
+  public List<SharedKey> openKeys() {
+    return read(open -> open.database.all(Keys.ALL_OPEN_KEYS, SharedKey.class));
+  }
+
+  /** Whether it has been restored, and not closed since. */
+  public boolean isOpen() {
+    return tables != null;
+  }
+
+  /** Frees its memory. Only {@link #restore} opens it again. */
+  @Override
+  public synchronized void close() {
+    Tables open = tables;
+    if (open == null) {
+      return;
+    }
+    open.closing = true;
+    open.database.interrupt();
+    lifetime.writeLock().lock();
+    try {
+      tables = null;
+      open.database.close();
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+
+  /** Closes it and deletes its working files, for a shard that has left this node. */
+  public synchronized void delete() throws IOException {
+    close();
+    Snapshots.delete(directory);
+  }
+
+  void expire(long now, long historyMillis, long budgetBytes) {
+    run(open -> new Expiry(open, now).run(historyMillis, budgetBytes));
+  }
+
+  private void run(Action action) {
+    read(
+        open -> {
+          action.run(open);
+          return true;
+        });
+  }
+
+  private <T extends @Nullable Object> T read(Reading<T> reading) {
+    lifetime.readLock().lock();
+    try {
+      Tables open = tables;
+      CorruptStoreException known = damage;
+      if (known != null) {
+        throw new UncheckedIOException(known);
+      }
+      if (open == null) {
+        throw new UncheckedIOException(new IOException(directory + " is closed"));
+      }
+      return reading.read(open);
+    } catch (RocksDBException e) {
+      IOException failure = describe(e);
+      if (failure instanceof CorruptStoreException found) {
+        remember(found);
+      }
+      throw new UncheckedIOException(failure);
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  private void remember(CorruptStoreException found) {
+    damage = found;
+    try {
+      Files.writeString(damageNote, found.getMessage());
+    } catch (IOException e) {
+      found.addSuppressed(e);
+    }
+  }
+
+  private IOException describe(RocksDBException e) {
+    Status status = e.getStatus();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new CorruptStoreException(String.valueOf(e.getMessage()), e)
+        : new IOException("The store in " + directory + " failed: " + e.getMessage(), e);
+  }
+
+  private interface Reading<T extends @Nullable Object> {
+    T read(Tables tables) throws RocksDBException;
+  }
+
+  private interface Action {
+    void run(Tables tables) throws RocksDBException;
+  }
+}

@@ -1,0 +1,95 @@
+package dev.forkline.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All the stores of one node, with the thread that keeps them within their {@link Retention}. */
+public final class Stores implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Stores.class);
+  private static final Duration BUDGET_CHECK = Duration.ofSeconds(5);
+
+  /** Each round ends with a compaction, so rounds that only age calls for are rare. */
+  private static final Duration AGE_CHECK = Duration.ofMinutes(10);
+
+  private final Path directory;
+  private final Retention retention;
+  private final LongSupplier clock;
+  private final Engine engine;
+  private final Map<Integer, ShardStore> shards = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService expiry =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("store-expiry").daemon().factory());
+
+  private Stores(Path directory, Retention retention, LongSupplier clock) throws IOException {
+    this.directory = directory;
+    this.retention = retention;
+    this.clock = clock;
+    this.engine = new Engine(directory);
+  }
+
+  /**
+   * Opens no shard yet.
+   *
+   * @param directory for working files, which no restart needs
+   * @param clock the cluster's steady clock. One that jumped ahead would expire ids and keys early.
+   */
+  public static Stores open(Path directory, Retention retention, LongSupplier clock)
+      throws IOException {
+    var stores = new Stores(directory, retention, clock);
+    stores.every(BUDGET_CHECK, () -> stores.expire(true));
+    stores.every(AGE_CHECK, () -> stores.expire(false));
+    return stores;
+  }
+
+  /** The store of a shard, always the same one. Call {@link ShardStore#restore} before using it. */
+  public ShardStore shard(int shard) {
+    return shards.computeIfAbsent(
+        shard, _ -> new ShardStore(engine, directory.resolve("shard-" + shard)));
+  }
+
+  /** Runs a round of expiry now, and waits for it. */
+  void expire() throws InterruptedException, ExecutionException {
+    expiry.submit(() -> expire(false)).get();
+  }
+
+  private void expire(boolean onlyOverBudget) {
+    List<ShardStore> open = shards.values().stream().filter(ShardStore::isOpen).toList();
+    for (ShardStore store : open) {
+      long share = retention.diskBudgetBytes() / open.size();
+      try {
+        if (!onlyOverBudget || store.diskBytes() > share) {
+          store.expire(clock.getAsLong(), retention.history().toMillis(), share);
+        }
+      } catch (UncheckedIOException e) {
+        if (store.isOpen()) {
+          LOG.warn("Could not expire old workflows, and will try again: {}", e.getMessage());
+        }
+      } catch (RuntimeException e) {
+        LOG.error("Could not expire old workflows", e); // Thrown on, it would end the schedule.
+      }
+    }
+  }
+
+  private void every(Duration period, Runnable task) {
+    expiry.scheduleWithFixedDelay(task, period.toSeconds(), period.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    shards.values().forEach(ShardStore::close);
+    expiry.close();
+    engine.close();
+  }
+}

@@ -1,0 +1,43 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of a listing.
+ *
+ * @param endedAt 0 while the workflow is live
+ * @param phase what it is doing; null once it has ended
+ */
+public record Summary(
+    WorkflowKey key,
+    String runbook,
+    Status status,
+    long startedAt,
+    long endedAt,
+    int committed,
+    @Nullable Phase phase) {
+
+  static Summary of(WorkflowKey key, String runbook, long startedAt, Progress progress) {
+    Status status = progress.status();
+    int committed = progress.committed();
+    return progress.phase() instanceof Phase.Ended ended
+        ? new Summary(key, runbook, status, startedAt, ended.at(), committed, null)
+        : new Summary(key, runbook, status, startedAt, 0, committed, progress.phase());
+  }
+
+  /** Whether it waits for an approval, a resolution or the release of a hold. */
+  public boolean needsPerson() {
+    return phase instanceof Phase.Approving
+        || phase instanceof Phase.Doubting
+        || phase instanceof Phase.Held;
+  }
+
+  /** Where the page after this row starts. */
+  public Cursor cursor() {
+    return new Cursor(startedAt, key.id());
+  }
+}

@@ -1,0 +1,135 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * One shard's records, and how to find them.
+ *
+ * <p>Readers take no lock. A record only moves from the open family to the index, so a reader that
+ * looks in that order cannot miss it.
+ */
+final class Tables {
+  final Database database;
+
+  /** A row for each live workflow, changed after the database. It spares them an index on disk. */
+  final Map<WorkflowKey, Summary> live = new ConcurrentHashMap<>();
+
+  /** Held by whoever changes anything. It is fair, so that a long expiry lets batches through. */
+  final ReentrantLock writer = new ReentrantLock(true);
+
+  /** Stored only with each snapshot, since nothing later survives a restart. */
+  volatile Marks marks;
+
+  /** Tells a long expiry to give up. */
+  volatile boolean closing;
+
+  Tables(Database database) throws RocksDBException {
+    this.database = database;
+    marks = requireNonNullElse(database.get(Keys.MARKS, Marks.class), new Marks(0, 0, 0));
+    for (Fact.Advanced last : database.all(Keys.ALL_LIVE, Fact.Advanced.class)) {
+      live.put(
+          last.key(), Summary.of(last.key(), last.runbook(), last.startedAt(), last.progress()));
+    }
+  }
+
+  void checkpoint(Path directory) throws RocksDBException {
+    writer.lock();
+    try (Database.Change change = database.change()) {
+      change.put(Keys.MARKS, marks);
+      change.commit();
+      database.checkpoint(directory);
+    } finally {
+      writer.unlock();
+    }
+  }
+
+  @Nullable Progress progress(WorkflowKey key) throws RocksDBException {
+    Fact.Advanced last =
+        live.containsKey(key) ? database.get(Keys.live(key), Fact.Advanced.class) : null;
+    if (last != null) {
+      return last.progress();
+    }
+    Ending ending = database.get(Keys.id(key), Ending.class);
+    if (ending == null) {
+      return null;
+    }
+    Key slot = Keys.history(key, ending.startedAt()).and(Keys.END_SLOT);
+    Progress whole = database.get(slot, Progress.class);
+    return whole != null ? whole : ending.shrunk();
+  }
+
+  @Nullable Submission submission(WorkflowKey key) throws RocksDBException {
+    Key history = history(key);
+    return history == null
+        ? null
+        : database.get(history.and(Keys.SUBMISSION_SLOT), Submission.class);
+  }
+
+  List<StepRecord> steps(WorkflowKey key, int from, int to) throws RocksDBException {
+    Key history = from < to ? history(key) : null;
+    if (history == null) {
+      return List.of();
+    }
+    long first = Keys.FIRST_STEP_SLOT;
+    return database.range(
+        history.and(first + from), history.and(first + to), to - from, StepRecord.class);
+  }
+
+  @Nullable SharedKey key(KeyId id) throws RocksDBException {
+    SharedKey open = database.get(Keys.openKey(id), SharedKey.class);
+    return open != null ? open : database.get(Keys.appliedKey(id), SharedKey.class);
+  }
+
+  List<Summary> list(Query query) throws RocksDBException {
+    // Live rows are read first, so a workflow that ends meanwhile is seen twice rather than never.
+    List<Summary> running = live.values().stream().filter(query::matches).toList();
+    var pages = new ArrayList<List<Summary>>();
+    for (Status status : Status.values()) {
+      if (status.isEnded() && query.wants(status) && !query.needsPerson()) {
+        pages.add(ended(query, status));
+      }
+    }
+    pages.add(running);
+    return query.merge(pages);
+  }
+
+  private List<Summary> ended(Query query, Status status) throws RocksDBException {
+    if (query.before() <= 0) {
+      return List.of();
+    }
+    Key listing = Keys.listing(query.namespace(), requireNonNullElse(query.runbook(), ""), status);
+    Cursor after = query.after();
+    Key from =
+        after != null && after.startedAt() < query.before()
+            ? Keys.row(listing, after).end()
+            : Keys.row(listing, new Cursor(query.before() - 1, ""));
+    Key to = Keys.row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
+    return database.range(from, to, query.limit(), Summary.class);
+  }
+
+  private @Nullable Key history(WorkflowKey key) throws RocksDBException {
+    Summary row = live.get(key);
+    if (row != null) {
+      return Keys.history(key, row.startedAt());
+    }
+    Ending ending = database.get(Keys.id(key), Ending.class);
+    return ending == null ? null : Keys.history(key, ending.startedAt());
+  }
+}

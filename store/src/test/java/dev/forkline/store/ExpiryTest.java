@@ -1,0 +1,132 @@
+package dev.forkline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ExpiryTest extends StoreFixture {
+  private final Random random = new Random(1);
+
+  @Test
+  void historyGoesAWeekAfterTheEndAndALiveWorkflowNever() throws Exception {
+    var quick = Facts.of("quick", 2);
+    var slow = Facts.of("slow", 1);
+    var live = Facts.of("live", 0);
+    store.apply(live.start());
+    store.apply(live.step(0, Json.NULL));
+    quick.run(store, Json.NULL, HOUR);
+    slow.run(store, Json.NULL, 3 * DAY);
+    store.restore(snapshot("s"));
+
+    expireAt(7 * DAY + HOUR);
+    assertThat(store.steps(quick.key(), 0, 1)).hasSize(1);
+
+    expireAt(7 * DAY + HOUR + 1);
+    assertThat(store.progress(quick.key())).isNull();
+    assertThat(store.steps(slow.key(), 0, 1)).hasSize(1);
+
+    expireAt(1000 * DAY);
+    assertThat(store.list(Query.newest("default", 9)))
+        .extracting(Summary::key)
+        .containsExactly(live.key());
+    assertThat(store.steps(live.key(), 0, 1)).hasSize(1);
+  }
+
+  @Test
+  void budgetTakesTheOldestHistoriesButLeavesTheirIdsForADay() throws Exception {
+    Json kept = Facts.noise(random, 8000);
+    for (int i = 0; i < 1500; i++) {
+      Facts.of("w" + i, i).run(store, Facts.noise(random, 8000), i);
+      if (i % 100 == 0) { // One that stays live in each file must not keep the file on disk.
+        store.apply(Facts.of("live" + i, i).start());
+        store.apply(Facts.of("live" + i, i).step(0, kept));
+        snapshot("s" + i);
+      }
+    }
+    snapshot("full");
+    for (int round = 0; round < 20 && store.diskBytes() > BUDGET_BYTES; round++) {
+      expireAt(HOUR);
+    }
+    store.restore(snapshot("trimmed"));
+    var oldest = Facts.of("w0", 0).key();
+
+    assertThat(store.diskBytes()).isBetween(BUDGET_BYTES / 2, BUDGET_BYTES);
+    assertThat(store.steps(Facts.of("w1400", 0).key(), 0, 1)).hasSize(1);
+    assertThat(store.steps(Facts.of("live0", 0).key(), 0, 1))
+        .extracting(StepRecord::output)
+        .containsExactly(kept);
+    assertThat(store.submission(oldest)).isNull();
+    assertThat(store.steps(oldest, 0, 1)).isEmpty();
+
+    expireAt(DAY);
+    assertThat(store.progress(oldest))
+        .isNotNull()
+        .extracting(Progress::request, Progress::status)
+        .containsExactly("request-0", Status.COMPLETED);
+
+    expireAt(2 * DAY);
+    assertThat(store.progress(oldest)).isNull();
+    assertThat(store.progress(Facts.of("w1400", 0).key())).isNotNull();
+  }
+
+  @Test
+  void reusedIdSurvivesTheExpiryOfAPredecessorThatThisReplicaStillHeld() throws Exception {
+    Facts.of("same", 1).run(store, Json.parse("1"), 2);
+    var second = Facts.of("same", 2 * DAY);
+    second.run(store, Json.parse("2"), 2 * DAY);
+    assertThat(store.list(Query.newest("default", 9))).hasSize(1);
+
+    expireAt(8 * DAY);
+
+    assertThat(store.steps(second.key(), 0, 1))
+        .extracting(StepRecord::output)
+        .containsExactly(Json.parse("2"));
+  }
+
+  @Test
+  void sharedKeyStaysForItsLatestWindowAndForEverWhileOpen() throws Exception {
+    var id = new KeyId("default", "page", "abc");
+    var holder = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);
+    var open = new SharedKey(id, holder, 30 * DAY, null);
+    var applied = new SharedKey(id, holder, 30 * DAY, receipt(0));
+    var again = new SharedKey(id, holder, 30 * DAY, receipt(31 * DAY));
+
+    change(open, applied);
+    expireAt(30 * DAY);
+    assertThat(store.key(id)).isEqualTo(applied);
+    assertThat(store.openKeys()).isEmpty();
+
+    change(open, again);
+    expireAt(40 * DAY);
+    assertThat(store.key(id)).isEqualTo(again);
+    expireAt(62 * DAY);
+    assertThat(store.key(id)).isNull();
+
+    change(open);
+    expireAt(1000 * DAY);
+    assertThat(store.openKeys()).containsExactly(open);
+    store.apply(new Batch(List.of(new Fact.KeyFreed(id))));
+    assertThat(store.key(id)).isNull();
+  }
+
+  private void change(SharedKey... states) {
+    for (SharedKey state : states) {
+      store.apply(new Batch(List.of(new Fact.KeyChanged(state))));
+    }
+  }
+
+  private static SharedKey.Receipt receipt(long at) {
+    return new SharedKey.Receipt(Json.NULL, Json.NULL, null, null, at);
+  }
+}
