@@ -19,6 +19,15 @@ public record Progress(
    */
   public record Stop(@Nullable String by, long at) {}
 
+  /** The size of its JSON values. */
+  public long bytes() {
+    long bytes = phase instanceof Phase.Ended end && end.output() != null ? end.output().size() : 0;
+    for (StepRecord item : items) {
+      bytes += item.bytes();
+    }
+    return bytes;
+  }
+
   /** The status that clients see. */
   public Status status() {
     return switch (phase) {

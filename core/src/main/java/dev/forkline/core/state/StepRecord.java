@@ -20,6 +20,16 @@ public record StepRecord(
     boolean carriedOn,
     Timing timing) {
 
+  /** Whether the workflow goes no further than this step. */
+  public boolean endsWorkflow() {
+    return result == Result.FAILED && !carriedOn;
+  }
+
+  /** The size of its JSON values. */
+  public long bytes() {
+    return (args == null ? 0L : args.size()) + (output == null ? 0L : output.size());
+  }
+
   /** How a step ended. Only a step that says to carry on after a doubt can end in doubt. */
   public enum Result {
     COMPLETED,

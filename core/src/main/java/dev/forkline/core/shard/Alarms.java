@@ -1,0 +1,63 @@
+package dev.forkline.core.shard;
+
+import java.util.ArrayList;
+import java.util.TreeSet;
+
+/** A leader's timers. Those due at the same moment ring in the order in which they were made. */
+final class Alarms {
+  static final long NEVER = Long.MAX_VALUE;
+
+  private final TreeSet<Alarm> pending = new TreeSet<>();
+  private long made;
+
+  Alarm make(Runnable action) {
+    return new Alarm(made++, action);
+  }
+
+  long nextAt() {
+    return pending.isEmpty() ? NEVER : pending.first().at;
+  }
+
+  /** Rings those that are due. One that is set again meanwhile waits for the next call. */
+  void ring(long now) {
+    var due = new ArrayList<Alarm>();
+    while (nextAt() <= now) {
+      due.add(pending.first());
+      pending.first().clear();
+    }
+    due.forEach(alarm -> alarm.action.run());
+  }
+
+  /** One timer. Its action must be harmless when it finds nothing to do. */
+  final class Alarm implements Comparable<Alarm> {
+    private final long order;
+    private final Runnable action;
+    private long at = NEVER;
+
+    private Alarm(long order, Runnable action) {
+      this.order = order;
+      this.action = action;
+    }
+
+    /** Makes it ring at {@code time}, unless it is set to ring sooner. */
+    void ringBy(long time) {
+      if (time < at) {
+        clear();
+        at = time;
+        pending.add(this);
+      }
+    }
+
+    void clear() {
+      if (at != NEVER) {
+        pending.remove(this);
+        at = NEVER;
+      }
+    }
+
+    @Override
+    public int compareTo(Alarm other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
+    }
+  }
+}

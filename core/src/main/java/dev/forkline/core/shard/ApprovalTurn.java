@@ -1,0 +1,72 @@
+package dev.forkline.core.shard;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** An {@code approval} step. A refusal or a time-out fails it. */
+final class ApprovalTurn implements Turn {
+  private final Run run;
+  private final Entry entry;
+  private final Phase.Approving phase;
+  private @Nullable StepRecord decided;
+
+  ApprovalTurn(Run run, Entry entry, Demand.Approval demand) {
+    this.run = run;
+    long until =
+        demand.timeoutMillis() == 0 ? Alarms.NEVER : entry.turnAt() + demand.timeoutMillis();
+    phase =
+        run.progress().phase() instanceof Phase.Approving logged
+            ? logged
+            : new Phase.Approving(entry.step().id(), demand.message(), entry.turnAt(), until);
+    this.entry = new Entry(entry.context(), entry.step(), phase.since());
+  }
+
+  /** Takes a person's word, unless it is about another step or comes too late. */
+  boolean decide(String step, boolean approved, String by, String comment) {
+    if (!step.equals(phase.step()) || entry.context().now() >= phase.until()) {
+      return false;
+    }
+    Json output =
+        Json.of(
+            JsonNodeFactory.instance
+                .objectNode()
+                .put("approved", approved)
+                .put("by", by)
+                .put("at", Instant.ofEpochMilli(entry.context().now()).toString())
+                .put("comment", comment));
+    decided =
+        approved
+            ? entry.completed(null, output, entry.timing())
+            : entry.of(
+                StepRecord.Result.FAILED,
+                null,
+                output,
+                "refused by " + by,
+                null,
+                null,
+                entry.timing());
+    run.wake();
+    return true;
+  }
+
+  @Override
+  public Verdict poll() {
+    if (decided == null && run.prefix().submission().dryRun()) {
+      // A dry run sends nothing, so it goes on to show the write that the approval guards.
+      decide(phase.step(), true, "dry-run", "");
+    }
+    if (decided != null) {
+      return new Verdict.Confirmed(decided);
+    }
+    if (entry.context().now() >= phase.until()) {
+      return new Verdict.Confirmed(entry.failed(null, "nobody approved in time", entry.timing()));
+    }
+    run.wakeAt(phase.until());
+    return new Verdict.Pending(phase);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import org.jspecify.annotations.Nullable;
+
+/** One try at a read, on one worker. */
+final class Attempt {
+  /** Why it was made. */
+  enum Kind {
+    CONFIRMED,
+    GUESS,
+    HEDGE,
+    ADOPTED
+  }
+
+  final CallId id;
+  final WorkerId worker;
+  final Call call;
+  final Kind kind;
+  final boolean guessed;
+
+  /** No later than the moment at which the worker really sent it. */
+  final long sentAt;
+
+  final Gate.@Nullable Permit permit;
+  long repliedAt;
+  long tookMillis;
+
+  /** Its worker is out of touch. A result may still come, but nobody waits for it. */
+  boolean lost;
+
+  Attempt(
+      CallId id,
+      WorkerId worker,
+      Call call,
+      Kind kind,
+      boolean guessed,
+      long sentAt,
+      Gate.@Nullable Permit permit) {
+    this.id = id;
+    this.worker = worker;
+    this.call = call;
+    this.kind = kind;
+    this.guessed = guessed;
+    this.sentAt = sentAt;
+    this.permit = permit;
+  }
+
+  /** Tells the gate whether speculating paid. */
+  void settle(boolean needed, long now) {
+    if (permit != null && (kind == Kind.GUESS || kind == Kind.HEDGE)) {
+      permit.settle(needed && kind == Kind.GUESS, now);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's reads that are open at workers, and the way to each for a worker's reports. */
+final class Attempts {
+  private static final long FORGET_EVERY_MILLIS = 500;
+
+  private record Open(Attempt attempt, Lease lease) {}
+
+  private final Context context;
+  private final Map<CallId, Open> open = new LinkedHashMap<>();
+  private final Map<WorkerId, List<CallId>> toForget = new LinkedHashMap<>();
+  private final Alarms.Alarm forgetting;
+  private boolean adopting;
+
+  Attempts(Context context) {
+    this.context = context;
+    forgetting = context.alarms.make(this::sendForgets);
+  }
+
+  /** While a new leader waits to hear what the workers hold, it starts no read. */
+  boolean isAdopting() {
+    return adopting;
+  }
+
+  void setAdopting(boolean adopting) {
+    this.adopting = adopting;
+  }
+
+  void track(Attempt attempt, Tool tool) {
+    var lease = new Lease(context, requireNonNull(attempt.permit), () -> onExpired(attempt));
+    lease.expireAfter(attempt.sentAt, tool);
+    open.put(attempt.id, new Open(attempt, lease));
+  }
+
+  void onEnded(CallId id, Outcome outcome, long tookMillis) {
+    Attempt attempt = close(id, outcome, tookMillis);
+    if (attempt != null) {
+      attempt.call.onEnded(attempt, outcome);
+    }
+  }
+
+  /** Some leader, maybe a deposed one, told the worker to drop it. */
+  void onDropped(CallId id, Outcome outcome, long tookMillis) {
+    Attempt attempt = close(id, outcome, tookMillis);
+    if (attempt != null) {
+      attempt.call.onEnded(attempt, new Outcome.NotSent());
+    }
+  }
+
+  private void onExpired(Attempt attempt) {
+    onDropped(attempt.id, new Outcome.NotSent(), 0);
+  }
+
+  private @Nullable Attempt close(CallId id, Outcome outcome, long tookMillis) {
+    Open ended = open.remove(id);
+    if (ended == null) {
+      return null;
+    }
+    ended.lease().end(outcome, tookMillis);
+    ended.attempt().repliedAt = context.now();
+    ended.attempt().tookMillis = tookMillis;
+    return ended.attempt();
+  }
+
+  void onLost(WorkerId worker) {
+    for (Open each : open.values()) {
+      if (each.attempt().worker.equals(worker)) {
+        each.attempt().call.onLost(each.attempt());
+      }
+    }
+  }
+
+  /** Cancels a read or drops its result, in one message a worker with all the others. */
+  void forget(WorkerId worker, CallId id) {
+    toForget.computeIfAbsent(worker, _ -> new ArrayList<>()).add(id);
+    forgetting.ringBy(context.now() + FORGET_EVERY_MILLIS);
+  }
+
+  private void sendForgets() {
+    toForget.forEach((worker, calls) -> context.send(worker, new ToWorker.Forget(calls)));
+    toForget.clear();
+  }
+
+  void resign() {
+    open.values().forEach(each -> each.lease().end(null, 0));
+  }
+
+  int count() {
+    return open.size();
+  }
+}

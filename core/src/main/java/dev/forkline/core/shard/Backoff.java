@@ -1,0 +1,28 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.state.CallId;
+
+/** How long to pause before a retry. */
+final class Backoff {
+  /** When to look again for a worker, or at an operator's hold. */
+  static final long RECHECK_MILLIS = 200;
+
+  private static final long FIRST_MILLIS = 100;
+  private static final long LONGEST_MILLIS = 10_000;
+
+  private Backoff() {}
+
+  /**
+   * When to retry after the given number of failures, or {@link Alarms#NEVER} if that would be
+   * after {@code until}. The failed call's name spreads out calls that failed together.
+   */
+  static long retryAt(CallId failed, int failures, long retryAfterMillis, long now, long until) {
+    if (now >= until || retryAfterMillis > until - now) {
+      return Alarms.NEVER;
+    }
+    long ceiling = Math.min(LONGEST_MILLIS, FIRST_MILLIS << Math.min(failures, 10));
+    long spread = ((failed.number() + failed.shard()) * 0x9E3779B97F4A7C15L) >>> 33;
+    long pause = ceiling / 2 + spread % (ceiling / 2);
+    return Math.min(until, now + Math.max(pause, retryAfterMillis));
+  }
+}

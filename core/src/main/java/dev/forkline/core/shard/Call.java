@@ -1,0 +1,273 @@
+package dev.forkline.core.shard;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts at one version of a read, and the real result of the first that ends it. */
+final class Call implements Outlook.Call {
+  private final Reads reads;
+  private final Context context;
+  private final Step step;
+  private final Tool tool;
+  private final Version version;
+
+  /** Open attempts, and finished ones whose worker holds a result. */
+  private final List<Attempt> attempts = new ArrayList<>(1);
+
+  private Context.@Nullable Ticket ticket;
+  private @Nullable Attempt winner;
+  private @Nullable Json output;
+  private @Nullable JsonNode view;
+  private @Nullable String error;
+  private int tries;
+  private int failures;
+  private long retryAt;
+
+  /** The end of the pause that the tool itself asked for. */
+  private long allowedAt;
+
+  private long retryUntil = Alarms.NEVER;
+  private long freshFrom = Long.MIN_VALUE;
+  private boolean inTurn;
+  private boolean retired;
+
+  Call(Reads reads, Context context, Step step, Tool tool, Version version) {
+    this.reads = reads;
+    this.context = context;
+    this.step = step;
+    this.tool = tool;
+    this.version = version;
+  }
+
+  /** Its step's turn has come: only attempts sent from {@code freshFrom} on can count. */
+  void takeTurn(long freshFrom) {
+    if (!inTurn) {
+      inTurn = true;
+      this.freshFrom = freshFrom;
+      retryAt = allowedAt;
+      if (winner != null && winner.sentAt < freshFrom) {
+        winner = null;
+        output = null;
+        view = null;
+        error = null;
+      }
+    }
+    require();
+  }
+
+  /** Makes sure that a confirmed attempt is open, queued or due. */
+  void require() {
+    if (retired || winner != null || open() > 0 || !reads.maySend(version)) {
+      return;
+    }
+    if (context.now() < retryAt) {
+      reads.wakeAt(retryAt);
+      return;
+    }
+    if (ticket == null) {
+      ticket = context.queue(reads.target(tool, version), reads.startedAt(), this::require);
+    }
+    if (ticket.isGranted()) {
+      Gate.Permit permit = ticket.use();
+      ticket = null;
+      if (!send(Attempt.Kind.CONFIRMED, false, permit)) {
+        retryAt = context.now() + Backoff.RECHECK_MILLIS;
+        reads.wakeAt(retryAt);
+      }
+    }
+  }
+
+  /**
+   * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
+   */
+  void speculate(Gate.Bid bid, boolean guessed) {
+    boolean useful = winner == null && ticket == null && open() == (bid.hedge() ? 1 : 0);
+    if (!useful || failures > 0 || !reads.maySend(version)) {
+      return;
+    }
+    Gate.Permit permit =
+        context.node.gate().speculative(reads.target(tool, version), bid, context.now());
+    if (permit != null
+        && !send(bid.hedge() ? Attempt.Kind.HEDGE : Attempt.Kind.GUESS, guessed, permit)) {
+      permit.settle(false, context.now());
+    }
+  }
+
+  private boolean send(Attempt.Kind kind, boolean guessed, Gate.Permit permit) {
+    WorkerId worker = context.node.workers().pick();
+    if (worker == null) {
+      permit.end(new Outcome.NotSent(), 0, context.now());
+      return false;
+    }
+    var attempt =
+        new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
+    add(attempt);
+    reads.dispatch(attempt, step, tool);
+    return true;
+  }
+
+  /** Counts an attempt as this call's. */
+  void add(Attempt attempt) {
+    attempts.add(attempt);
+    tries++;
+    leaveQueue();
+  }
+
+  void onEnded(Attempt attempt, Outcome outcome) {
+    if (retired || winner != null) {
+      return;
+    }
+    if (attempt.sentAt >= freshFrom) {
+      switch (outcome) {
+        case Outcome.Succeeded(Json real, _) -> win(attempt, real, null);
+        case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
+        case Outcome.NotApplied(String reason, long pause, _) -> retry(attempt, reason, pause);
+        case Outcome.Unknown(String reason, long pause) -> retry(attempt, reason, pause);
+        case Outcome.NotSent() -> retryAt = context.now() + 1;
+      }
+    }
+    if (winner == null) {
+      attempts.remove(attempt);
+      attempt.settle(false, context.now());
+      reads.forget(attempt);
+    }
+    reads.wake();
+  }
+
+  private void win(Attempt attempt, @Nullable Json real, @Nullable String failure) {
+    winner = attempt;
+    output = real;
+    error = failure;
+    leaveQueue();
+  }
+
+  private void retry(Attempt failed, String reason, long retryAfterMillis) {
+    long now = context.now();
+    failures++;
+    // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
+    boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && open() == 0;
+    if (counts && retryUntil == Alarms.NEVER) {
+      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + tool.retryForMillis();
+    }
+    allowedAt = now + Math.min(retryAfterMillis, tool.retryForMillis());
+    if (inTurn && !counts) {
+      retryAt = allowedAt;
+      return;
+    }
+    retryAt = Backoff.retryAt(failed.id, failures, retryAfterMillis, now, retryUntil);
+    if (retryAt == Alarms.NEVER) {
+      win(failed, null, reason + " (gave up after " + tries + " attempts)");
+    }
+  }
+
+  void onLost(Attempt attempt) {
+    attempt.lost = true;
+    if (!retired) {
+      reads.wake();
+    }
+  }
+
+  /** Its step is confirmed, on this call or on others. Returns the attempts to forget. */
+  List<Attempt> retire(boolean used) {
+    retired = true;
+    leaveQueue();
+    // If a hedge won, the guess beside it was still needed: only one of the two is waste.
+    for (Attempt attempt : attempts) {
+      attempt.settle(used && attempt.sentAt >= freshFrom, context.now());
+    }
+    return attempts;
+  }
+
+  private void leaveQueue() {
+    if (ticket != null) {
+      ticket.giveUp();
+      ticket = null;
+    }
+  }
+
+  boolean isWinner(Attempt attempt) {
+    return attempt.equals(winner);
+  }
+
+  @Override
+  public Version version() {
+    return version;
+  }
+
+  @Override
+  public int open() {
+    int open = 0;
+    for (Attempt attempt : attempts) {
+      if (isAwaited(attempt)) {
+        open++;
+      }
+    }
+    return open;
+  }
+
+  private boolean isAwaited(Attempt attempt) {
+    return attempt.repliedAt == 0 && !attempt.lost && attempt.sentAt >= freshFrom;
+  }
+
+  @Override
+  public long sentAt() {
+    if (winner != null) {
+      return winner.sentAt;
+    }
+    for (Attempt attempt : attempts) {
+      if (isAwaited(attempt)) {
+        return attempt.sentAt;
+      }
+    }
+    return context.now();
+  }
+
+  long repliedAt() {
+    return winner == null ? 0 : winner.repliedAt;
+  }
+
+  @Override
+  public long tookMillis() {
+    return winner == null ? 0 : winner.tookMillis;
+  }
+
+  int tries() {
+    return tries;
+  }
+
+  boolean wasGuessed() {
+    return winner != null && winner.guessed;
+  }
+
+  @Override
+  public @Nullable Json output() {
+    return output;
+  }
+
+  @Override
+  public @Nullable JsonNode view() {
+    if (view == null && output != null) {
+      view = step.view(output);
+    }
+    return view;
+  }
+
+  @Nullable String error() {
+    return error;
+  }
+
+  @Override
+  public boolean hasFailed() {
+    return error != null;
+  }
+}

@@ -1,0 +1,127 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.WorkerId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What every part of one leader shares: its node, its journal, the time, and its effects. */
+final class Context {
+  final Seat seat;
+  final Store store;
+  final Surroundings node;
+  final Journal journal = new Journal();
+  final Alarms alarms = new Alarms();
+
+  private final Deque<Runnable> chores = new ArrayDeque<>();
+  private final Map<Long, Runnable> tickets = new HashMap<>();
+  private List<Effect> effects = new ArrayList<>();
+  private long now;
+  private long numbers;
+
+  Context(Seat seat, Store store, Surroundings node, long now) {
+    this.seat = seat;
+    this.store = store;
+    this.node = node;
+    this.now = now;
+  }
+
+  long now() {
+    return now;
+  }
+
+  void advanceTo(long time) {
+    now = Math.max(now, time);
+  }
+
+  CallId nextCall() {
+    return new CallId(seat.shard(), seat.term(), numbers++);
+  }
+
+  /** A name that no leader of this shard has given before. */
+  String nextName() {
+    return Long.toString(now, 36) + "-" + seat.term() + "-" + numbers++;
+  }
+
+  void emit(Effect effect) {
+    effects.add(effect);
+  }
+
+  void send(WorkerId worker, ToWorker message) {
+    emit(new Effect.Send(worker, message));
+  }
+
+  /** Tells a shard something about a key, once the facts that it rests on are committed. */
+  void tell(int shard, KeyMessage message) {
+    journal.then(() -> emit(new Effect.Tell(shard, message)));
+  }
+
+  void tellKeyShard(KeyMessage message) {
+    tell(message.key().shard(seat.shards()), message);
+  }
+
+  /** Runs a chore before this event is over, but not inside the code that asks for it. */
+  void soon(Runnable chore) {
+    chores.add(chore);
+  }
+
+  void runChores() {
+    for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
+      chore.run();
+    }
+  }
+
+  List<Effect> takeEffects() {
+    List<Effect> taken = effects;
+    effects = new ArrayList<>();
+    return taken;
+  }
+
+  /** Queues for a confirmed call. If the permit is not granted at once, {@code onGrant} follows. */
+  Ticket queue(Gate.Target target, long workflowStartedAt, Runnable onGrant) {
+    long number = numbers++;
+    Runnable wake = () -> node.post().accept(new Event.Admitted(number));
+    tickets.put(number, onGrant);
+    return new Ticket(number, node.gate().confirmed(target, workflowStartedAt, wake, now));
+  }
+
+  void admitted(long ticket) {
+    Runnable onGrant = tickets.get(ticket);
+    if (onGrant != null) {
+      onGrant.run();
+    }
+  }
+
+  /** A place in the gate's queue, until it is used or given up. */
+  final class Ticket {
+    private final long number;
+    private final Gate.Permit permit;
+
+    private Ticket(long number, Gate.Permit permit) {
+      this.number = number;
+      this.permit = permit;
+    }
+
+    boolean isGranted() {
+      return permit.isGranted();
+    }
+
+    Gate.Permit use() {
+      tickets.remove(number);
+      return permit;
+    }
+
+    void giveUp() {
+      use().end(new Outcome.NotSent(), 0, now);
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
+final class Delivery {
+  /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
+  private static final long SEND_WITHIN_MILLIS = 4000;
+
+  private final Context context;
+  private final Write.Order order;
+  private final Tool tool;
+  private final Runnable onForgotten;
+  private final Alarms.Alarm alarm;
+  private final Senders senders;
+  private Write.State state;
+  private Runnable onChange = () -> {};
+  private Context.@Nullable Ticket ticket;
+  private int lateAttempts;
+  private long reportAt;
+  private boolean held;
+  private boolean recorded;
+  private boolean forgotten;
+
+  Delivery(Context context, Write write, Runnable onForgotten) {
+    this.context = context;
+    this.onForgotten = onForgotten;
+    order = write.order();
+    state = write.state();
+    tool = Tool.of(order.tool());
+    alarm = context.alarms.make(this::proceed);
+    senders = new Senders(context, order.id(), tool, this::wake);
+    state.senders().forEach(attempt -> senders.inherit(attempt, target()));
+    wake();
+  }
+
+  Write.Order order() {
+    return order;
+  }
+
+  Write.State state() {
+    return state;
+  }
+
+  boolean isHeld() {
+    return held;
+  }
+
+  @Nullable Doubt doubt() {
+    return state.stage() instanceof Write.Stage.InDoubt(String reason)
+        ? new Doubt(order.id(), state.attempts(), state.senders().isEmpty(), reason)
+        : null;
+  }
+
+  void onChange(Runnable listener) {
+    onChange = listener;
+  }
+
+  void onOutcome(CallId call, Outcome outcome, long tookMillis) {
+    senders.onEnded(call, outcome, tookMillis);
+    lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
+    change(machine -> machine.onOutcome(call, outcome, context.now()));
+  }
+
+  Senders senders() {
+    return senders;
+  }
+
+  void halt() {
+    change(machine -> machine.halt(context.now()));
+  }
+
+  void detach() {
+    onChange = () -> {};
+    change(machine -> machine.detach(context.now()));
+  }
+
+  void resolve(Request.Resolve resolve) {
+    change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
+  }
+
+  void onRecorded() {
+    recorded = true;
+    wake();
+  }
+
+  private void change(Consumer<WriteMachine> move) {
+    var machine = new WriteMachine(tool, state);
+    move.accept(machine);
+    if (!machine.state(state.revision()).equals(state)) {
+      state = machine.state(state.revision() + 1);
+      log();
+      reportAt = 0;
+      onChange.run();
+      wake();
+    }
+  }
+
+  void log() {
+    long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
+    var fact = new Fact.WriteChanged(new Write(order, state));
+    context.journal.record(order.id(), fact, order.args().size() + order.tool().size() + output);
+  }
+
+  private void wake() {
+    context.soon(this::proceed);
+  }
+
+  private void proceed() {
+    if (forgotten) {
+      return;
+    }
+    alarm.clear();
+    if (!WriteMachine.isSettled(state.stage())) {
+      checkOnSenders();
+      change(machine -> machine.review(context.now()));
+    }
+    if (state.stage() instanceof Write.Stage.Due(long at, _)) {
+      releaseFrom(at);
+    } else {
+      leaveQueue();
+    }
+    if (order.sharedKey() != null && context.now() >= reportAt) {
+      reportToKeyShard();
+    }
+    if (isSpent()) {
+      forget();
+    } else if (order.sharedKey() != null) {
+      alarm.ringBy(reportAt);
+    }
+  }
+
+  private void checkOnSenders() {
+    for (Write.Attempt sender : state.senders()) {
+      switch (senders.check(sender, alarm)) {
+        case ANSWERING -> {}
+        case STOPPED -> {
+          String reason = "worker " + sender.worker().name() + " died with the write in hand";
+          var unknown = new Outcome.Unknown(reason, 0);
+          change(machine -> machine.onOutcome(sender.call(), unknown, context.now()));
+        }
+        case SILENT -> {
+          if (state.stage() instanceof Write.Stage.Released r && r.attempt().equals(sender)) {
+            change(machine -> machine.onSilence(context.now()));
+          }
+        }
+      }
+    }
+  }
+
+  private void releaseFrom(long at) {
+    boolean wasHeld = held;
+    WorkflowKey workflow = order.id().workflow();
+    held = context.node.catalog().holds(workflow.namespace(), order.runbook(), tool.name());
+    if (held != wasHeld) {
+      onChange.run();
+    }
+    if (held || context.now() < at) {
+      leaveQueue();
+      alarm.ringBy(held ? context.now() + Backoff.RECHECK_MILLIS : at);
+      return;
+    }
+    if (ticket == null) {
+      ticket = context.queue(target(), order.workflowStartedAt(), this::wake);
+    }
+    if (!ticket.isGranted()) {
+      return;
+    }
+    WorkerId worker = context.node.workers().pick();
+    if (worker == null) {
+      leaveQueue();
+      alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+      return;
+    }
+    Gate.Permit permit = ticket.use();
+    ticket = null;
+    release(worker, permit);
+  }
+
+  private void release(WorkerId worker, Gate.Permit permit) {
+    long now = context.now();
+    long patience = SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+    long within = Math.min(patience, new WriteMachine(tool, state).lastSafeAt() - now);
+    // The reading is an old one, so the deadline can only fall earlier than intended.
+    long deadline = context.node.workers().clockMillis(worker) + within;
+    var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
+    change(machine -> machine.release(attempt, now));
+    senders.expect(attempt, permit);
+    WriteId id = order.id();
+    var call =
+        new ToolCall(
+            attempt.call(),
+            id.workflow(),
+            id.step(),
+            order.tool(),
+            order.args(),
+            false,
+            order.idempotencyKey(),
+            order.traceParent());
+    // The one place where a write leaves: after its intent, and so every earlier step, is durable.
+    context.journal.then(
+        () -> {
+          context.send(worker, new ToWorker.Release(call, id, deadline));
+          senders.onDispatched(attempt.call());
+        });
+  }
+
+  void reportToKeyShard() {
+    KeyId key = requireNonNull(order.sharedKey());
+    reportAt = context.now() + 2 * KeyClaim.REPEAT_MILLIS;
+    context.tellKeyShard(
+        switch (state.stage()) {
+          case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
+              new KeyMessage.Unsettled(key, order.id(), state.revision(), doubt());
+          case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
+              new KeyMessage.Settled(key, order.id(), null);
+          case Write.Stage.Applied(Json output, var error, _, long at) ->
+              new KeyMessage.Settled(
+                  key,
+                  order.id(),
+                  new SharedKey.Receipt(order.args(), output, error, state.resolved(), at));
+        });
+  }
+
+  /** Whether neither a step nor a shared key depends on it any more. */
+  private boolean isSpent() {
+    return state.detached()
+        && switch (state.stage()) {
+          case Write.Stage.Due _, Write.Stage.Released _ -> false;
+          case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
+          case Write.Stage.InDoubt _ -> order.sharedKey() == null;
+          case Write.Stage.Applied _ -> order.sharedKey() == null || recorded;
+        };
+  }
+
+  private void forget() {
+    forgotten = true;
+    alarm.clear();
+    context.journal.record(order.id(), new Fact.WriteForgotten(order.id()), 0);
+    onForgotten.run();
+  }
+
+  void resign() {
+    leaveQueue();
+    senders.resign();
+  }
+
+  private void leaveQueue() {
+    if (ticket != null) {
+      ticket.giveUp();
+      ticket = null;
+    }
+  }
+
+  private Gate.Target target() {
+    return new Gate.Target(order.id().workflow().namespace(), order.runbook(), tool, order.args());
+  }
+}

@@ -1,0 +1,169 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WriteId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards the shared keys that hash to this shard. A key is granted to one write, and stays with it
+ * until the holder's own shard says how it ended: no time-out ever takes a key away.
+ */
+final class KeyGuard {
+  private static final long WAITER_SILENCE_MILLIS = 5 * KeyClaim.REPEAT_MILLIS;
+
+  private record Waiter(KeyMessage.Claim claim, long heardAt) {}
+
+  private final Context context;
+
+  /** Open keys, and those whose last change is not committed yet. */
+  private final Map<KeyId, Slot> slots = new HashMap<>();
+
+  KeyGuard(Context context) {
+    this.context = context;
+    context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
+  }
+
+  void onClaim(KeyMessage.Claim claim) {
+    Slot slot = slot(claim.key());
+    slot.claim(claim);
+    slot.dropIfSettled();
+  }
+
+  void onUnsettled(KeyMessage.Unsettled news) {
+    Slot slot = slots.get(news.key());
+    if (slot != null && slot.isOpenFor(news.holder())) {
+      slot.hear(news);
+    }
+  }
+
+  void onSettled(KeyMessage.Settled settled) {
+    Slot slot = slots.get(settled.key());
+    if (slot != null && slot.isOpenFor(settled.holder())) {
+      slot.settle(settled.receipt());
+    }
+    if (settled.receipt() != null) {
+      tell(settled.holder(), new KeyMessage.Recorded(settled.key(), settled.holder()));
+    }
+  }
+
+  int count() {
+    return slots.size();
+  }
+
+  private Slot slot(KeyId id) {
+    return slots.computeIfAbsent(id, Slot::new);
+  }
+
+  private void tell(WriteId write, KeyMessage message) {
+    context.tell(write.workflow().shard(context.seat.shards()), message);
+  }
+
+  /** One key. Who waits for it is not logged, since they keep asking. */
+  private final class Slot {
+    private final KeyId id;
+    private final Map<WriteId, Waiter> waiters = new LinkedHashMap<>();
+    private final Alarms.Alarm alarm = context.alarms.make(this::askHolder);
+    private @Nullable SharedKey key;
+    private KeyMessage.@Nullable Unsettled news;
+    private int changes;
+
+    Slot(KeyId id) {
+      this.id = id;
+      key = context.store.key(id);
+    }
+
+    boolean isOpenFor(WriteId holder) {
+      return key != null && key.receipt() == null && key.holder().equals(holder);
+    }
+
+    void claim(KeyMessage.Claim claim) {
+      WriteId claimant = claim.claimant();
+      if (key == null || context.now() >= key.expiresAt()) {
+        change(new SharedKey(id, claimant, claim.windowMillis(), null));
+        askHolder();
+      } else if (key.receipt() != null) {
+        tell(claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
+      } else if (!key.holder().equals(claimant)) {
+        waiters.put(claimant, new Waiter(claim, context.now()));
+        tellTaken(claimant);
+      }
+    }
+
+    void askHolder() {
+      if (key != null && key.receipt() == null) {
+        tell(key.holder(), new KeyMessage.Granted(id, key.holder()));
+        waiters.values().removeIf(w -> context.now() - w.heardAt() > WAITER_SILENCE_MILLIS);
+        alarm.ringBy(context.now() + KeyClaim.REPEAT_MILLIS);
+      }
+    }
+
+    void hear(KeyMessage.Unsettled latest) {
+      if (news == null || latest.revision() > news.revision()) {
+        boolean changed = !Objects.equals(latest.doubt(), news == null ? null : news.doubt());
+        news = latest;
+        if (changed) {
+          waiters.keySet().forEach(this::tellTaken);
+        }
+      }
+    }
+
+    private void tellTaken(WriteId claimant) {
+      if (news != null) {
+        tell(claimant, new KeyMessage.Taken(id, claimant, news.doubt()));
+      }
+    }
+
+    void settle(SharedKey.@Nullable Receipt receipt) {
+      SharedKey open = requireNonNull(key);
+      change(
+          receipt == null ? null : new SharedKey(id, open.holder(), open.windowMillis(), receipt));
+      alarm.clear();
+      List<Waiter> waiting = List.copyOf(waiters.values());
+      waiters.clear();
+      for (Waiter waiter : waiting) {
+        WriteId claimant = waiter.claim().claimant();
+        if (receipt == null) {
+          claim(waiter.claim());
+        } else {
+          // They asked while it was open, so they share it however short the window is.
+          tell(claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));
+        }
+      }
+      dropIfSettled();
+    }
+
+    private void change(@Nullable SharedKey changed) {
+      key = changed;
+      news = null;
+      changes++;
+      SharedKey.Receipt receipt = changed == null ? null : changed.receipt();
+      context.journal.record(
+          id,
+          changed == null ? new Fact.KeyFreed(id) : new Fact.KeyChanged(changed),
+          receipt == null ? 0 : receipt.args().size() + receipt.output().size());
+    }
+
+    /** Leaves the key to the store, once the store has it. */
+    void dropIfSettled() {
+      if (key == null || key.receipt() != null) {
+        int seen = changes;
+        context.journal.eventually(
+            () -> {
+              if (changes == seen) {
+                slots.remove(id, this);
+              }
+            });
+      }
+    }
+  }
+}

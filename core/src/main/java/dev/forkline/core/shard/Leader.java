@@ -1,0 +1,140 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.WorkerId;
+import java.util.List;
+
+/**
+ * The leader of one shard for one term. It is pure: the same events give the same effects.
+ *
+ * <p>To follow a workflow: {@link Requests} starts a {@link Run}. The run takes its steps in order,
+ * each as a {@link Turn}. {@link ReadTurn} holds the commit rule for reads; {@link WriteMachine},
+ * the rules for writes. The {@link Journal} holds back whatever the outside could see until the
+ * facts under it are committed.
+ */
+public final class Leader {
+  private final Context context;
+  private final Attempts attempts;
+  private final Writes writes;
+  private final KeyGuard keys;
+  private final Watchers watchers;
+  private final Runs runs;
+  private final Adoption adoption;
+  private final Requests requests;
+  private boolean untouched = true;
+
+  /** Takes over a shard. The store must hold the whole log of every earlier term. */
+  public Leader(Seat seat, Store store, Surroundings node, long now) {
+    context = new Context(seat, store, node, now);
+    attempts = new Attempts(context);
+    writes = new Writes(context);
+    keys = new KeyGuard(context);
+    watchers = new Watchers(context);
+    runs = new Runs(new Services(context, attempts, writes, watchers));
+    adoption = new Adoption(context, attempts, runs);
+    requests = new Requests(context, runs, writes, watchers);
+    context.runChores();
+  }
+
+  /** Handles one event. An exception is a bug, and the node must stop. */
+  public List<Effect> on(Event event, long now) {
+    context.advanceTo(now);
+    if (untouched) {
+      untouched = false;
+      adoption.begin();
+    }
+    switch (event) {
+      case Event.Asked(long id, var request) -> requests.handle(id, request);
+      case Event.Committed() -> context.journal.committed();
+      case Event.TimePassed() -> context.alarms.ring(context.now());
+      case Event.Reported(var worker, var message) -> onReport(worker, message);
+      case Event.Told(var message) -> onKeyMessage(message);
+      case Event.Admitted(long ticket) -> context.admitted(ticket);
+      case Event.WorkerLost(var worker) -> {
+        attempts.onLost(worker);
+        writes.onLost(worker);
+        adoption.expectNothingFrom(worker);
+      }
+    }
+    context.runChores();
+    context.journal.boundary();
+    return context.takeEffects();
+  }
+
+  private void onReport(WorkerId worker, FromWorker message) {
+    switch (message) {
+      case FromWorker.ReadEnded(var call, var outcome, long took) ->
+          attempts.onEnded(call, outcome, took);
+      case FromWorker.ReadDropped(var call, var outcome, long took) ->
+          attempts.onDropped(call, outcome, took);
+      case FromWorker.WriteEnded ended -> writes.onEnded(worker, ended);
+      case FromWorker.WriteOpen open -> writes.onOpen(open);
+      case FromWorker.Holding holding -> adoption.onHolding(worker, holding);
+    }
+  }
+
+  private void onKeyMessage(KeyMessage message) {
+    switch (message) {
+      case KeyMessage.Claim claim -> keys.onClaim(claim);
+      case KeyMessage.Unsettled unsettled -> keys.onUnsettled(unsettled);
+      case KeyMessage.Settled settled -> keys.onSettled(settled);
+      case KeyMessage.Granted granted -> onGranted(granted);
+      case KeyMessage.Recorded recorded -> writes.onRecorded(recorded.holder());
+      case KeyMessage.Taken taken -> runs.claimOf(taken.claimant()).ifPresent(c -> c.on(taken));
+      case KeyMessage.Shared shared -> runs.claimOf(shared.claimant()).ifPresent(c -> c.on(shared));
+    }
+  }
+
+  private void onGranted(KeyMessage.Granted granted) {
+    Delivery delivery = writes.get(granted.holder());
+    if (delivery != null) {
+      delivery.reportToKeyShard();
+      return;
+    }
+    // A step never claims again once it has moved on, so a grant that finds neither a write nor a
+    // claim will never be used. If that write was applied, its receipt is already recorded.
+    runs.claimOf(granted.holder())
+        .ifPresentOrElse(
+            KeyClaim::onGranted,
+            () ->
+                context.tellKeyShard(
+                    new KeyMessage.Settled(granted.key(), granted.holder(), null)));
+  }
+
+  /** When {@link Event.TimePassed} is next due. */
+  public long nextWakeAt() {
+    return untouched ? context.now() : context.alarms.nextAt();
+  }
+
+  /** How soon to call {@link #cut}. */
+  public Urgency urgency() {
+    return context.journal.urgency();
+  }
+
+  /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
+  public Batch cut() {
+    return context.journal.cut();
+  }
+
+  /** Gives back all that this leader holds of its node. It takes no event afterwards. */
+  public void resign(long now) {
+    context.advanceTo(now);
+    attempts.resign();
+    writes.resign();
+    runs.resign();
+  }
+
+  /** Counts what it holds. */
+  public Census census() {
+    return new Census(
+        runs.count(),
+        runs.calls(),
+        attempts.count(),
+        writes.count(),
+        keys.count(),
+        watchers.count());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's hold on its tool. It lasts until the reply or the time-out, even when the call is
+ * no longer wanted or its worker is gone, because the tool may still be working on it.
+ */
+final class Lease {
+  /** Lets the worker's own report of a time-out arrive first. */
+  private static final long REPORT_GRACE_MILLIS = 2000;
+
+  private final Context context;
+  private final Gate.Permit permit;
+  private final Alarms.Alarm expiry;
+  private boolean ended;
+
+  Lease(Context context, Gate.Permit permit, Runnable onExpiry) {
+    this.context = context;
+    this.permit = permit;
+    expiry =
+        context.alarms.make(
+            () -> {
+              if (!ended) {
+                end(new Outcome.Unknown("no report from its worker", 0), 0);
+                onExpiry.run();
+              }
+            });
+  }
+
+  void expireAfter(long sentAt, Tool tool) {
+    expiry.ringBy(sentAt + tool.timeoutMillis() + REPORT_GRACE_MILLIS);
+  }
+
+  void end(@Nullable Outcome outcome, long tookMillis) {
+    if (!ended) {
+      ended = true;
+      expiry.clear();
+      permit.end(outcome, tookMillis, context.now());
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A workflow's confirmed steps, and what follows from them. It holds real values only. */
+final class Prefix {
+  private final Context context;
+  private final Submission submission;
+  private final Program program;
+  private final Runbook runbook;
+
+  /** The confirmed writes, waits and approvals that were not skipped. */
+  private final List<Step> barriers = new ArrayList<>(0);
+
+  private Scope scope;
+  private int length;
+  private long bytes;
+
+  Prefix(Context context, Submission submission, Program program, List<StepRecord> committed) {
+    this.context = context;
+    this.submission = submission;
+    this.program = program;
+    runbook = Runbook.of(program.runbook());
+    scope =
+        Scope.start(
+            runbook,
+            submission.key().id(),
+            submission.startedAt(),
+            runbook.checkInput(submission.input()));
+    committed.forEach(step -> extend(step, null));
+  }
+
+  /** Adds the next step. {@code view} saves cutting its output down a second time. */
+  void extend(StepRecord record, @Nullable JsonNode view) {
+    Step step = next();
+    Json output = record.output();
+    if (record.result() != StepRecord.Result.COMPLETED || output == null) {
+      scope = scope.with(length, NullNode.getInstance());
+    } else {
+      scope = scope.with(length, view != null ? view : step.view(output));
+    }
+    if (record.result() != StepRecord.Result.SKIPPED && !isRead(step)) {
+      barriers.add(step);
+    }
+    bytes += record.bytes();
+    length++;
+  }
+
+  /** Names a read, given the barriers that are confirmed so far. */
+  Version version(Step step, Json args, int round) {
+    Tool tool = tool(step);
+    return new Version(
+        submission.key(),
+        submission.nonce(),
+        step.index(),
+        round,
+        tool.digest(),
+        args,
+        after(tool));
+  }
+
+  private int after(Tool read) {
+    if (read.effect() == ToolEffect.LIVE_READ) {
+      return length - 1;
+    }
+    for (Step barrier : barriers.reversed()) {
+      if (barrier.tool() == null || tool(barrier).affects(read.name())) {
+        return barrier.index();
+      }
+    }
+    return -1;
+  }
+
+  boolean isRead(Step step) {
+    return step.tool() != null && tool(step).effect() != ToolEffect.WRITE;
+  }
+
+  Tool tool(Step step) {
+    return tool(requireNonNull(step.tool()));
+  }
+
+  /** The current definition, so that a fixed URL helps at once, unless its effect has changed. */
+  Tool tool(String name) {
+    Tool pinned = Tool.of(requireNonNull(program.tools().get(name)));
+    Tool current = context.node.catalog().tool(submission.key().namespace(), name);
+    return current != null && current.effect() == pinned.effect() ? current : pinned;
+  }
+
+  /** What the serial run would send for this write. */
+  Write.Order order(String step, int item, Tool tool, Invocation invocation) {
+    WorkflowKey key = submission.key();
+    String shared = invocation.sharedKey();
+    return new Write.Order(
+        new WriteId(key, submission.nonce(), step, item),
+        submission.runbook(),
+        tool.source(),
+        invocation.args(),
+        Digests.of(key.toString(), submission.nonce(), step, Integer.toString(item)),
+        shared == null ? null : new KeyId(key.namespace(), tool.name(), Digests.of(shared)),
+        submission.traceParent(),
+        submission.startedAt());
+  }
+
+  Submission submission() {
+    return submission;
+  }
+
+  Runbook runbook() {
+    return runbook;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  int length() {
+    return length;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  boolean isWhole() {
+    return length == runbook.steps().size();
+  }
+
+  /** The step whose turn it is. */
+  Step next() {
+    return runbook.steps().get(length);
+  }
+}

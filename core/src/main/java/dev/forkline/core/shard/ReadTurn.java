@@ -1,0 +1,120 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Poll;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The commit rule for reads.
+ *
+ * <p>The step's arguments come from the confirmed prefix, and with its barrier they name a version.
+ * The step is confirmed only by a real, fresh result of that very version. A call made early on a
+ * right guess has the same name, and so is found here; one made on a wrong guess has another name,
+ * and is never looked at. No guess, fork or cancel takes part in this decision.
+ */
+final class ReadTurn implements Turn {
+  /** Allows for the time between a step's confirmation and its commit. */
+  private static final long FRESHNESS_SLACK_MILLIS = 250;
+
+  private final Run run;
+  private final Entry entry;
+  private final Step step;
+  private final Demand.Calls demand;
+  private int round;
+  private long roundAt;
+
+  ReadTurn(Run run, Entry entry, Demand.Calls demand) {
+    this.run = run;
+    this.entry = entry;
+    this.step = entry.step();
+    this.demand = demand;
+    roundAt = entry.turnAt();
+  }
+
+  @Override
+  public Verdict poll() {
+    if (entry.context().now() < roundAt) {
+      run.wakeAt(roundAt);
+      return Verdict.RUNNING;
+    }
+    long freshFor = run.prefix().tool(step).freshForMillis();
+    long freshFrom = roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS);
+    var calls = new ArrayList<Call>(demand.items().size());
+    for (Invocation item : demand.items()) {
+      Call call = run.reads().call(step, run.prefix().version(step, item.args(), round));
+      call.takeTurn(freshFrom);
+      calls.add(call);
+    }
+    var outputs = new ArrayList<Json>(calls.size());
+    // In list order, so that the failure that counts is the one that the serial run would meet.
+    for (Call call : calls) {
+      if (call.error() != null) {
+        return failed(call.error(), calls);
+      }
+      if (call.output() == null) {
+        return Verdict.RUNNING;
+      }
+      outputs.add(call.output());
+    }
+    if (demand.forEach()
+        && outputs.stream().mapToLong(Json::size).sum() > Limits.MAX_FOR_EACH_BYTES) {
+      return failed("its outputs are over " + Limits.MAX_FOR_EACH_BYTES + " bytes together", calls);
+    }
+    return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  private Verdict onOutput(Json output, List<Call> calls) {
+    Poll poll = step.poll();
+    if (poll != null) {
+      Evaluated done = poll.done(run.prefix().scope(), output);
+      if (done.value() == null) {
+        return failed(requireNonNull(done.error()), calls);
+      }
+      if (!done.value().tree().booleanValue()) {
+        return nextRound(poll, calls);
+      }
+    }
+    return new Verdict.Confirmed(entry.completed(args(), output, timing(calls)), calls);
+  }
+
+  private Verdict nextRound(Poll poll, List<Call> calls) {
+    long next = entry.context().now() + poll.everyMillis();
+    if (next > entry.turnAt() + poll.forMillis()) {
+      return failed("its until condition was still false after " + (round + 1) + " tries", calls);
+    }
+    run.reads().retire(step.index(), calls);
+    round++;
+    roundAt = next;
+    run.wakeAt(next);
+    return Verdict.RUNNING;
+  }
+
+  private Verdict failed(String error, List<Call> calls) {
+    return new Verdict.Confirmed(entry.failed(args(), error, timing(calls)), calls);
+  }
+
+  private Json args() {
+    return demand.forEach()
+        ? Json.array(demand.items().stream().map(Invocation::args).toList())
+        : demand.items().getFirst().args();
+  }
+
+  private StepRecord.Timing timing(List<Call> calls) {
+    if (calls.isEmpty()) {
+      return entry.timing();
+    }
+    Call last = Collections.max(calls, Comparator.comparingLong(Call::repliedAt));
+    return entry.timing(last.sentAt(), last.repliedAt(), round + last.tries(), last.wasGuessed());
+  }
+}

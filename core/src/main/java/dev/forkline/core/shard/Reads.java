@@ -1,0 +1,191 @@
+package dev.forkline.core.shard;
+
+import static dev.forkline.core.Invariants.invariant;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One workflow's reads, by version. A call is kept until its step is confirmed, whichever guess led
+ * to it, so a corrected path finds every call that it shares with a cancelled one.
+ */
+final class Reads {
+  private static final int MAX_DISCARDS_KEPT = 100;
+
+  private final Run run;
+  private final Context context;
+  private final Attempts attempts;
+  private final Prefix prefix;
+  private final Map<Version, Call> calls = new LinkedHashMap<>(4);
+  private final List<Phase.Discarded> discarded = new ArrayList<>(0);
+
+  Reads(Run run, Services services, Prefix prefix) {
+    this.run = run;
+    this.context = services.context();
+    this.attempts = services.attempts();
+    this.prefix = prefix;
+  }
+
+  Call call(Step step, Version version) {
+    return calls.computeIfAbsent(
+        version, _ -> new Call(this, context, step, prefix.tool(step), version));
+  }
+
+  @Nullable Call find(Version version) {
+    return calls.get(version);
+  }
+
+  /** Starts a read ahead of its turn, or hedges one. */
+  void start(Planner.Want want) {
+    Step step = prefix.runbook().steps().get(want.version().step());
+    Gate.Bid bid = want.bid();
+    boolean early = step.index() > prefix.length();
+    ToolEffect effect = prefix.tool(step).effect();
+    invariant(step.index() >= prefix.length(), "a confirmed step needs no call", want.version());
+    invariant(
+        effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
+        "only a plain read starts early",
+        want.version());
+    if (!isCurrent(step, want.version())) {
+      return;
+    }
+    Call call = call(step, want.version());
+    if (want.sure()) {
+      call.require();
+    }
+    if (bid != null && (bid.hedge() || !want.sure())) {
+      call.speculate(bid, !want.sure());
+    }
+  }
+
+  /** A call must use the definition that its name says, and the catalog can change at any time. */
+  private boolean isCurrent(Step step, Version version) {
+    return prefix.tool(step).digest().equals(version.tool());
+  }
+
+  /** A read is sent only after its barrier is committed, whoever asks for it. */
+  boolean maySend(Version version) {
+    return !attempts.isAdopting() && run.awaitCommit(version.after());
+  }
+
+  void dispatch(Attempt attempt, Step step, Tool tool) {
+    Submission submission = prefix.submission();
+    Version version = attempt.call.version();
+    attempts.track(attempt, tool);
+    var call =
+        new ToolCall(
+            attempt.id,
+            submission.key(),
+            step.id(),
+            tool.source(),
+            version.args(),
+            attempt.guessed,
+            null,
+            submission.traceParent());
+    context.send(attempt.worker, new ToWorker.Read(call, version));
+  }
+
+  /** Takes over an earlier leader's read, unless no step could use it. */
+  boolean adopt(WorkerId worker, FromWorker.HeldRead held, long sentAt) {
+    Version version = held.version();
+    if (!version.nonce().equals(prefix.submission().nonce()) || version.step() < prefix.length()) {
+      return false;
+    }
+    Step step = prefix.runbook().steps().get(version.step());
+    Outcome outcome = held.outcome();
+    if (!isCurrent(step, version) || (outcome != null && !(outcome instanceof Outcome.Succeeded))) {
+      return false;
+    }
+    Call call = call(step, version);
+    Tool tool = prefix.tool(step);
+    Gate.Permit permit =
+        outcome == null ? context.node.gate().adopted(target(tool, version), context.now()) : null;
+    var attempt =
+        new Attempt(
+            held.call(), worker, call, Attempt.Kind.ADOPTED, held.speculative(), sentAt, permit);
+    call.add(attempt);
+    if (outcome == null) {
+      attempts.track(attempt, tool);
+    } else {
+      attempt.tookMillis = held.tookMillis();
+      attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());
+      call.onEnded(attempt, outcome);
+    }
+    return true;
+  }
+
+  /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */
+  void retire(int step, List<Call> used) {
+    var spent = new ArrayList<Attempt>();
+    var needed = new HashSet<>(used);
+    for (Iterator<Call> each = calls.values().iterator(); each.hasNext(); ) {
+      Call call = each.next();
+      if (call.version().step() <= step) {
+        each.remove();
+        for (Attempt attempt : call.retire(needed.contains(call))) {
+          spent.add(attempt);
+          boolean wasted = !needed.contains(call) || !call.isWinner(attempt);
+          if (wasted && discarded.size() < MAX_DISCARDS_KEPT) {
+            discarded.add(
+                new Phase.Discarded(call.version().step(), attempt.sentAt, attempt.repliedAt));
+          }
+        }
+      }
+    }
+    if (!spent.isEmpty()) {
+      // Until the step is committed, a new leader may need these results again.
+      context.journal.eventually(() -> spent.forEach(this::forget));
+    }
+  }
+
+  void forget(Attempt attempt) {
+    attempts.forget(attempt.worker, attempt.id);
+  }
+
+  Gate.Target target(Tool tool, Version version) {
+    return new Gate.Target(
+        version.workflow().namespace(), prefix.submission().runbook(), tool, version.args());
+  }
+
+  long startedAt() {
+    return prefix.submission().startedAt();
+  }
+
+  long turnAt() {
+    return run.turnAt();
+  }
+
+  void wake() {
+    run.wake();
+  }
+
+  void wakeAt(long time) {
+    run.wakeAt(time);
+  }
+
+  List<Phase.Discarded> discarded() {
+    return List.copyOf(discarded);
+  }
+
+  int count() {
+    return calls.size();
+  }
+}

@@ -1,0 +1,177 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.InvalidInputException;
+import dev.forkline.runbook.Runbook;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Judges what clients ask for. A request that is not refused is answered with the state. */
+final class Requests {
+  /** How long a sharer's answer waits for a resolution to reach it from the key's holder. */
+  private static final long SHARED_RESOLVE_WAIT_MILLIS = 3000;
+
+  private final Context context;
+  private final Runs runs;
+  private final Writes writes;
+  private final Watchers watchers;
+
+  Requests(Context context, Runs runs, Writes writes, Watchers watchers) {
+    this.context = context;
+    this.runs = runs;
+    this.writes = writes;
+    this.watchers = watchers;
+  }
+
+  void handle(long id, Request request) {
+    WorkflowKey key = request.key();
+    Progress before = runs.progress(key);
+    if (request instanceof Request.Get get) {
+      watchers.watch(id, get, before);
+      return;
+    }
+    Reply other = act(request, before);
+    if (other == null) {
+      watchers.answer(id, key, 0, before == null);
+    } else if (other instanceof Reply.Refused(Reply.Cause cause, _)
+        && cause == Reply.Cause.OVERLOADED) {
+      // "Ask again" promises nothing, so it need not add to the load.
+      context.emit(new Effect.Answer(id, other));
+    } else {
+      watchers.answer(id, () -> other);
+    }
+  }
+
+  private @Nullable Reply act(Request request, @Nullable Progress progress) {
+    Run run = runs.get(request.key());
+    return switch (request) {
+      case Request.Submit submit -> submit(submit, null, progress);
+      case Request.Inherit inherit -> submit(inherit.submit(), inherit, progress);
+      case Request _ when progress == null -> Watchers.notFound(request.key());
+      case Request.Get _ -> null;
+      case Request.Cancel cancel -> {
+        if (run != null) {
+          run.stop(cancel.by());
+        }
+        yield null;
+      }
+      case Request.Decide decide ->
+          run != null && run.decide(decide)
+              ? null
+              : conflict("Step \"" + decide.step() + "\" is not waiting for an approval.");
+      case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
+      case Request.ResolveShared(var write, var resolve) -> settle(writes.get(write), resolve);
+      case Request.Resume resume -> Resumption.of(resume, context, runs, watchers);
+    };
+  }
+
+  private @Nullable Reply submit(
+      Request.Submit submit, Request.@Nullable Inherit inherit, @Nullable Progress existing) {
+    WorkflowKey key = submit.key();
+    String request =
+        Digests.of(
+            submit.runbook(),
+            Digests.ofValue(submit.input()),
+            submit.mode().name(),
+            Boolean.toString(submit.dryRun()),
+            inherit == null ? "" : inherit.from().nonce());
+    if (existing != null) {
+      return existing.request().equals(request)
+          ? null
+          : conflict("The id \"" + key.id() + "\" is taken by a different request.");
+    }
+    Program program =
+        inherit != null
+            ? inherit.program()
+            : context.node.catalog().program(key.namespace(), submit.runbook());
+    if (program == null) {
+      return new Reply.Refused(
+          Reply.Cause.INVALID, "There is no runbook \"" + submit.runbook() + "\".");
+    }
+    try {
+      Runbook.of(program.runbook()).checkInput(submit.input());
+    } catch (InvalidInputException e) {
+      return new Reply.Refused(Reply.Cause.INVALID, String.valueOf(e.getMessage()));
+    }
+    String refusal =
+        context
+            .node
+            .admission()
+            .refusal(key.namespace(), runs.countIn(key.namespace()), runs.count());
+    if (refusal != null) {
+      return new Reply.Refused(Reply.Cause.OVERLOADED, refusal);
+    }
+    var submission =
+        new Submission(
+            key,
+            context.nextName(),
+            submit.runbook(),
+            program.digest(),
+            submit.input(),
+            submit.mode(),
+            submit.dryRun(),
+            context.now(),
+            submit.by(),
+            submit.traceParent(),
+            inherit == null ? null : inherit.from().key().id());
+    if (inherit == null) {
+      runs.start(submission, program, request, List.of(), List.of());
+    } else {
+      runs.start(submission, program, request, inherit.steps(), inherit.items());
+    }
+    return null;
+  }
+
+  private @Nullable Reply resolve(Request.Resolve resolve, Progress progress) {
+    WorkflowKey key = resolve.key();
+    if (progress.phase() instanceof Phase.Doubting(String step, Doubt doubt)
+        && step.equals(resolve.step())) {
+      if (doubt.write().workflow().equals(key)) {
+        return settle(writes.get(doubt.write()), resolve);
+      }
+      return new Reply.Elsewhere(
+          new Request.ResolveShared(doubt.write(), resolve),
+          new Request.Get(
+              key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
+    }
+    // A step that carried on still holds its shared key, for which others may be waiting.
+    return settle(
+        writes.of(key).stream()
+            .filter(write -> write.order().id().step().equals(resolve.step()))
+            .filter(write -> write.doubt() != null)
+            .findFirst()
+            .orElse(null),
+        resolve);
+  }
+
+  private static @Nullable Reply settle(@Nullable Delivery write, Request.Resolve resolve) {
+    Doubt doubt = write == null ? null : write.doubt();
+    if (write == null || doubt == null) {
+      return conflict("Step \"" + resolve.step() + "\" is not in doubt.");
+    }
+    if (doubt.attempt() != resolve.attempt()) {
+      return conflict(
+          "Attempt " + doubt.attempt() + " is in doubt, not " + resolve.attempt() + ".");
+    }
+    if (resolve.output() == null && !doubt.senderStopped() && !resolve.force()) {
+      return conflict(
+          "Its worker might still send this write. Stop that worker, or resolve with force.");
+    }
+    write.resolve(resolve);
+    return null;
+  }
+
+  static Reply conflict(String message) {
+    return new Reply.Refused(Reply.Cause.CONFLICT, message);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.List;
+
+/**
+ * Starts a failed workflow again at its failed step. The new id follows from the old one, so
+ * however often that is asked, the remaining writes belong to one workflow.
+ */
+final class Resumption {
+  /** Within this time the new workflow's id is certain to be still taken. */
+  private static final long WITHIN_MILLIS = 23 * 60 * 60 * 1000L;
+
+  private static final long MAX_INHERITED_BYTES = 16 << 20;
+  private static final int MAX_STEM_CHARS = 160;
+  private static final String MARK = ":r";
+
+  private Resumption() {}
+
+  static Reply of(Request.Resume resume, Context context, Runs runs, Watchers watchers) {
+    Reply state = watchers.read(resume.key(), 0, false);
+    if (!(state instanceof Reply.Found(var from, var progress, var committed, _))) {
+      return state;
+    }
+    if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
+      return Requests.conflict("Only a failed workflow can be resumed.");
+    }
+    if (context.now() - ended.at() > WITHIN_MILLIS) {
+      return Requests.conflict("It failed more than 23 hours ago. Start a new workflow.");
+    }
+    List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
+    if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
+      return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
+    }
+    var submit =
+        new Request.Submit(
+            new WorkflowKey(from.key().namespace(), nextId(from)),
+            from.runbook(),
+            from.input(),
+            from.mode(),
+            from.dryRun(),
+            resume.by(),
+            from.traceParent());
+    Program program = requireNonNull(runs.program(from.program()));
+    return new Reply.Elsewhere(
+        new Request.Inherit(submit, from, program, steps, progress.items()), null);
+  }
+
+  /** "inc-1" becomes "inc-1:r1", and that "inc-1:r2". */
+  private static String nextId(Submission from) {
+    String id = from.key().id();
+    if (from.resumedFrom() != null) {
+      int number = id.lastIndexOf(MARK) + MARK.length();
+      return id.substring(0, number) + (Integer.parseInt(id.substring(number)) + 1);
+    }
+    String stem = id.length() > MAX_STEM_CHARS ? id.substring(0, 128) + Digests.of(id) : id;
+    return stem + MARK + 1;
+  }
+}

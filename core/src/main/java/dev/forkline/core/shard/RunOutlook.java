@@ -1,0 +1,49 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a planner one workflow, and lets it change nothing. */
+record RunOutlook(Prefix prefix, Reads reads) implements Outlook {
+  @Override
+  public Submission submission() {
+    return prefix.submission();
+  }
+
+  @Override
+  public Runbook runbook() {
+    return prefix.runbook();
+  }
+
+  @Override
+  public Tool tool(Step step) {
+    return prefix.tool(step);
+  }
+
+  @Override
+  public int turn() {
+    return prefix.length();
+  }
+
+  @Override
+  public Scope scope() {
+    return prefix.scope();
+  }
+
+  @Override
+  public Version version(Step step, Json args) {
+    return prefix.version(step, args, 0);
+  }
+
+  @Override
+  public Outlook.@Nullable Call call(Version version) {
+    return reads.find(version);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Tool;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Keeps in touch with the workers that hold attempts of one write. */
+final class Senders {
+  /** How a sender seems. */
+  enum Health {
+    ANSWERING,
+    SILENT,
+    STOPPED
+  }
+
+  private static final long ASK_EVERY_MILLIS = 2000;
+  private static final long ASK_AGAIN_MILLIS = 500;
+
+  /** Questions are counted, not seconds, so that a pause of this node is not blamed on a worker. */
+  private static final int UNANSWERED_LIMIT = 10;
+
+  private static final class Contact {
+    final Write.Attempt attempt;
+    final Lease lease;
+    long askAt = Alarms.NEVER;
+    int unanswered;
+
+    Contact(Write.Attempt attempt, Lease lease) {
+      this.attempt = attempt;
+      this.lease = lease;
+    }
+  }
+
+  private final Context context;
+  private final WriteId write;
+  private final Tool tool;
+  private final Runnable wake;
+  private final Map<CallId, Contact> contacts = new LinkedHashMap<>(2);
+
+  Senders(Context context, WriteId write, Tool tool, Runnable wake) {
+    this.context = context;
+    this.write = write;
+    this.tool = tool;
+    this.wake = wake;
+  }
+
+  /** An attempt of this leader's, which is not asked about before it is dispatched. */
+  void expect(Write.Attempt attempt, Gate.Permit permit) {
+    contacts.put(attempt.call(), new Contact(attempt, new Lease(context, permit, () -> {})));
+  }
+
+  /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
+  void inherit(Write.Attempt attempt, Gate.Target target) {
+    expect(attempt, context.node.gate().adopted(target, context.now()));
+    watch(attempt.call(), context.now());
+  }
+
+  void onDispatched(CallId call) {
+    watch(call, context.now() + ASK_EVERY_MILLIS);
+    wake.run();
+  }
+
+  private void watch(CallId call, long askAt) {
+    Contact contact = contacts.get(call);
+    if (contact != null) {
+      contact.askAt = askAt;
+      contact.lease.expireAfter(context.now(), tool);
+    }
+  }
+
+  void onOpen(CallId call) {
+    Contact contact = contacts.get(call);
+    if (contact != null) {
+      contact.unanswered = 0;
+      contact.askAt = context.now() + ASK_EVERY_MILLIS;
+    }
+  }
+
+  void onEnded(CallId call, Outcome outcome, long tookMillis) {
+    Contact contact = contacts.remove(call);
+    if (contact != null) {
+      contact.lease.end(outcome, tookMillis);
+    }
+  }
+
+  void onLost(WorkerId worker) {
+    for (Contact contact : contacts.values()) {
+      if (contact.attempt.worker().equals(worker) && contact.askAt != Alarms.NEVER) {
+        contact.askAt = Math.min(contact.askAt, context.now());
+        wake.run();
+      }
+    }
+  }
+
+  /** Asks the sender if that is due, and sets the alarm for the next time. */
+  Health check(Write.Attempt attempt, Alarms.Alarm alarm) {
+    Contact contact = contacts.get(attempt.call());
+    if (contact == null) {
+      return Health.ANSWERING;
+    }
+    if (context.now() >= contact.askAt) {
+      // One question goes unanswered first, so that a last report on its way can still arrive.
+      if (contact.unanswered > 0 && context.node.workers().hasStopped(attempt.worker())) {
+        return Health.STOPPED;
+      }
+      context.send(
+          attempt.worker(), new ToWorker.Inquire(attempt.call(), write, attempt.deadline()));
+      contact.unanswered = Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1;
+      contact.askAt = context.now() + ASK_AGAIN_MILLIS;
+    }
+    alarm.ringBy(contact.askAt);
+    return contact.unanswered > UNANSWERED_LIMIT ? Health.SILENT : Health.ANSWERING;
+  }
+
+  void resign() {
+    contacts.values().forEach(contact -> contact.lease.end(null, 0));
+  }
+}

@@ -1,0 +1,31 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.state.Phase;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
+
+/** A {@code wait} step. Its end is logged, so a new leader does not start it over. */
+final class WaitTurn implements Turn {
+  private final Run run;
+  private final Entry entry;
+  private final Phase.Sleeping phase;
+
+  WaitTurn(Run run, Entry entry, Demand.Wait demand) {
+    this.run = run;
+    phase =
+        run.progress().phase() instanceof Phase.Sleeping logged
+            ? logged
+            : new Phase.Sleeping(
+                entry.step().id(), entry.turnAt(), entry.turnAt() + demand.millis());
+    this.entry = new Entry(entry.context(), entry.step(), phase.since());
+  }
+
+  @Override
+  public Verdict poll() {
+    if (entry.context().now() < phase.until()) {
+      run.wakeAt(phase.until());
+      return new Verdict.Pending(phase);
+    }
+    return new Verdict.Confirmed(entry.completed(null, Json.NULL, entry.timing()));
+  }
+}

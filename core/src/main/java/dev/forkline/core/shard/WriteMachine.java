@@ -1,0 +1,217 @@
+package dev.forkline.core.shard;
+
+import static dev.forkline.core.Invariants.invariant;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules of one write: when it may be sent again, and when nobody can know.
+ *
+ * <pre>
+ * Due       -> Released   an attempt is logged
+ *           -> Withdrawn  halted, and certainly not applied
+ *           -> InDoubt    maybe applied, and halted or past the tool's deduplication window
+ * Released  -> Due        certainly not applied, or the tool deduplicates
+ *           -> Failed     refused or out of time, and never doubted
+ *           -> Withdrawn, InDoubt  as from Due
+ * InDoubt   -> Due, Withdrawn  a person, or the last silent sender, says it was not applied
+ * any three -> Applied    any attempt succeeded, or a person says so
+ * </pre>
+ */
+final class WriteMachine {
+  /** Allows for the nodes' clocks and for a request's way to the tool. */
+  private static final long WINDOW_SLACK_MILLIS = 5000;
+
+  private final Tool tool;
+  private final List<Write.Attempt> senders;
+  private Write.Stage stage;
+  private int attempts;
+  private boolean maybeApplied;
+  private boolean doubted;
+  private boolean halted;
+  private boolean detached;
+  private long firstAt;
+  private long retryUntil;
+  private @Nullable Resolution resolved;
+
+  WriteMachine(Tool tool, Write.State state) {
+    this.tool = tool;
+    senders = new ArrayList<>(state.senders());
+    stage = state.stage();
+    attempts = state.attempts();
+    maybeApplied = state.maybeApplied();
+    doubted = state.doubted();
+    halted = state.halted();
+    detached = state.detached();
+    firstAt = state.firstAt();
+    retryUntil = state.retryUntil();
+    resolved = state.resolved();
+  }
+
+  static Write.State fresh(boolean detached) {
+    var due = new Write.Stage.Due(0, "");
+    return new Write.State(due, 0, List.of(), false, false, false, detached, 0, 0, null, 0);
+  }
+
+  Write.State state(int revision) {
+    return new Write.State(
+        stage,
+        attempts,
+        List.copyOf(senders),
+        maybeApplied,
+        doubted,
+        halted,
+        detached,
+        firstAt,
+        retryUntil,
+        resolved,
+        revision);
+  }
+
+  static boolean isSettled(Write.Stage stage) {
+    return switch (stage) {
+      case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ -> false;
+      case Write.Stage.Applied _, Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
+    };
+  }
+
+  /** Whether the world may already have been changed, or may still be, by an earlier attempt. */
+  private boolean isUnsure() {
+    return maybeApplied || !senders.isEmpty();
+  }
+
+  /** The last moment at which another attempt may be sent without risking a second effect. */
+  long lastSafeAt() {
+    if (!isUnsure()) {
+      return Alarms.NEVER;
+    }
+    long window = tool.deduplicatesMillis();
+    if (window == 0) {
+      return 0;
+    }
+    return firstAt + window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
+  }
+
+  void release(Write.Attempt attempt, long now) {
+    invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
+    invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
+    if (!isUnsure() && !doubted && resolved == null) {
+      firstAt = now;
+    }
+    if (retryUntil == 0) {
+      retryUntil = now + tool.retryForMillis();
+    }
+    attempts++;
+    senders.add(attempt);
+    stage = new Write.Stage.Released(attempt, now);
+  }
+
+  void onOutcome(CallId call, Outcome outcome, long now) {
+    if (isSettled(stage)) {
+      return;
+    }
+    boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);
+    // Only an attempt's first report counts, except that a success may follow a time-out. Once it
+    // is acknowledged its worker forgets it, and would answer a late inquiry with "not sent".
+    boolean first = senders.removeIf(sender -> sender.call().equals(call));
+    boolean decides = first && (current || stage instanceof Write.Stage.InDoubt);
+    switch (outcome) {
+      case Outcome.Succeeded(var output, var error) -> {
+        long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
+        stage = new Write.Stage.Applied(output, error, sentAt, now);
+      }
+      case Outcome.Unknown(var reason, long pause) when first -> {
+        maybeApplied = true;
+        doubted = true;
+        if (current) {
+          retry(call, reason, pause, now);
+        }
+      }
+      case Outcome.NotApplied(var reason, long pause, _) when decides ->
+          retry(call, reason, pause, now);
+      // Our own delay never uses up the tool's retry time.
+      case Outcome.NotSent() when decides -> sendAt(now, "its worker did not send it");
+      case Outcome.Rejected(var reason, boolean conflict) when current -> {
+        if (conflict && attempts > 1 && tool.deduplicatesMillis() > 0) {
+          retry(call, reason, 0, now);
+        } else {
+          giveUp(reason);
+        }
+      }
+      case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
+    }
+  }
+
+  /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
+  void onSilence(long now) {
+    if (stage instanceof Write.Stage.Released released) {
+      doubted = true;
+      sendAt(now, "worker " + released.attempt().worker().name() + " cannot be reached");
+    }
+  }
+
+  private void retry(CallId failed, String reason, long retryAfterMillis, long now) {
+    long at = Backoff.retryAt(failed, attempts, retryAfterMillis, now, retryUntil);
+    if (at == Alarms.NEVER && !halted) {
+      giveUp(reason);
+    } else {
+      sendAt(at, reason);
+    }
+  }
+
+  private void giveUp(String reason) {
+    stage =
+        doubted || isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Failed(reason);
+  }
+
+  private void sendAt(long at, String reason) {
+    if (halted) {
+      stage = isUnsure() ? new Write.Stage.InDoubt(reason) : new Write.Stage.Withdrawn();
+    } else {
+      stage = at < lastSafeAt() ? new Write.Stage.Due(at, reason) : new Write.Stage.InDoubt(reason);
+    }
+  }
+
+  /** Looks again at a due write: a queue or a hold may have outlasted the tool's window. */
+  void review(long now) {
+    if (stage instanceof Write.Stage.Due(long at, String reason)
+        && (halted || now >= lastSafeAt())) {
+      sendAt(Math.max(at, now), reason);
+    }
+  }
+
+  void halt(long now) {
+    halted = true;
+    review(now);
+  }
+
+  /** Its step has moved on, so sending it now would put it out of order. */
+  void detach(long now) {
+    detached = true;
+    halt(now);
+  }
+
+  void resolve(@Nullable Json output, boolean force, String by, long now) {
+    invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
+    boolean forced = output == null && !senders.isEmpty();
+    invariant(force || !forced, "a sender that may still send needs force", by);
+    resolved = new Resolution(by, now, output != null, forced);
+    if (output != null) {
+      stage = new Write.Stage.Applied(output, null, firstAt, now);
+      return;
+    }
+    senders.clear();
+    maybeApplied = false;
+    doubted = forced;
+    retryUntil = 0;
+    sendAt(now, "resolved as not applied");
+  }
+}

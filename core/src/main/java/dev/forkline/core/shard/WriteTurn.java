@@ -1,0 +1,205 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write step. It exists only once every earlier step is confirmed, and its intents follow those
+ * steps in the log, so no write can rest on a guess. The items of a {@code for_each} go one at a
+ * time, and each is logged before the next.
+ */
+final class WriteTurn implements Turn {
+  private final Run run;
+  private final Entry entry;
+  private final Step step;
+  private final Demand.Calls demand;
+  private final Writes writes;
+  private @Nullable Delivery delivery;
+  private @Nullable KeyClaim claim;
+  private boolean stopping;
+
+  WriteTurn(Run run, Entry entry, Demand.Calls demand, Writes writes) {
+    this.run = run;
+    this.entry = entry;
+    this.step = entry.step();
+    this.demand = demand;
+    this.writes = writes;
+  }
+
+  /** The claim that the step waits on, until it is granted. */
+  @Nullable KeyClaim claim() {
+    return claim;
+  }
+
+  @Override
+  public Verdict stop() {
+    stopping = true;
+    return poll();
+  }
+
+  @Override
+  public Verdict poll() {
+    while (done().size() < demand.items().size()) {
+      Verdict verdict = pollItem(done().size());
+      if (verdict instanceof Verdict.Pending) {
+        return verdict;
+      }
+      finishItem();
+      if (!demand.forEach() || (verdict instanceof Verdict.Abandoned && done().isEmpty())) {
+        return verdict;
+      }
+      if (!(verdict instanceof Verdict.Confirmed(StepRecord item, _))) {
+        return all(StepRecord.Result.FAILED, "it was stopped");
+      }
+      if (item.result() == StepRecord.Result.FAILED) {
+        return all(StepRecord.Result.FAILED, item.error());
+      }
+      run.addItem(item);
+      if (done().stream().mapToLong(StepRecord::bytes).sum() > Limits.MAX_FOR_EACH_BYTES) {
+        return all(StepRecord.Result.FAILED, "its writes' replies are too large together");
+      }
+    }
+    boolean doubt = done().stream().anyMatch(item -> item.result() == StepRecord.Result.IN_DOUBT);
+    return all(doubt ? StepRecord.Result.IN_DOUBT : StepRecord.Result.COMPLETED, null);
+  }
+
+  private List<StepRecord> done() {
+    return run.progress().items();
+  }
+
+  private Verdict pollItem(int item) {
+    if (delivery == null) {
+      Prefix prefix = run.prefix();
+      var id = new WriteId(prefix.submission().key(), prefix.submission().nonce(), step.id(), item);
+      delivery = writes.get(id);
+      if (delivery == null && stopping) {
+        return new Verdict.Abandoned();
+      }
+      if (delivery == null) {
+        Write.Order order =
+            prefix.order(step.id(), item, prefix.tool(step), demand.items().get(item));
+        if (order.sharedKey() != null) {
+          if (claim == null) {
+            claim = new KeyClaim(entry.context(), run, order, step.idempotencyWindowMillis());
+          }
+          if (!claim.isGranted()) {
+            return pollClaim(claim, order.args());
+          }
+        }
+        claim = null;
+        delivery = writes.begin(order, false);
+      }
+      delivery.onChange(run::wake);
+    }
+    return pollDelivery(delivery);
+  }
+
+  private Verdict pollClaim(KeyClaim claim, Json args) {
+    KeyMessage.Shared shared = claim.shared();
+    if (shared != null) {
+      SharedKey.Receipt receipt = shared.receipt();
+      return new Verdict.Confirmed(
+          entry.of(
+              StepRecord.Result.COMPLETED,
+              receipt.args(),
+              receipt.output(),
+              receipt.error(),
+              shared.holder().workflow().id(),
+              receipt.resolved(),
+              entry.timing()));
+    }
+    claim.repeat();
+    Doubt doubt = claim.doubt();
+    return doubt == null
+        ? Verdict.RUNNING
+        : inDoubt(doubt, args, doubt.write().workflow().id(), entry.timing());
+  }
+
+  private Verdict pollDelivery(Delivery delivery) {
+    Write.State state = delivery.state();
+    Json args = delivery.order().args();
+    long now = entry.context().now();
+    var unsettled = entry.timing(entry.turnAt(), now, state.attempts(), false);
+    return switch (state.stage()) {
+      case Write.Stage.Due _ when delivery.isHeld() ->
+          new Verdict.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
+      case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
+      case Write.Stage.InDoubt _ ->
+          inDoubt(requireNonNull(delivery.doubt()), args, null, unsettled);
+      case Write.Stage.Withdrawn _ -> new Verdict.Abandoned();
+      case Write.Stage.Failed(String error) ->
+          new Verdict.Confirmed(
+              entry.of(
+                  StepRecord.Result.FAILED, args, null, error, null, state.resolved(), unsettled));
+      case Write.Stage.Applied(Json output, var error, long sentAt, long at) ->
+          new Verdict.Confirmed(
+              entry.of(
+                  StepRecord.Result.COMPLETED,
+                  args,
+                  output,
+                  error,
+                  null,
+                  state.resolved(),
+                  entry.timing(sentAt, at, state.attempts(), false)));
+    };
+  }
+
+  private Verdict inDoubt(
+      Doubt doubt, Json args, @Nullable String sharedFrom, StepRecord.Timing timing) {
+    run.noticeDoubt(step.id(), doubt);
+    if (!step.continuesOnDoubt()) {
+      return new Verdict.Pending(new Phase.Doubting(step.id(), doubt));
+    }
+    return new Verdict.Confirmed(
+        entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));
+  }
+
+  private void finishItem() {
+    if (delivery != null) {
+      delivery.detach();
+    }
+    delivery = null;
+    claim = null;
+  }
+
+  /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */
+  private Verdict all(StepRecord.Result result, @Nullable String error) {
+    var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
+    var outputs = new ArrayList<Json>();
+    String sharedFrom = null;
+    Resolution resolved = null;
+    int attempts = 0;
+    for (StepRecord item : done()) {
+      args.set(outputs.size(), requireNonNull(item.args()));
+      outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
+      sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
+      resolved = resolved != null ? resolved : item.resolved();
+      error = error != null ? error : item.error();
+      attempts += item.timing().attempts();
+    }
+    if (result == StepRecord.Result.FAILED) {
+      error = "after %d of %d items: %s".formatted(outputs.size(), args.size(), error);
+    }
+    var timing = entry.timing(entry.turnAt(), entry.context().now(), attempts, false);
+    return new Verdict.Confirmed(
+        entry.of(
+            result, Json.array(args), Json.array(outputs), error, sharedFrom, resolved, timing));
+  }
+}

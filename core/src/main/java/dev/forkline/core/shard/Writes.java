@@ -1,0 +1,101 @@
+package dev.forkline.core.shard;
+
+import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
+final class Writes {
+  private final Context context;
+  private final Map<WriteId, Delivery> deliveries = new LinkedHashMap<>();
+
+  Writes(Context context) {
+    this.context = context;
+    context.store.writes().forEach(this::add);
+  }
+
+  /** Starts a write. A notice has no step that waits for it. */
+  Delivery begin(Write.Order order, boolean notice) {
+    invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
+    Delivery delivery = add(new Write(order, WriteMachine.fresh(notice)));
+    delivery.log();
+    return delivery;
+  }
+
+  private Delivery add(Write write) {
+    WriteId id = write.order().id();
+    var delivery = new Delivery(context, write, () -> onForgotten(id));
+    deliveries.put(id, delivery);
+    return delivery;
+  }
+
+  private void onForgotten(WriteId id) {
+    Write.Stage stage = requireNonNull(deliveries.remove(id)).state().stage();
+    String trouble =
+        switch (stage) {
+          case Write.Stage.Failed(String error) -> error;
+          case Write.Stage.InDoubt(String reason) -> reason;
+          default -> null;
+        };
+    if (trouble != null && Notices.isNotice(id)) {
+      context.journal.eventually(() -> context.emit(new Effect.NoticeLost(id, trouble)));
+    }
+  }
+
+  @Nullable Delivery get(WriteId id) {
+    return deliveries.get(id);
+  }
+
+  List<Delivery> of(WorkflowKey workflow) {
+    return deliveries.values().stream()
+        .filter(delivery -> delivery.order().id().workflow().equals(workflow))
+        .toList();
+  }
+
+  void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {
+    Delivery delivery = deliveries.get(ended.write());
+    if (delivery != null) {
+      delivery.onOutcome(ended.call(), ended.outcome(), ended.tookMillis());
+    }
+    // Until this, the worker is the only one who knows, and a new leader will ask it.
+    var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);
+    context.journal.eventually(() -> context.send(worker, ack));
+  }
+
+  void onOpen(FromWorker.WriteOpen open) {
+    Delivery delivery = deliveries.get(open.write());
+    if (delivery != null) {
+      delivery.senders().onOpen(open.call());
+    }
+  }
+
+  void onRecorded(WriteId holder) {
+    Delivery delivery = deliveries.get(holder);
+    if (delivery != null) {
+      delivery.onRecorded();
+    }
+  }
+
+  void onLost(WorkerId worker) {
+    deliveries.values().forEach(delivery -> delivery.senders().onLost(worker));
+  }
+
+  void resign() {
+    deliveries.values().forEach(Delivery::resign);
+  }
+
+  int count() {
+    return deliveries.size();
+  }
+}
