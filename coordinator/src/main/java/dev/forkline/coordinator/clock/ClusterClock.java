@@ -121,13 +121,14 @@ public final class ClusterClock {
 
   private void follow(List<Long> offsets) {
     List<Long> all = sorted(offsets);
+    long own = offset;
     // Of an even number, take the middle one nearer to us: one peer alone cannot move this clock.
-    long median = Math.clamp(offset, all.get((all.size() - 1) / 2), all.get(all.size() / 2));
+    long median = Math.clamp(own, all.get((all.size() - 1) / 2), all.get(all.size() / 2));
     long at = monotonicMillis.getAsLong();
-    if (median - offset > TOLERANCE_MILLIS) {
+    if (median - own > TOLERANCE_MILLIS) {
       offset = median; // This machine was suspended, and that time has really passed.
-    } else if (offset - median > TOLERANCE_MILLIS && at - slewedAt >= SLEW) {
-      offset = offset - 1;
+    } else if (own - median > TOLERANCE_MILLIS && at - slewedAt >= SLEW) {
+      offset = own - 1;
       slewedAt = at;
     }
   }
