@@ -1,8 +1,10 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
@@ -10,8 +12,11 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.store.Query;
+import dev.forkline.store.Summary;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +38,15 @@ public interface Coordinator extends AutoCloseable {
    *
    * @throws IOException also if the data directory has been used
    */
-  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
   static void found(NodeConfig config, Founding founding) throws IOException {
-    throw new IOException("the implementation follows");
+    try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
+      data.found(config.id(), new Metadata(1, founding.topology(), CatalogState.INITIAL));
+    }
   }
 
   /** Starts listening. Joining, catching up and leading follow in the background. */
-  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
   static Coordinator start(NodeConfig config, Observer observer) throws IOException {
-    throw new IOException("the implementation follows");
+    return Node.start(config, observer);
   }
 
   String id();
@@ -60,6 +65,9 @@ public interface Coordinator extends AutoCloseable {
   default CompletableFuture<Reply> ask(Request request) {
     return ask(request, PATIENCE_MILLIS);
   }
+
+  /** One page of workflows from all shards. It fails if any shard cannot answer. */
+  CompletableFuture<List<Summary>> list(Query query);
 
   /** This node's copy of the catalog. */
   LocalCatalog catalog();

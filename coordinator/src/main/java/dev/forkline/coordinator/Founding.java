@@ -1,6 +1,7 @@
 package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
 import java.util.List;
 import java.util.UUID;
 
@@ -31,5 +32,9 @@ public record Founding(String clusterId, List<Contact> coordinators, int shards,
   public static Founding of(List<Contact> coordinators) {
     return new Founding(
         UUID.randomUUID().toString(), coordinators, DEFAULT_SHARDS, DEFAULT_REPLICAS);
+  }
+
+  Topology topology() {
+    return Topology.found(clusterId, shards, replicas, coordinators);
   }
 }

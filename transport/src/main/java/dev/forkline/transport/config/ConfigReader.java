@@ -1,6 +1,7 @@
 package dev.forkline.transport.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Durations;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
@@ -12,11 +13,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one config file, and gathers all its mistakes. */
 final class ConfigReader {
   private static final String NAME = "[A-Za-z0-9][A-Za-z0-9._-]{0,62}";
+  private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,5}) ?([MGT])iB");
   private static final Address DEFAULT_API = Address.parse("7400");
   private static final Address DEFAULT_LISTEN = Address.parse("7401");
 
@@ -100,7 +104,34 @@ final class ConfigReader {
         address("api", DEFAULT_API),
         path(data),
         number("shards", 0, 1_024),
-        number("replicas", 0, 5));
+        number("replicas", 0, 5),
+        duration("history"),
+        size("disk_budget"));
+  }
+
+  private long duration(String name) {
+    JsonNode value = field(name);
+    try {
+      if (value.isMissingNode() || Durations.parseMillis(value.asText()) > 0) {
+        return value.isMissingNode() ? 0 : Durations.parseMillis(value.asText());
+      }
+    } catch (IllegalArgumentException notADuration) {
+      // Reported below, like a duration of zero.
+    }
+    mistake(name, "must be a duration above zero, such as 7d");
+    return 0;
+  }
+
+  private long size(String name) {
+    JsonNode value = field(name);
+    Matcher size = SIZE.matcher(value.asText());
+    if (size.matches()) {
+      return Long.parseLong(size.group(1)) << (20 + 10 * "MGT".indexOf(size.group(2)));
+    }
+    if (!value.isMissingNode()) {
+      mistake(name, "must be a whole number of MiB, GiB or TiB, such as 20GiB");
+    }
+    return 0;
   }
 
   private List<Address> coordinators() {

@@ -30,6 +30,8 @@ public record NodeConfig(
    * @param replication for Raft; by default the port after {@code listen}'s
    * @param shards for a new cluster; 0 if not given
    * @param replicas for a new cluster; 0 if not given
+   * @param historyMillis from {@code history}; 0 if not given
+   * @param diskBudgetBytes from {@code disk_budget}; 0 if not given
    */
   public record Coordinator(
       Address listen,
@@ -38,7 +40,9 @@ public record NodeConfig(
       Address api,
       Path data,
       int shards,
-      int replicas)
+      int replicas,
+      long historyMillis,
+      long diskBudgetBytes)
       implements Duties {
     /** Where others dial {@code replication}. */
     public Address advertisedReplication() {

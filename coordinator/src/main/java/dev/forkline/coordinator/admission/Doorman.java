@@ -1,0 +1,81 @@
+package dev.forkline.coordinator.admission;
+
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Tool;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the node's load into refusals, so that one namespace's storm falls on that namespace. */
+public final class Doorman implements Admission {
+  /** A namespace with fewer workflows than this in a shard is no storm. */
+  private static final int FEW_WORKFLOWS = 8;
+
+  private static final long ACTIVE_MILLIS = 10_000;
+
+  private final LongSupplier clock;
+  private final Map<String, Long> lastSubmissions = new ConcurrentHashMap<>();
+  private volatile Load load = new Load(0, 0, Long.MAX_VALUE);
+
+  public Doorman(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  public void update(Load next) {
+    load = next;
+    long since = clock.getAsLong() - ACTIVE_MILLIS;
+    lastSubmissions.values().removeIf(at -> at < since);
+  }
+
+  @Override
+  public @Nullable String refusal(String namespace, int liveInNamespace, int live) {
+    lastSubmissions.put(namespace, clock.getAsLong());
+    Load now = load;
+    // Namespaces that have stopped submitting do not shield one that goes on.
+    boolean big =
+        liveInNamespace >= FEW_WORKFLOWS
+            && (long) liveInNamespace * (lastSubmissions.size() + 1) > live;
+    return switch (now.level()) {
+      case CALM, STOP_GUESSING -> null;
+      case REFUSE_THE_BIGGEST -> big ? now.cause() : null;
+      case REFUSE_ALL -> now.cause();
+    };
+  }
+
+  /** Why some new workflows are refused now, or null. */
+  public @Nullable String refusing() {
+    Load now = load;
+    return now.level().compareTo(Load.Level.REFUSE_THE_BIGGEST) >= 0 ? now.cause() : null;
+  }
+
+  /** The same catalog, except that guessing is off while the node is under strain. */
+  public Catalog shedding(Catalog catalog) {
+    return new Catalog() {
+      @Override
+      public @Nullable Program program(String namespace, String runbook) {
+        return catalog.program(namespace, runbook);
+      }
+
+      @Override
+      public @Nullable Tool tool(String namespace, String name) {
+        return catalog.tool(namespace, name);
+      }
+
+      @Override
+      public boolean holds(String namespace, String runbook, String tool) {
+        return catalog.holds(namespace, runbook, tool);
+      }
+
+      @Override
+      public Guessing guessing(String namespace, String runbook, String tool) {
+        Guessing set = catalog.guessing(namespace, runbook, tool);
+        return load.level() == Load.Level.CALM
+            ? set
+            : new Guessing(false, set.budget(), set.unlimited());
+      }
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package dev.forkline.coordinator.admission;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+
+/** Measures the node's {@link Load}. */
+public final class Gauges {
+  public static final long EVERY_MILLIS = 200;
+
+  /** A queue that empties once in this many readings is a burst or a pause, and no overload. */
+  private static final int READINGS = 4;
+
+  private static final long COLLECT_EVERY_MILLIS = 15_000;
+  private static final double COLLECT_ABOVE = 0.65;
+
+  private final Path data;
+  private final Deque<Long> lags = new ArrayDeque<>(Collections.nCopies(READINGS, 0L));
+
+  /** Of the heap's pools, only those for long-lived objects support a usage threshold. */
+  private final List<MemoryPoolMXBean> oldPools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+          .toList();
+
+  private long collectedAt = ClusterClock.monotonicMillis();
+
+  public Gauges(Path data) {
+    this.data = data;
+  }
+
+  public Load read(long lagMillis) {
+    lags.removeFirst();
+    lags.add(lagMillis);
+    return new Load(heap(), Collections.min(lags), data.toFile().getUsableSpace());
+  }
+
+  private double heap() {
+    long used = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
+    double share = (double) used / Runtime.getRuntime().maxMemory();
+    long now = ClusterClock.monotonicMillis();
+    // Much of it may be garbage, and a node that refuses work makes too little to cause a
+    // collection. It would then refuse for ever.
+    if (share > COLLECT_ABOVE && now - collectedAt > COLLECT_EVERY_MILLIS) {
+      collectedAt = now;
+      Thread.ofPlatform().name("collect").daemon().start(System::gc);
+    }
+    return share;
+  }
+}

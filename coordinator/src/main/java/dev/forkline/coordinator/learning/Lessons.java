@@ -1,0 +1,127 @@
+package dev.forkline.coordinator.learning;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.core.speculation.Speculator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gossips the planner's lessons to the other coordinators, and saves them to a file. */
+public final class Lessons implements AutoCloseable {
+  record Bytes(byte[] bytes) {}
+
+  record Wanted() {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Lessons.class);
+  private static final Topic<Bytes> GOSSIP = new Topic<>("lessons", Bytes.class);
+  private static final Question<Wanted, Bytes> ALL =
+      new Question<>("all-lessons", Wanted.class, Bytes.class);
+  private static final long GOSSIP_MILLIS = 250;
+  private static final long SAVE_MILLIS = 60_000;
+  private static final long FETCH_MILLIS = 10_000;
+  private static final int MAX_QUEUED_GOSSIP = 256;
+
+  private final Speculator speculator;
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final Path file;
+  private final ScheduledExecutorService thread = Threads.pool("lessons", 1);
+  private final Semaphore room = new Semaphore(MAX_QUEUED_GOSSIP);
+  private boolean blank = true;
+  private boolean unsaved;
+
+  public Lessons(Speculator speculator, Peers peers, ClusterClock clock, Path file) {
+    this.speculator = speculator;
+    this.peers = peers;
+    this.clock = clock;
+    this.file = file;
+  }
+
+  public void start() {
+    thread.execute(guarded(this::load));
+    peers.listen(GOSSIP, (_, gossip) -> absorb(gossip));
+    peers.answer(
+        ALL, _ -> CompletableFuture.supplyAsync(() -> new Bytes(speculator.save()), thread));
+    thread.scheduleWithFixedDelay(guarded(this::gossip), 0, GOSSIP_MILLIS, MILLISECONDS);
+    thread.scheduleWithFixedDelay(guarded(this::save), SAVE_MILLIS, SAVE_MILLIS, MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.execute(guarded(this::save));
+    thread.close();
+  }
+
+  private void load() throws IOException {
+    Bytes saved = Sealed.read(file, Bytes.class);
+    if (saved != null) {
+      speculator.load(saved.bytes());
+      blank = false;
+    }
+  }
+
+  private void save() throws IOException {
+    if (unsaved) {
+      Sealed.write(file, new Bytes(speculator.save()));
+      unsaved = false;
+    }
+  }
+
+  private void gossip() {
+    byte[] news = speculator.gossip();
+    if (news != null) {
+      unsaved = true;
+      peers.broadcast(GOSSIP, new Bytes(news));
+    }
+    if (blank) {
+      peers.live().stream().filter(id -> !id.equals(peers.self())).findAny().ifPresent(this::fetch);
+    }
+  }
+
+  /** A new or wiped node starts from what a peer has learned. */
+  private void fetch(String peer) {
+    blank = false;
+    peers
+        .ask(peer, ALL, new Wanted(), FETCH_MILLIS)
+        .thenAcceptAsync(all -> speculator.load(all.bytes()), thread);
+  }
+
+  private void absorb(Bytes gossip) {
+    if (clock.isAgreed() && room.tryAcquire()) {
+      thread.execute(
+          guarded(
+              () -> {
+                room.release();
+                unsaved = true;
+                speculator.absorb(gossip.bytes(), clock.now());
+              }));
+    }
+  }
+
+  private interface Job {
+    void run() throws IOException;
+  }
+
+  private static Runnable guarded(Job job) {
+    return () -> {
+      try {
+        job.run();
+      } catch (IOException | RuntimeException e) {
+        // Only the kind of a failure is logged, since a parser's message may quote a guessed value.
+        LOG.warn(
+            "Lessons were lost ({}). Guesses may be worse for a while.", e.getClass().getName());
+      }
+    };
+  }
+}

@@ -1,0 +1,170 @@
+package dev.forkline.coordinator.membership;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.metadata.Proposal;
+import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Assignment;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.Host;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Member;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares this node's replicas with the topology, again and again, and takes the next step towards
+ * it. It keeps no plan, so any node may stop at any point of a move.
+ */
+public final class Mover implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+  private static final long EVERY_MILLIS = 250;
+
+  /** A node that has only just come back may go again, and its workers are still dialling it. */
+  private static final long FIT_MILLIS = 1_500;
+
+  private static final long MAX_LAG_ENTRIES = 8;
+  private static final long PAUSE_AFTER_FAILURE_MILLIS = 2_000;
+
+  /** A newcomer can be sent a replica before its copy says why, but not by more than a lease. */
+  private static final long STRAY_MILLIS = 6_000;
+
+  private final Host host;
+  private final Mesh mesh;
+  private final MetadataCopy metadata;
+  private final ScheduledExecutorService thread = Threads.pool("mover", 1);
+  private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
+  private final Map<Integer, Long> straySince = new HashMap<>();
+  private final Map<String, Member> addresses = new HashMap<>();
+
+  public Mover(Host host, Mesh mesh, MetadataCopy metadata) {
+    this.host = host;
+    this.mesh = mesh;
+    this.metadata = metadata;
+  }
+
+  public void start() {
+    thread.scheduleWithFixedDelay(this::compare, 0, EVERY_MILLIS, MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void compare() {
+    try {
+      learnAddresses();
+      steps.values().removeIf(CompletableFuture::isDone);
+      Topology topology = metadata.topology();
+      if (topology == null || !(metadata.isCurrent() || hasDeparted(topology))) {
+        straySince.clear();
+        return;
+      }
+      boolean transferring = false;
+      for (Log log : host.logs()) {
+        GroupStatus status = log.status();
+        if (status.role() == GroupStatus.Role.LEADER && !steps.containsKey(log.group())) {
+          // One at a time, since the new leader must load the shard's live workflows.
+          transferring = transferring || lead(log, status, topology);
+        }
+        dropIfStray(log.group(), topology);
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not move a replica, and will try again", e);
+    }
+  }
+
+  /** From the nodes themselves, so that the metadata group can find a member that has moved. */
+  private void learnAddresses() {
+    for (Contact contact : mesh.contacts()) {
+      if (!contact.member().equals(addresses.put(contact.id(), contact.member()))) {
+        host.setAddress(contact.member());
+      }
+    }
+  }
+
+  private boolean hasDeparted(Topology topology) {
+    return topology.removed().contains(mesh.self())
+        && !topology.coordinators().containsKey(mesh.self());
+  }
+
+  /** Takes a leader's next step, and says whether that is to hand the group over. */
+  private boolean lead(Log log, GroupStatus status, Topology topology) {
+    int group = log.group();
+    Assignment wanted = topology.group(group);
+    String heir = heir(status, wanted);
+    if (heir != null) {
+      step(group, log.transferLeadership(heir));
+      return true;
+    }
+    Set<String> members = status.members().stream().map(Member::id).collect(Collectors.toSet());
+    if (wanted.moving() || !members.equals(Set.copyOf(wanted.members()))) {
+      LOG.info("{} moves from {} to {}", Topology.nameOf(group), members, wanted.members());
+      step(
+          group,
+          log.changeMembers(topology.members(group))
+              .thenCompose(_ -> metadata.propose(new Proposal.Arrive(group, wanted.moves()))));
+    }
+    return false;
+  }
+
+  private @Nullable String heir(GroupStatus status, Assignment wanted) {
+    Stream<String> heirs;
+    if (!wanted.members().contains(mesh.self())) {
+      heirs = Stream.concat(Stream.of(wanted.leader()), wanted.members().stream());
+    } else if (wanted.moving() || status.group() == Topology.METADATA) {
+      heirs = Stream.of();
+    } else {
+      heirs = Stream.of(wanted.leader());
+    }
+    return heirs
+        .filter(id -> status.members().stream().anyMatch(member -> member.id().equals(id)))
+        .filter(id -> status.lag().getOrDefault(id, Long.MAX_VALUE) <= MAX_LAG_ENTRIES)
+        .filter(id -> mesh.hasBeenFit(id, FIT_MILLIS))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void step(int group, CompletableFuture<?> step) {
+    steps.put(
+        group,
+        step.exceptionallyComposeAsync(
+            failure -> {
+              LOG.info(
+                  "{} could not move, and will try again: {}",
+                  Topology.nameOf(group),
+                  UnavailableException.reason(failure));
+              return completedFuture(null);
+            },
+            CompletableFuture.delayedExecutor(PAUSE_AFTER_FAILURE_MILLIS, MILLISECONDS)));
+  }
+
+  private void dropIfStray(int group, Topology topology) throws IOException {
+    long now = ClusterClock.monotonicMillis();
+    Assignment wanted = topology.group(group);
+    if (wanted.isHeldBy(mesh.self()) || wanted.moving()) {
+      straySince.remove(group);
+    } else if (now - straySince.computeIfAbsent(group, _ -> now) > STRAY_MILLIS) {
+      straySince.remove(group);
+      host.remove(group, topology.members(group));
+      LOG.info("{} has left this node", Topology.nameOf(group));
+    }
+  }
+}

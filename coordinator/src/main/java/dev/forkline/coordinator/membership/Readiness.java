@@ -1,0 +1,45 @@
+package dev.forkline.coordinator.membership;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.replication.GroupStatus;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Whether another node may now be stopped, because this one carries its full share again. */
+public final class Readiness {
+  private Readiness() {}
+
+  /** What the node waits for, in words for an operator; null if it is ready. */
+  public static @Nullable String check(
+      String self, List<GroupStatus> replicas, MetadataCopy metadata, ClusterClock clock) {
+    Topology topology = metadata.topology();
+    if (topology != null && !topology.coordinators().containsKey(self)) {
+      return topology.removed().contains(self)
+          ? "This coordinator has been removed, and can be stopped."
+          : "This coordinator is joining the cluster.";
+    }
+    for (GroupStatus replica : replicas) {
+      if (!replica.ready() && (topology == null || isMember(topology, replica.group(), self))) {
+        return Topology.nameOf(replica.group()) + ": " + replica.waitingFor();
+      }
+    }
+    if (topology == null || !metadata.isCurrent()) {
+      return "The metadata group has no leader that this coordinator can reach.";
+    }
+    // A wiped node has no replicas at all, so those that it has say too little.
+    var held = replicas.stream().map(GroupStatus::group).collect(Collectors.toSet());
+    for (int group : topology.groups().keySet()) {
+      if (isMember(topology, group, self) && !held.contains(group)) {
+        return Topology.nameOf(group) + ": waiting to be sent a replica";
+      }
+    }
+    return clock.isAgreed() ? null : "The coordinators have not agreed on the time yet.";
+  }
+
+  private static boolean isMember(Topology topology, int group, String self) {
+    return topology.group(group).members().contains(self);
+  }
+}

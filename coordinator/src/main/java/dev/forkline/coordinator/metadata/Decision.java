@@ -1,0 +1,62 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Placement;
+import dev.forkline.coordinator.placement.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the metadata leader makes of a proposal.
+ *
+ * @param update null if nothing changes
+ */
+record Decision(@Nullable Update update, Verdict verdict) {
+
+  static Decision on(Proposal proposal, Metadata now) {
+    Topology topology = now.topology();
+    return switch (proposal) {
+      case Proposal.Edit(var command) -> {
+        CatalogState.Applied applied = now.catalog().apply(command);
+        boolean changed = applied.state().revision() != now.catalog().revision();
+        yield new Decision(changed ? new Update.Edited(command) : null, applied.verdict());
+      }
+      case Proposal.Remove(var id) -> {
+        String objection = topology.objectionToRemoving(id);
+        var cause =
+            topology.coordinators().containsKey(id)
+                ? Verdict.Cause.CONFLICT
+                : Verdict.Cause.NOT_FOUND;
+        yield objection == null
+            ? reshape(now, topology.removing(id))
+            : new Decision(null, new Verdict.Refused(cause, objection));
+      }
+      case Proposal.Readmit(var id) -> reshape(now, topology.readmitting(id));
+      case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
+    };
+  }
+
+  /**
+   * Takes in the live coordinators that are new or have moved, and starts the moves that are due.
+   */
+  static Decision tend(Metadata now, List<Contact> live) {
+    Topology next = now.topology();
+    for (Contact contact : live) {
+      boolean welcome =
+          !next.removed().contains(contact.id())
+              && next.coordinators().size() < Topology.MAX_COORDINATORS;
+      if (welcome || next.coordinators().containsKey(contact.id())) {
+        next = next.with(contact);
+      }
+    }
+    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList()));
+  }
+
+  private static Decision reshape(Metadata now, Topology next) {
+    return new Decision(
+        next.equals(now.topology()) ? null : new Update.Reshaped(next),
+        new Verdict.Accepted(now.catalog().revision(), false));
+  }
+}

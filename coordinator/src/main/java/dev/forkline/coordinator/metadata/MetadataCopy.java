@@ -1,0 +1,115 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Threads;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copy of the metadata, which it has whether or not it is in the metadata group. The
+ * copy stays usable through any trouble of that group; only its lease runs out.
+ */
+public final class MetadataCopy implements AutoCloseable {
+  /** A change may have to outwait a dead node's lease, after an election. */
+  private static final long PROPOSAL_PATIENCE_MILLIS = 2 * Sync.LEASE_MILLIS;
+
+  private static final long SYNC_PATIENCE_MILLIS = 10_000;
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
+
+  private final Peers peers;
+  private final @Nullable Metadata founding;
+  private final Consumer<Metadata> onChange;
+  private final LocalCatalog catalog = new LocalCatalog();
+  private final ExecutorService thread = Threads.pool("metadata-copy", 1);
+  private volatile @Nullable Metadata copy;
+  private volatile long leaseUntil = ClusterClock.monotonicMillis();
+
+  /** {@code onChange} sees each copy before this node acknowledges it. */
+  public MetadataCopy(Peers peers, @Nullable Metadata founding, Consumer<Metadata> onChange) {
+    this.peers = peers;
+    this.founding = founding;
+    this.onChange = onChange;
+  }
+
+  public void start() {
+    thread.execute(this::sync);
+  }
+
+  /** Null until the metadata group has answered since this node started. */
+  public @Nullable Metadata get() {
+    return copy;
+  }
+
+  public @Nullable Topology topology() {
+    Metadata now = copy;
+    return now == null ? null : now.topology();
+  }
+
+  public Topology requireTopology() {
+    Topology topology = topology();
+    if (topology == null) {
+      throw new UnavailableException("This node has not heard from the metadata group yet.");
+    }
+    return topology;
+  }
+
+  public LocalCatalog catalog() {
+    return catalog;
+  }
+
+  /** Whether the copy holds every change that has been answered. */
+  public boolean isCurrent() {
+    return ClusterClock.monotonicMillis() < leaseUntil;
+  }
+
+  /** Completes once every node has the change, or knows that its copy is not current. */
+  public CompletableFuture<Verdict> propose(Proposal proposal) {
+    return peers.askLeader(
+        Topology.METADATA, MetadataReplica.PROPOSE, () -> proposal, 0, PROPOSAL_PATIENCE_MILLIS);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void sync() {
+    long sentAt = ClusterClock.monotonicMillis();
+    var question = new Sync(peers.self(), Metadata.versionOf(copy), copy == null ? founding : null);
+    peers
+        .askLeader(Topology.METADATA, Sync.QUESTION, () -> question, 0, SYNC_PATIENCE_MILLIS)
+        .thenAcceptAsync(answer -> take(answer, sentAt), thread)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.warn(
+                    "This node cannot take new workflows. {} Run `forkline status` to see why.",
+                    UnavailableException.reason(failure));
+              }
+              sync();
+            },
+            thread);
+  }
+
+  private void take(Sync.Answer answer, long sentAt) {
+    Metadata next = copy;
+    for (Update update : answer.updates()) {
+      next = Metadata.apply(next, update);
+    }
+    if (next != null && !answer.updates().isEmpty()) {
+      catalog.update(next.catalog());
+      copy = next;
+      onChange.accept(next);
+    }
+    leaseUntil = Math.max(leaseUntil, sentAt + answer.leaseMillis());
+  }
+}

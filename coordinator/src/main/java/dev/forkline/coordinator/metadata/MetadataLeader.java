@@ -1,0 +1,187 @@
+package dev.forkline.coordinator.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.replication.Log;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads the metadata group for one term: decides proposals one at a time, and keeps every node's
+ * copy up to date. All its methods run on one thread.
+ */
+final class MetadataLeader {
+  private static final int MAX_QUEUED = 10_000;
+  private static final int RECENT_UPDATES = 64;
+
+  private record Queued(Function<Metadata, Decision> decide, CompletableFuture<Verdict> answer) {}
+
+  private record Spreading(long version, Verdict verdict, CompletableFuture<Verdict> answer) {}
+
+  private record Parked(Sync sync, long askedAt, CompletableFuture<Sync.Answer> answer) {}
+
+  private final Log log;
+  private final long term;
+  private final Supplier<@Nullable Metadata> applied;
+  private final Executor thread;
+  private final Leases leases = new Leases(ClusterClock.monotonicMillis());
+  private final Deque<Queued> queue = new ArrayDeque<>();
+  private final List<Spreading> spreading = new ArrayList<>();
+  private final Map<String, Parked> parked = new HashMap<>();
+  private final List<Update> recent = new ArrayList<>();
+  private final Queued tending;
+  private @Nullable Metadata state;
+  private boolean appending;
+  private boolean over;
+
+  MetadataLeader(
+      Log log,
+      long term,
+      Supplier<@Nullable Metadata> applied,
+      Supplier<List<Contact>> live,
+      Executor thread) {
+    this.log = log;
+    this.term = term;
+    this.applied = applied;
+    this.thread = thread;
+    state = applied.get();
+    tending = new Queued(now -> Decision.tend(now, live.get()), new CompletableFuture<>());
+  }
+
+  void propose(Proposal proposal, CompletableFuture<Verdict> answer) {
+    if (over || queue.size() >= MAX_QUEUED) {
+      answer.completeExceptionally(new UnavailableException("Its leader takes no changes now."));
+      return;
+    }
+    queue.add(new Queued(now -> Decision.on(proposal, now), answer));
+    appendNext();
+  }
+
+  /** Called every {@link Sync#RENEW_MILLIS}. The round that follows renews the leases. */
+  void tend() {
+    if (!queue.contains(tending)) {
+      queue.add(tending);
+    }
+    appendNext();
+    answerSpread();
+  }
+
+  void sync(Sync sync, CompletableFuture<Sync.Answer> answer) {
+    if (over) {
+      answer.completeExceptionally(deposed());
+      return;
+    }
+    var question = new Parked(sync, ClusterClock.monotonicMillis(), answer);
+    leases.acknowledged(sync.coordinator(), sync.version());
+    if (sync.version() < Metadata.versionOf(state)) {
+      answer(question);
+    } else {
+      parked.put(sync.coordinator(), question);
+    }
+    if (state == null && sync.founding() != null && !appending) {
+      append(new Update.Whole(sync.founding()), () -> {});
+    }
+    answerSpread();
+  }
+
+  void stop() {
+    over = true;
+    queue.forEach(queued -> queued.answer().completeExceptionally(deposed()));
+    spreading.forEach(change -> change.answer().completeExceptionally(deposed()));
+    parked.values().forEach(question -> question.answer().completeExceptionally(deposed()));
+  }
+
+  /** Even a refusal waits for a round, since a deposed leader would decide on a stale state. */
+  private void appendNext() {
+    if (appending || over || state == null || queue.isEmpty()) {
+      return;
+    }
+    Queued next = queue.getFirst();
+    Decision decision = next.decide().apply(state);
+    append(
+        decision.update(),
+        () -> {
+          queue.removeFirst();
+          spreading.add(
+              new Spreading(Metadata.versionOf(state), decision.verdict(), next.answer()));
+        });
+  }
+
+  private void append(@Nullable Update update, Runnable onCommit) {
+    long startedAt = ClusterClock.monotonicMillis();
+    appending = true;
+    log.append(term, update == null ? new byte[0] : Codec.encode(update))
+        .thenApply(_ -> applied.get())
+        .whenCompleteAsync(
+            (after, failure) -> {
+              if (failure != null || over) {
+                stop();
+                return;
+              }
+              state = after;
+              onCommit.run();
+              committed(update, startedAt);
+            },
+            thread);
+  }
+
+  private void committed(@Nullable Update update, long startedAt) {
+    appending = false;
+    leases.confirmed(startedAt);
+    if (update != null) {
+      recent.add(update);
+      if (recent.size() > RECENT_UPDATES) {
+        recent.removeFirst();
+      }
+    }
+    parked.values().forEach(this::answer);
+    parked.clear();
+    answerSpread();
+    appendNext();
+  }
+
+  private void answer(Parked question) {
+    Metadata now = requireNonNull(state);
+    String node = question.sync().coordinator();
+    long behind = Math.max(0, now.version() - question.sync().version());
+    List<Update> updates =
+        behind > recent.size()
+            ? List.of(new Update.Whole(now))
+            : List.copyOf(recent.subList(recent.size() - (int) behind, recent.size()));
+    // Only members get leases, because a later leader would not know to wait for anyone else.
+    boolean member = now.topology().coordinators().containsKey(node);
+    question
+        .answer()
+        .complete(new Sync.Answer(updates, member ? leases.grant(node, question.askedAt()) : 0));
+  }
+
+  private void answerSpread() {
+    long now = ClusterClock.monotonicMillis();
+    while (!spreading.isEmpty()
+        && leases.haveReached(
+            requireNonNull(state).topology().coordinators().keySet(),
+            spreading.getFirst().version(),
+            now)) {
+      Spreading done = spreading.removeFirst();
+      done.answer().complete(done.verdict());
+    }
+  }
+
+  private static UnavailableException deposed() {
+    return new UnavailableException("Its leader has just changed.");
+  }
+}

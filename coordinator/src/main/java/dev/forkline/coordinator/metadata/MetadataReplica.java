@@ -1,0 +1,133 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.replication.CorruptSnapshotException;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of the metadata group, if it is a member. */
+public final class MetadataReplica implements AutoCloseable {
+  static final Question<Proposal, Verdict> PROPOSE =
+      new Question<>("propose", Proposal.class, Verdict.class);
+
+  private static final String SNAPSHOT_FILE = "metadata";
+
+  private final Mesh mesh;
+  private final ExecutorService thread;
+  private volatile @Nullable Metadata state;
+  private volatile @Nullable MetadataLeader leader;
+
+  public MetadataReplica(Mesh mesh) {
+    this.mesh = mesh;
+    thread = Threads.pool("metadata", 1);
+    mesh.answer(PROPOSE, proposal -> askLeader((lead, answer) -> lead.propose(proposal, answer)));
+    mesh.answer(Sync.QUESTION, sync -> askLeader((lead, answer) -> lead.sync(sync, answer)));
+  }
+
+  public void schedule(Pulse pulse) {
+    pulse.every(Sync.RENEW_MILLIS, () -> withLeader(MetadataLeader::tend));
+  }
+
+  public Machine machine(Log log) {
+    return new Applier(log);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private <A> CompletableFuture<A> askLeader(BiConsumer<MetadataLeader, CompletableFuture<A>> ask) {
+    var answer = new CompletableFuture<A>();
+    if (!withLeader(lead -> ask.accept(lead, answer))) {
+      answer.completeExceptionally(new UnavailableException("Its leader has just changed."));
+    }
+    return answer;
+  }
+
+  private boolean withLeader(Consumer<MetadataLeader> action) {
+    MetadataLeader current = leader;
+    if (current != null) {
+      run(() -> action.accept(current));
+    }
+    return current != null;
+  }
+
+  private void run(Runnable task) {
+    thread.execute(Halt.onFailure("the metadata leader", task));
+  }
+
+  private final class Applier implements Machine {
+    private final Log log;
+
+    Applier(Log log) {
+      this.log = log;
+    }
+
+    @Override
+    public void restore(@Nullable Path snapshot) throws IOException {
+      try {
+        state =
+            snapshot == null ? null : Sealed.read(snapshot.resolve(SNAPSHOT_FILE), Metadata.class);
+      } catch (Sealed.DamagedException e) {
+        throw new CorruptSnapshotException("The metadata's snapshot is damaged", e);
+      }
+    }
+
+    @Override
+    public void apply(long index, byte[] entry) {
+      if (entry.length > 0) {
+        state = Metadata.apply(state, Codec.decode(entry, Update.class));
+      }
+    }
+
+    @Override
+    public void snapshot(Path directory) throws IOException {
+      Files.createDirectories(directory);
+      Metadata now = state;
+      if (now != null) {
+        Sealed.write(directory.resolve(SNAPSHOT_FILE), now);
+      }
+    }
+
+    @Override
+    public void leading(long term) {
+      leader =
+          new MetadataLeader(log, term, () -> state, mesh::contacts, MetadataReplica.this::run);
+      withLeader(MetadataLeader::tend);
+      mesh.claim(Topology.METADATA, term);
+    }
+
+    @Override
+    public void deposed() {
+      mesh.disclaim(Topology.METADATA);
+      withLeader(MetadataLeader::stop);
+      leader = null;
+    }
+
+    @Override
+    public void leaderChanged(@Nullable String id) {}
+
+    @Override
+    public void close(boolean removed) {
+      deposed();
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.catalog.Command;
+
+/** A change that a node asks the metadata leader for. Each is safe to repeat. */
+public sealed interface Proposal {
+  record Edit(Command command) implements Proposal {}
+
+  record Remove(String coordinator) implements Proposal {}
+
+  record Readmit(String coordinator) implements Proposal {}
+
+  /** From a group's leader: the members are now those of {@link Assignment#moves} {@code move}. */
+  record Arrive(int group, long move) implements Proposal {}
+}

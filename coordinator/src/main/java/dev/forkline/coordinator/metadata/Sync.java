@@ -1,0 +1,28 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.peers.Question;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's standing question to the metadata leader. It acknowledges the version that the node
+ * holds, and is answered when there is a newer one or a longer lease.
+ *
+ * @param founding from a founder that has no copy yet, in case the group is still empty
+ */
+record Sync(String coordinator, long version, @Nullable Metadata founding) {
+  static final Question<Sync, Answer> QUESTION = new Question<>("sync", Sync.class, Answer.class);
+
+  /** Outlasts an election, yet bounds how long a change waits for a node that has just died. */
+  static final long LEASE_MILLIS = 4_000;
+
+  static final long RENEW_MILLIS = 500;
+
+  /**
+   * The updates after the version that was asked about.
+   *
+   * @param leaseMillis counted from when the question was sent. Until then, no change that this
+   *     node lacks will be answered.
+   */
+  record Answer(List<Update> updates, long leaseMillis) {}
+}

@@ -1,0 +1,14 @@
+package dev.forkline.coordinator.metadata;
+
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.placement.Topology;
+
+/** An entry of the metadata log, which is also how a node's copy is brought up to date. */
+sealed interface Update {
+  /** The founding or, for a copy that is far behind, the present. */
+  record Whole(Metadata metadata) implements Update {}
+
+  record Reshaped(Topology topology) implements Update {}
+
+  record Edited(Command command) implements Update {}
+}

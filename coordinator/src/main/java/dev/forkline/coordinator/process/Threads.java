@@ -1,0 +1,22 @@
+package dev.forkline.coordinator.process;
+
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+
+/** Makes the node's thread pools. */
+public final class Threads {
+  private Threads() {}
+
+  /** Once closed, the pool drops new tasks, since late callbacks are normal while a node stops. */
+  public static ScheduledExecutorService pool(String name, int size) {
+    var pool =
+        new ScheduledThreadPoolExecutor(
+            size,
+            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.setRemoveOnCancelPolicy(true);
+    pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    return pool;
+  }
+}

@@ -1,0 +1,72 @@
+package dev.forkline.coordinator.routing;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a request about one workflow to its shard's leader, and on to any that one names. */
+public final class Router {
+  private final Peers peers;
+  private final MetadataCopy metadata;
+
+  public Router(Peers peers, MetadataCopy metadata) {
+    this.peers = peers;
+    this.metadata = metadata;
+  }
+
+  public CompletableFuture<Reply> ask(Request request, long patienceMillis) {
+    var answer = new CompletableFuture<Reply>();
+    send(request, null, patienceMillis, answer);
+    return answer;
+  }
+
+  private void send(
+      Request request,
+      @Nullable Request then,
+      long patienceMillis,
+      CompletableFuture<Reply> answer) {
+    Futures.within(answer, askLeader(request, patienceMillis))
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                answer.completeExceptionally(failure);
+              } else if (reply instanceof Reply.Elsewhere(var next, var last)) {
+                send(next, last != null ? last : then, patienceMillis, answer);
+              } else if (then == null || reply instanceof Reply.Refused) {
+                answer.complete(reply);
+              } else {
+                send(then, null, patienceMillis, answer);
+              }
+            });
+  }
+
+  private CompletableFuture<Reply> askLeader(Request request, long patienceMillis) {
+    int shard;
+    try {
+      shard = request.key().shard(metadata.requireTopology().shards());
+    } catch (UnavailableException e) {
+      return failedFuture(e);
+    }
+    if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
+      return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
+    }
+    long until = ClusterClock.monotonicMillis() + get.waitMillis();
+    return peers.askLeader(
+        shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
+  }
+
+  /** A new leader waits only for what is left of the client's wait. */
+  private static Request restOf(Request.Get get, long until) {
+    long left = Math.max(0, until - ClusterClock.monotonicMillis());
+    return new Request.Get(get.key(), get.fromStep(), left, get.whileStatus(), get.afterSteps());
+  }
+}

@@ -1,0 +1,22 @@
+package dev.forkline.coordinator.shard;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.speculation.Planner;
+
+/** What a node gives to all its leaders. */
+public record Services(
+    Mesh mesh,
+    MetadataCopy metadata,
+    ClusterClock clock,
+    WorkerPool workers,
+    Catalog catalog,
+    Admission admission,
+    Gate gate,
+    Planner planner,
+    Observer observer) {}

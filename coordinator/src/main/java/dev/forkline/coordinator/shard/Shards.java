@@ -1,0 +1,192 @@
+package dev.forkline.coordinator.shard;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.Seat;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Machine;
+import dev.forkline.store.ShardStore;
+import dev.forkline.store.Stores;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replicas of shards. It takes each message to the leader that it is for. */
+public final class Shards implements WorkerPool.Listener, AutoCloseable {
+  public static final Question<Request, Reply> REQUEST =
+      new Question<>("request", Request.class, Reply.class);
+
+  static final Topic<Effect.Tell> KEYS = new Topic<>("keys", Effect.Tell.class);
+
+  private final Stores stores;
+  private final Services node;
+  private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final AtomicInteger leaders = new AtomicInteger();
+  private final ScheduledExecutorService threads =
+      Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+  private volatile long lagMillis;
+
+  /** The services are made from the pool of workers, which reports to these shards. */
+  public Shards(Stores stores, Function<WorkerPool, Services> services) {
+    this.stores = stores;
+    node = services.apply(new WorkerPool(this));
+    node.mesh().answer(REQUEST, this::answer);
+    node.mesh().listen(KEYS, (_, tell) -> post(tell.shard(), new Event.Told(tell.message())));
+  }
+
+  public WorkerPool workers() {
+    return node.workers();
+  }
+
+  public Machine machine(Log log) {
+    var replica = new ShardReplica(log, stores.shard(log.group()), this);
+    replicas.put(log.group(), replica);
+    return replica;
+  }
+
+  /** Called a few times a second. */
+  public void survey() {
+    long[] lags = terms().mapToLong(Term::survey).sorted().toArray();
+    lagMillis = lags.length == 0 ? 0 : lags[lags.length / 2];
+    if (canLead()) {
+      replicas.values().stream()
+          .filter(ShardReplica::awaitsNode)
+          .forEach(replica -> threads.execute(replica::leadIfElected));
+    }
+  }
+
+  /** How long events wait for a leader: the median, so that one slow event is no overload. */
+  public long lagMillis() {
+    return lagMillis;
+  }
+
+  /** The store of a shard that this node has just proved to lead. */
+  public CompletableFuture<ShardStore> confirm(int shard) {
+    Term term = term(shard);
+    return term == null ? failedFuture(Term.deposed()) : term.confirm();
+  }
+
+  public List<NodeStatus.Replica> status() {
+    return new TreeMap<>(replicas).values().stream().map(ShardReplica::status).toList();
+  }
+
+  @Override
+  public void reported(WorkerId worker, FromWorker message) {
+    post(message.shard(), new Event.Reported(worker, message));
+  }
+
+  @Override
+  public void lost(WorkerId worker) {
+    terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
+  }
+
+  @Override
+  public CompletableFuture<Downlink.Clear> clear(WorkerId worker) {
+    var clear = new ConcurrentLinkedQueue<Integer>();
+    Topology topology = node.metadata().topology();
+    if (topology == null) {
+      return failedFuture(Term.deposed());
+    }
+    var checks = new ArrayList<CompletableFuture<Void>>();
+    for (int shard : replicas.keySet()) {
+      // After a round, every intent that named the worker before it began to drain is stored.
+      checks.add(
+          confirm(shard)
+              .thenAccept(
+                  store -> {
+                    if (store.writes().stream().noneMatch(write -> isSentBy(write, worker))) {
+                      clear.add(shard);
+                    }
+                  })
+              .exceptionally(notLeading -> null));
+    }
+    return Futures.all(checks)
+        .thenApply(_ -> new Downlink.Clear(List.copyOf(clear), topology.shards()));
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  boolean canLead() {
+    return node.metadata().get() != null && node.clock().isAgreed();
+  }
+
+  Term newTerm(Log log, long term, ShardStore store) {
+    var seat = new Seat(log.group(), node.metadata().requireTopology().shards(), term);
+    return new Term(seat, log, store, node, leaders::get, threads);
+  }
+
+  void began(int shard, long term) {
+    leaders.incrementAndGet();
+    node.mesh().claim(shard, term);
+  }
+
+  void ended(int shard) {
+    leaders.decrementAndGet();
+    node.mesh().disclaim(shard);
+  }
+
+  void closed(int shard, ShardReplica replica) {
+    replicas.remove(shard, replica);
+  }
+
+  private CompletableFuture<Reply> answer(Request request) {
+    Term term = term(request.key().shard(node.metadata().requireTopology().shards()));
+    if (term == null) {
+      throw Term.deposed();
+    }
+    boolean starts = request instanceof Request.Submit || request instanceof Request.Inherit;
+    if (starts && !node.metadata().isCurrent()) {
+      throw new UnavailableException("Its leader cannot be sure that it has the latest runbooks.");
+    }
+    return term.ask(request);
+  }
+
+  private void post(int shard, Event event) {
+    Term term = term(shard);
+    if (term != null) {
+      term.post(event);
+    }
+  }
+
+  private @Nullable Term term(int shard) {
+    ShardReplica replica = replicas.get(shard);
+    return replica == null ? null : replica.term();
+  }
+
+  private Stream<Term> terms() {
+    return replicas.values().stream().map(ShardReplica::term).filter(Objects::nonNull);
+  }
+
+  private static boolean isSentBy(Write write, WorkerId worker) {
+    return write.state().senders().stream().anyMatch(attempt -> attempt.worker().equals(worker));
+  }
+}

@@ -1,0 +1,279 @@
+package dev.forkline.coordinator.shard;
+
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.Census;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.Leader;
+import dev.forkline.core.shard.Seat;
+import dev.forkline.core.shard.Surroundings;
+import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.state.Batch;
+import dev.forkline.replication.Log;
+import dev.forkline.store.ShardStore;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The shell of one shard's {@link Leader}: feeds it events, and carries out its effects. */
+final class Term {
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+
+  /** A batch on its way, which this node's replica need not decode again. */
+  record InFlight(byte[] entry, Batch batch) {}
+
+  private final Seat seat;
+  private final Log log;
+  private final ShardStore store;
+  private final Services node;
+  private final IntSupplier leadersHere;
+  private final Loop loop;
+  private final Pace pace = new Pace();
+  private final AtomicLong requestIds = new AtomicLong();
+  private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
+  private final List<CompletableFuture<ShardStore>> awaitingRound = new ArrayList<>();
+  private @Nullable Leader leader;
+  private long now;
+  private long batches;
+  private long batchBytes;
+  private volatile @Nullable InFlight inFlight;
+  private volatile NodeStatus.@Nullable Work work;
+  private volatile boolean over;
+
+  Term(
+      Seat seat,
+      Log log,
+      ShardStore store,
+      Services node,
+      IntSupplier leadersHere,
+      ScheduledExecutorService threads) {
+    this.seat = seat;
+    this.log = log;
+    this.store = store;
+    this.node = node;
+    this.leadersHere = leadersHere;
+    loop = new Loop(threads, tasks -> Halt.onFailure(name(), () -> turn(tasks)).run());
+  }
+
+  /** Starts loading the shard's live workflows. Requests queue meanwhile. */
+  void start() {
+    loop.execute(() -> {});
+  }
+
+  void post(Event event) {
+    loop.execute(() -> handle(event));
+  }
+
+  CompletableFuture<Reply> ask(Request request) {
+    long id = requestIds.incrementAndGet();
+    var reply = new CompletableFuture<Reply>();
+    requests.put(id, reply);
+    reply.whenComplete((_, _) -> requests.remove(id));
+    loop.execute(
+        () -> {
+          if (over) {
+            reply.completeExceptionally(deposed());
+          } else if (!reply.isDone()) {
+            handle(new Event.Asked(id, request));
+          }
+        });
+    return reply;
+  }
+
+  /**
+   * Gives the store after a round that starts from now. By then it holds all that any leader has
+   * shown, and all that this one has decided so far.
+   */
+  CompletableFuture<ShardStore> confirm() {
+    var confirmed = new CompletableFuture<ShardStore>();
+    loop.execute(
+        () -> {
+          if (over) {
+            confirmed.completeExceptionally(deposed());
+          } else {
+            awaitingRound.add(confirmed);
+          }
+        });
+    return confirmed;
+  }
+
+  @Nullable InFlight inFlight() {
+    return inFlight;
+  }
+
+  NodeStatus.@Nullable Work work() {
+    return work;
+  }
+
+  /** Takes a census, and says how far behind the leader is. Loading does not count as lag. */
+  long survey() {
+    if (work == null) {
+      return 0;
+    }
+    loop.execute(this::takeCensus);
+    return loop.probeLagMillis();
+  }
+
+  /** Waits for the present turn, after which the leader touches nothing. Askers try again. */
+  synchronized void end() {
+    over = true;
+    loop.cancelAlarm();
+    if (leader != null) {
+      Leader resigning = leader;
+      leader = null;
+      Halt.onFailure(name(), () -> resigning.resign(tick())).run();
+    }
+    requests.values().forEach(reply -> reply.completeExceptionally(deposed()));
+    awaitingRound.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
+  }
+
+  private synchronized void turn(Runnable tasks) {
+    try {
+      if (leader == null && !over) {
+        load();
+      }
+      tasks.run();
+      if (leader != null) {
+        keepTime(leader);
+      }
+    } catch (UncheckedIOException e) {
+      LOG.error("Giving up shard {}, since its store cannot be read", seat.shard(), e);
+      resign();
+    }
+  }
+
+  private void load() {
+    var surroundings =
+        new Surroundings(
+            node.catalog(),
+            node.workers(),
+            node.admission(),
+            node.gate(),
+            node.planner(),
+            this::post);
+    leader = new Leader(seat, store, surroundings, tick());
+    takeCensus();
+  }
+
+  private void keepTime(Leader running) {
+    if (running.nextWakeAt() <= tick()) {
+      handle(new Event.TimePassed());
+    }
+    boolean roundWanted = !awaitingRound.isEmpty() && inFlight == null;
+    Urgency urgency = roundWanted ? Urgency.URGENT : running.urgency();
+    long cutAt = pace.dueAt(urgency, leadersHere.getAsInt(), now);
+    if (cutAt <= now) {
+      append(running.cut());
+      cutAt = Pace.NEVER;
+    }
+    loop.wakeBy(Math.min(cutAt, running.nextWakeAt()), now);
+  }
+
+  private void append(Batch batch) {
+    byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
+    List<CompletableFuture<ShardStore>> waiting = List.copyOf(awaitingRound);
+    awaitingRound.clear();
+    pace.cut(leadersHere.getAsInt(), now);
+    batches++;
+    batchBytes += entry.length;
+    inFlight = new InFlight(entry, batch);
+    log.append(seat.term(), entry)
+        .whenComplete((_, failure) -> loop.execute(() -> appended(failure, waiting)));
+  }
+
+  private void appended(@Nullable Throwable failure, List<CompletableFuture<ShardStore>> waiting) {
+    inFlight = null;
+    if (failure == null) {
+      handle(new Event.Committed());
+      waiting.forEach(confirmed -> confirmed.complete(store));
+    } else {
+      waiting.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
+      resign();
+    }
+  }
+
+  private void resign() {
+    end();
+    log.resign(seat.term());
+  }
+
+  private void handle(Event event) {
+    if (leader != null) {
+      leader.on(event, tick()).forEach(this::perform);
+    }
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Answer(long id, var reply) -> {
+        CompletableFuture<Reply> open = requests.get(id);
+        if (open != null) {
+          open.complete(reply);
+        }
+      }
+      case Effect.Send(var worker, var message) -> node.workers().send(worker, message);
+      case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
+      case Effect.Observe(var workflow, var what) -> observe(o -> o.observe(workflow, what));
+      case Effect.NoticeLost(var notice, var reason) -> {
+        LOG.warn(
+            "The {} notice of {} may not have reached anyone, so look at that workflow: {}",
+            notice.step(),
+            notice.workflow(),
+            reason);
+        observe(observer -> observer.noticeLost(notice));
+      }
+    }
+  }
+
+  private void observe(Consumer<Observer> call) {
+    try {
+      call.accept(node.observer());
+    } catch (RuntimeException e) {
+      LOG.warn("An observer failed", e); // Metrics and traces are not worth a node.
+    }
+  }
+
+  private void takeCensus() {
+    if (leader != null) {
+      Census c = leader.census();
+      work =
+          new NodeStatus.Work(
+              c.workflows(),
+              c.calls(),
+              c.openAttempts(),
+              c.writes(),
+              c.openKeys(),
+              c.watchers(),
+              batches,
+              batchBytes);
+    }
+  }
+
+  private long tick() {
+    now = Math.max(now, node.clock().now());
+    return now;
+  }
+
+  private String name() {
+    return "the leader of shard " + seat.shard();
+  }
+
+  static UnavailableException deposed() {
+    return new UnavailableException("Its leader has just changed.");
+  }
+}

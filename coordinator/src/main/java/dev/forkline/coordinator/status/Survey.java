@@ -1,0 +1,105 @@
+package dev.forkline.coordinator.status;
+
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Puts the nodes' accounts together. */
+public final class Survey {
+  private Survey() {}
+
+  /** Without a topology, it shows the nodes and groups that the live coordinators know of. */
+  public static ClusterStatus of(
+      @Nullable Topology topology, List<Contact> live, Map<String, NodeStatus> accounts) {
+    var contacts = new TreeMap<String, Contact>();
+    var groups = new TreeMap<Integer, Map<String, NodeStatus.Replica>>();
+    if (topology == null) {
+      live.forEach(contact -> contacts.put(contact.id(), contact));
+    } else {
+      contacts.putAll(topology.coordinators());
+      topology.groups().keySet().forEach(group -> groups.put(group, new TreeMap<>()));
+    }
+    for (NodeStatus node : accounts.values()) {
+      for (NodeStatus.Replica replica : replicas(node)) {
+        groups.computeIfAbsent(replica.log().group(), _ -> new TreeMap<>()).put(node.id(), replica);
+      }
+    }
+    var described = new TreeMap<Integer, ClusterStatus.Group>();
+    groups.forEach((group, replicas) -> described.put(group, group(topology, group, replicas)));
+    List<String> removed = topology == null ? List.of() : topology.removed();
+    return new ClusterStatus(
+        topology == null ? null : topology.clusterId(),
+        contacts.values().stream()
+            .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
+            .toList(),
+        described.remove(Topology.METADATA),
+        List.copyOf(described.values()),
+        workers(accounts.values()));
+  }
+
+  private static List<NodeStatus.Replica> replicas(NodeStatus node) {
+    var replicas = new ArrayList<>(node.replicas());
+    if (node.metadata() != null) {
+      replicas.add(new NodeStatus.Replica(node.metadata(), 0, null));
+    }
+    return replicas;
+  }
+
+  private static ClusterStatus.Group group(
+      @Nullable Topology topology, int group, Map<String, NodeStatus.Replica> replicas) {
+    List<String> members =
+        topology != null
+            ? topology.group(group).members()
+            : replicas.values().stream()
+                .flatMap(replica -> replica.log().members().stream().map(Member::id))
+                .distinct()
+                .toList();
+    boolean moving = topology != null && topology.group(group).moving();
+    var leader =
+        replicas.entrySet().stream()
+            .filter(replica -> replica.getValue().log().role() == GroupStatus.Role.LEADER)
+            .max(Comparator.comparingLong(replica -> replica.getValue().log().term()));
+    return new ClusterStatus.Group(
+        group,
+        leader.map(Map.Entry::getKey).orElse(null),
+        replicas.values().stream().mapToLong(replica -> replica.log().term()).max().orElse(0),
+        members.stream().sorted().toList(),
+        moving,
+        leader.stream()
+            .flatMap(l -> l.getValue().log().lag().values().stream())
+            .reduce(0L, Math::max),
+        leader.map(l -> l.getValue().work()).map(NodeStatus.Work::workflows).orElse(0),
+        trouble(members, replicas, leader.isPresent()));
+  }
+
+  private static @Nullable String trouble(
+      List<String> members, Map<String, NodeStatus.Replica> replicas, boolean led) {
+    for (String member : members) {
+      NodeStatus.Replica replica = replicas.get(member);
+      if (replica != null && !replica.log().ready()) {
+        return member + ": " + replica.log().waitingFor();
+      }
+    }
+    List<String> absent = members.stream().filter(id -> !replicas.containsKey(id)).toList();
+    if (!absent.isEmpty()) {
+      return "no replica answers on " + String.join(", ", absent);
+    }
+    return led ? null : "an election";
+  }
+
+  private static List<NodeStatus.Worker> workers(Collection<NodeStatus> nodes) {
+    var workers = new LinkedHashMap<WorkerId, NodeStatus.Worker>();
+    nodes.forEach(node -> node.workers().forEach(worker -> workers.put(worker.id(), worker)));
+    return List.copyOf(workers.values());
+  }
+}

@@ -1,0 +1,46 @@
+package dev.forkline.coordinator.workers;
+
+import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Link;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** One worker over one link, and what its heartbeats say. */
+final class WorkerLink {
+  private static final int SILENT_PULSES = Pulse.count(Uplink.SILENCE_MILLIS);
+
+  final Link link;
+  final WorkerId id;
+  private final AtomicInteger silentPulses = new AtomicInteger();
+
+  /** The calls that it last reported open for all coordinators, plus those given to it since. */
+  final AtomicInteger load = new AtomicInteger();
+
+  volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0);
+  volatile boolean up;
+
+  WorkerLink(Link link) {
+    this.link = link;
+    id = new WorkerId(link.peer().id(), link.peer().incarnation());
+  }
+
+  void send(Downlink message) {
+    link.send(Codec.encode(message));
+  }
+
+  void heard() {
+    silentPulses.set(0);
+  }
+
+  /** Counts a pulse, and says whether that was one too many. */
+  boolean fallsSilent() {
+    return up && silentPulses.incrementAndGet() > SILENT_PULSES;
+  }
+
+  boolean takesCalls() {
+    return up && !heartbeat.draining();
+  }
+}

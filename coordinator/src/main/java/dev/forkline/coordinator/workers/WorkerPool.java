@@ -1,0 +1,209 @@
+package dev.forkline.coordinator.workers;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.Link;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Picks workers for calls, carries messages both ways, and finds those that are dead or paused. */
+public final class WorkerPool implements Workers, Link.Handler {
+  /** This node's leaders. The calls come on network threads. */
+  public interface Listener {
+    void reported(WorkerId worker, FromWorker message);
+
+    void lost(WorkerId worker);
+
+    /** Says which shards will send a draining worker nothing more. */
+    CompletableFuture<Downlink.Clear> clear(WorkerId worker);
+  }
+
+  private record Roster(List<WorkerId> up, List<WorkerLink> takingCalls) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
+  private static final Comparator<WorkerLink> BY_NAME =
+      Comparator.<WorkerLink, String>comparing(worker -> worker.id.name())
+          .thenComparing(worker -> worker.id.incarnation());
+
+  private final Listener listener;
+  private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
+  private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
+  private final Departed departed = new Departed();
+  private volatile Roster roster = new Roster(List.of(), List.of());
+  private Downlink.@Nullable Coordinators coordinators;
+
+  public WorkerPool(Listener listener) {
+    this.listener = listener;
+  }
+
+  /** The less loaded of two, which spreads load without every leader rushing to one worker. */
+  @Override
+  public @Nullable WorkerId pick() {
+    List<WorkerLink> candidates = roster.takingCalls();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    var random = ThreadLocalRandom.current();
+    WorkerLink one = candidates.get(random.nextInt(candidates.size()));
+    WorkerLink other = candidates.get(random.nextInt(candidates.size()));
+    WorkerLink picked = one.load.get() <= other.load.get() ? one : other;
+    picked.load.incrementAndGet();
+    return picked.id;
+  }
+
+  @Override
+  public List<WorkerId> all() {
+    return roster.up();
+  }
+
+  @Override
+  public boolean takesCalls(WorkerId worker) {
+    WorkerLink link = byId.get(worker);
+    return link != null && link.takesCalls();
+  }
+
+  @Override
+  public long clockMillis(WorkerId worker) {
+    WorkerLink link = byId.get(worker);
+    return link != null && link.up ? link.heartbeat.clockMillis() : departed.clockMillis(worker);
+  }
+
+  @Override
+  public boolean hasStopped(WorkerId worker) {
+    WorkerLink link = byId.get(worker);
+    return (link == null || !link.up) && departed.hasExited(worker);
+  }
+
+  /** Sends a leader's order, or drops it if there is no link. */
+  public void send(WorkerId worker, ToWorker message) {
+    WorkerLink link = byId.get(worker);
+    if (link != null) {
+      link.send(new Downlink.Order(message));
+    }
+  }
+
+  /** Tells every worker, now and when it connects, which coordinators to dial. */
+  public synchronized void advertise(long revision, List<String> addresses) {
+    if (coordinators == null || !coordinators.addresses().equals(addresses)) {
+      var next = new Downlink.Coordinators(revision, addresses);
+      coordinators = next;
+      byId.values().forEach(worker -> worker.send(next));
+    }
+  }
+
+  public List<NodeStatus.Worker> status() {
+    return byId.values().stream()
+        .filter(worker -> worker.up)
+        .sorted(BY_NAME)
+        .map(w -> new NodeStatus.Worker(w.id, w.heartbeat.openCalls(), w.heartbeat.draining()))
+        .toList();
+  }
+
+  /** Called at every pulse. */
+  public void check() {
+    for (WorkerLink worker : byId.values()) {
+      if (worker.fallsSilent()) {
+        down(worker, "has fallen silent");
+      }
+    }
+    departed.takeToCheck().forEach(this::checkExit);
+  }
+
+  @Override
+  public synchronized void opened(Link link) {
+    var worker = new WorkerLink(link);
+    byLink.put(link, worker);
+    WorkerLink replaced = byId.put(worker.id, worker);
+    if (replaced != null) {
+      down(replaced, "has dialled again, and messages may be lost");
+      replaced.link.close();
+    }
+    if (coordinators != null) {
+      worker.send(coordinators);
+    }
+  }
+
+  @Override
+  public void received(Link link, byte[] message) {
+    WorkerLink worker = requireNonNull(byLink.get(link));
+    worker.heard();
+    switch (Codec.decode(message, Uplink.class)) {
+      case Uplink.Report(var report) -> listener.reported(worker.id, report);
+      case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
+      case Uplink.Exited(var other) -> departed.exited(other);
+    }
+  }
+
+  @Override
+  public void closed(Link link) {
+    WorkerLink worker = requireNonNull(byLink.remove(link));
+    down(worker, "has closed its link");
+    byId.remove(worker.id, worker);
+  }
+
+  private void onHeartbeat(WorkerLink worker, Uplink.Heartbeat heartbeat) {
+    boolean changed = !worker.up || heartbeat.draining() != worker.heartbeat.draining();
+    worker.heartbeat = heartbeat;
+    worker.load.set(heartbeat.openCalls());
+    if (changed) {
+      up(worker);
+    }
+    if (heartbeat.draining()) {
+      listener.clear(worker.id).thenAccept(worker::send);
+    }
+  }
+
+  private synchronized void up(WorkerLink worker) {
+    worker.up = worker.link.isOpen();
+    publishRoster();
+  }
+
+  private synchronized void down(WorkerLink worker, String why) {
+    if (worker.up) {
+      departed.lost(worker.id, worker.heartbeat.clockMillis());
+      worker.up = false;
+      publishRoster();
+      LOG.info("Worker {} {}", worker.id.name(), why);
+      listener.lost(worker.id);
+    }
+  }
+
+  private void publishRoster() {
+    List<WorkerLink> up = byId.values().stream().filter(w -> w.up).sorted(BY_NAME).toList();
+    roster =
+        new Roster(
+            up.stream().map(worker -> worker.id).toList(),
+            up.stream().filter(WorkerLink::takesCalls).toList());
+  }
+
+  /** Only a process on the same machine can tell an exit from a pause or a partition. */
+  private void checkExit(WorkerId worker) {
+    if (Incarnations.hasExited(worker.incarnation())) {
+      departed.exited(worker);
+      return;
+    }
+    roster.up().stream()
+        .filter(other -> Incarnations.samePlace(other.incarnation(), worker.incarnation()))
+        .map(byId::get)
+        .filter(Objects::nonNull)
+        .findAny()
+        .ifPresent(witness -> witness.send(new Downlink.Check(worker)));
+  }
+}
