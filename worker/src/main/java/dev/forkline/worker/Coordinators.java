@@ -1,0 +1,89 @@
+package dev.forkline.worker;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Address;
+import dev.forkline.transport.Dialer;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A worker's links: at first to the coordinators in its config, then to all that they name. */
+final class Coordinators {
+  private static final long LOST_MILLIS = 5_000;
+
+  private final Network network;
+  private final Link.Handler handler;
+  private final List<Address> seeds;
+  private final Map<Address, Dialer> dialers = new HashMap<>();
+  private final Map<String, Link> links = new HashMap<>();
+  private long revision = Long.MIN_VALUE;
+  private long linkedAt;
+
+  Coordinators(Network network, List<Address> seeds, Link.Handler handler) {
+    this.network = network;
+    this.seeds = seeds;
+    this.handler = handler;
+  }
+
+  void opened(Link link) {
+    links.put(link.peer().id(), link);
+  }
+
+  void closed(Link link) {
+    links.remove(link.peer().id(), link);
+  }
+
+  /** The ids of those with an open link. */
+  Set<String> linked() {
+    return links.keySet();
+  }
+
+  long unlinkedForMillis(long now) {
+    return links.isEmpty() ? now - linkedAt : 0;
+  }
+
+  void follow(Downlink.Coordinators list) {
+    if (list.revision() < revision || list.addresses().isEmpty()) {
+      return;
+    }
+    revision = list.revision();
+    List<Address> addresses = list.addresses().stream().map(Address::parse).toList();
+    addresses.forEach(this::dial);
+    for (Address dialled : List.copyOf(dialers.keySet())) {
+      if (!addresses.contains(dialled)) {
+        dialers.remove(dialled).close();
+      }
+    }
+  }
+
+  /** Goes back to the seeds when every link is lost: the list may be out of date. */
+  void timePassed(long now) {
+    if (!links.isEmpty()) {
+      linkedAt = now;
+    } else if (dialers.isEmpty() || now - linkedAt > LOST_MILLIS) {
+      revision = Long.MIN_VALUE;
+      seeds.forEach(this::dial);
+    }
+  }
+
+  void tell(String coordinator, Uplink message) {
+    Link link = links.get(coordinator);
+    if (link != null) {
+      link.send(Codec.encode(message));
+    }
+  }
+
+  void tellAll(Uplink message) {
+    byte[] bytes = Codec.encode(message);
+    links.values().forEach(link -> link.send(bytes));
+  }
+
+  private void dial(Address address) {
+    dialers.computeIfAbsent(address, _ -> network.dial(address, handler));
+  }
+}

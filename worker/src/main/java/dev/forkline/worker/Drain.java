@@ -1,0 +1,51 @@
+package dev.forkline.worker;
+
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.Downlink;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Decides when a draining worker may exit. A leader may have logged an intent that names this
+ * worker and not sent it yet. Were the worker gone, nobody could say that it was never sent.
+ */
+final class Drain {
+  /** Longer than an intent's life, and than an election. */
+  private static final long LINGER_MILLIS = 6_000;
+
+  /** With no link for this long, there is nobody left to answer. */
+  private static final long ALONE_MILLIS = 1_000;
+
+  private static final long GIVE_UP_MILLIS = 60_000;
+
+  private final long beganAt;
+  private final Set<String> answered = new HashSet<>();
+  private final BitSet clearShards = new BitSet();
+  private int shardCount = Integer.MAX_VALUE;
+  private long busyAt;
+
+  Drain(long now) {
+    beganAt = now;
+    busyAt = now;
+  }
+
+  void heard(String coordinator, Downlink.Clear clear) {
+    answered.add(coordinator);
+    clear.shards().forEach(clearShards::set);
+    shardCount = clear.shardCount();
+  }
+
+  boolean isOver(Desk desk, Coordinators coordinators, long now) {
+    if (desk.openCalls() > 0) {
+      busyAt = now;
+      return false;
+    }
+    if (!desk.isSettled()) {
+      return now - busyAt >= GIVE_UP_MILLIS;
+    }
+    return now - beganAt >= LINGER_MILLIS
+        || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS
+        || (clearShards.cardinality() >= shardCount && answered.containsAll(coordinators.linked()));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.forkline.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.DeskEffect;
+import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.Role;
+import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.mcp.McpCarrier;
+import dev.forkline.worker.secret.Secrets;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One incarnation of a worker: a desk, its links and its calls, all on one thread. */
+public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+  private final long bornAtNanos = System.nanoTime();
+  private final WorkerId id;
+  private final Network network;
+  private final EventLoop loop;
+  private final Coordinators coordinators;
+  private final Caller caller;
+  private final Desk desk = new Desk();
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+  private @Nullable Drain drain;
+
+  private Worker(String name, NodeConfig config, Secrets secrets) {
+    id = new WorkerId(name, Incarnations.current());
+    var self = new Peer(name, Role.WORKER, config.zone(), id.incarnation());
+    network = new Network(self, config.token(), config.tls(), 1);
+    loop = network.bootstrap().config().group().next();
+    coordinators = new Coordinators(network, config.coordinators(), new Links());
+    caller = new Caller(new Http(network.bootstrap(), loop, this::now), secrets, new McpCarrier());
+  }
+
+  /** Starts a worker of this name, which dials the config's coordinators until it is closed. */
+  public static Worker start(String name, NodeConfig config, Secrets secrets) {
+    var worker = new Worker(name, config, secrets);
+    worker.loop.scheduleWithFixedDelay(worker::beat, 0, Uplink.HEARTBEAT_MILLIS, MILLISECONDS);
+    return worker;
+  }
+
+  public WorkerId id() {
+    return id;
+  }
+
+  /** Starts no more calls, and finishes once it can go without putting a write in doubt. */
+  public void drain() {
+    loop.execute(
+        () -> {
+          if (drain == null) {
+            LOG.info("{} is draining, with {} calls open", id.name(), desk.openCalls());
+            drain = new Drain(now());
+            handle(new DeskEvent.DrainBegan());
+            beat();
+          }
+        });
+  }
+
+  /**
+   * Completes when a drain is over, with whether every outcome was acknowledged. It fails if the
+   * worker has met a bug and must stop.
+   */
+  public CompletableFuture<Boolean> finished() {
+    return finished.copy();
+  }
+
+  /** Stops at once, as a crash would. */
+  @Override
+  public void close() {
+    network.close();
+  }
+
+  private long now() {
+    return (System.nanoTime() - bornAtNanos) / 1_000_000;
+  }
+
+  private void beat() {
+    long now = now();
+    coordinators.timePassed(now);
+    coordinators.tellAll(heartbeat());
+    // The desk's timers are coarse, so they share the heartbeat's wake-up.
+    if (now >= desk.nextWakeAt()) {
+      handle(new DeskEvent.TimePassed());
+    }
+    finishIfDrained();
+  }
+
+  private Uplink heartbeat() {
+    return new Uplink.Heartbeat(now(), desk.isDraining(), desk.openCalls());
+  }
+
+  private void finishIfDrained() {
+    if (drain != null && drain.isOver(desk, coordinators, now())) {
+      finished.complete(desk.isSettled());
+    }
+  }
+
+  private void handle(DeskEvent event) {
+    try {
+      desk.on(event, now()).forEach(this::perform);
+    } catch (RuntimeException bug) {
+      finished.completeExceptionally(bug);
+    }
+  }
+
+  private void perform(DeskEffect effect) {
+    switch (effect) {
+      case DeskEffect.Tell(var to, var message) ->
+          coordinators.tell(to, new Uplink.Report(message));
+      case DeskEffect.MakeRead(var call) -> caller.read(call, reporter(call));
+      case DeskEffect.SendWrite(var call, var deadline) ->
+          caller.write(call, deadline, reporter(call));
+      case DeskEffect.Connect(var tool) -> caller.warm(tool);
+    }
+  }
+
+  private Consumer<Outcome> reporter(ToolCall call) {
+    var callId = call.id();
+    return outcome -> loop.execute(() -> handle(new DeskEvent.CallEnded(callId, outcome)));
+  }
+
+  private void obey(String from, Downlink message) {
+    switch (message) {
+      case Downlink.Order(var order) -> handle(new DeskEvent.Ordered(from, order));
+      case Downlink.Coordinators list -> coordinators.follow(list);
+      case Downlink.Check(var other) -> {
+        if (Incarnations.hasExited(other.incarnation())) {
+          coordinators.tell(from, new Uplink.Exited(other));
+        }
+      }
+      case Downlink.Clear clear -> {
+        if (drain != null) {
+          drain.heard(from, clear);
+          finishIfDrained();
+        }
+      }
+    }
+  }
+
+  private final class Links implements Link.Handler {
+    @Override
+    public void opened(Link link) {
+      LOG.info("{} is linked to {}", id.name(), link.peer());
+      coordinators.opened(link);
+      link.send(Codec.encode(heartbeat()));
+    }
+
+    @Override
+    public void received(Link link, byte[] message) {
+      obey(link.peer().id(), Codec.decode(message, Downlink.class));
+    }
+
+    @Override
+    public void closed(Link link) {
+      coordinators.closed(link);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package dev.forkline.worker;
+
+import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.worker.secret.Secrets;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A worker process. SIGTERM drains it. */
+public final class WorkerMain {
+  /**
+   * They keep a quiet worker small, and leave a busy one its optimising compiler and room to grow.
+   */
+  public static final List<String> JVM_FLAGS =
+      List.of(
+          "-Xms8m",
+          "-Xmx1g",
+          "-XX:+UseSerialGC",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:ActiveProcessorCount=1",
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  /** Variables for the process, to go with {@link #JVM_FLAGS}. */
+  public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "1");
+
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerMain.class);
+
+  private WorkerMain() {}
+
+  public static void main(String[] args) {
+    if (args.length != 1) {
+      System.err.println("usage: WorkerMain CONFIG");
+      System.exit(2);
+    }
+    try {
+      run(NodeConfig.read(Path.of(args[0])));
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      System.err.println(e.getMessage());
+      System.exit(1);
+    }
+  }
+
+  /** Runs the config's workers, and ends the process when they have drained. It never returns. */
+  public static void run(NodeConfig config) {
+    if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count))) {
+      throw new IllegalArgumentException(config.id() + " is not a worker");
+    }
+    var secrets = new Secrets(directory, System.getenv());
+    List<Worker> workers =
+        IntStream.range(0, count)
+            .mapToObj(i -> count == 1 ? config.id() : config.id() + "." + i)
+            .map(name -> Worker.start(name, config, secrets))
+            .toList();
+    var ends = workers.stream().map(WorkerMain::supervise).toList();
+    Thread main = Thread.currentThread();
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(workers, main), "drain"));
+    boolean clean = ends.stream().map(CompletableFuture::join).reduce(true, Boolean::logicalAnd);
+    if (!clean) {
+      LOG.warn("No leader took the outcome of some writes, so they may be in doubt");
+    }
+    // Left to itself, the JVM would report the signal as a failure.
+    Runtime.getRuntime().halt(clean ? 0 : 1);
+  }
+
+  private static CompletableFuture<Boolean> supervise(Worker worker) {
+    return worker
+        .finished()
+        .exceptionally(
+            bug -> {
+              LOG.error("{} has met a bug, and stops", worker.id().name(), bug);
+              Runtime.getRuntime().halt(70);
+              return false;
+            });
+  }
+
+  private static void drain(List<Worker> workers, Thread main) {
+    workers.forEach(Worker::drain);
+    try {
+      main.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

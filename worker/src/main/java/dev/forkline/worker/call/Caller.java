@@ -1,0 +1,183 @@
+package dev.forkline.worker.call;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.Requests;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Order;
+import dev.forkline.worker.secret.Keyring;
+import dev.forkline.worker.secret.Secrets;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes calls. A plain tool's stay on the worker's thread. Expressions, secret files, certificates
+ * and large bodies take longer, and go to other threads so that they hold up no heartbeat.
+ */
+public final class Caller {
+  private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
+  private static final int MAX_INLINE_BYTES = 64 << 10;
+  private static final int MAX_PLAIN_TOOLS = 4_096;
+  private static final Executor INLINE = Runnable::run;
+  private static final Executor ASIDE =
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("calls", true));
+
+  /** Turns a call into the HTTP requests that carry it. */
+  public interface Carrier {
+    /** Reports one outcome, and maybe a late success after it, from any thread. */
+    void carry(Http http, Order order, Json args, Verdicts verdicts, Consumer<Outcome> report);
+  }
+
+  private final Http http;
+  private final Secrets secrets;
+  private final Carrier mcp;
+  private final Set<Json> plainTools = ConcurrentHashMap.newKeySet();
+
+  public Caller(Http http, Secrets secrets, Carrier mcp) {
+    this.http = http;
+    this.secrets = secrets;
+    this.mcp = mcp;
+  }
+
+  /** Reports one outcome, from any thread. */
+  public void read(ToolCall call, Consumer<Outcome> report) {
+    threadFor(call.tool()).execute(() -> start(call, false, Long.MAX_VALUE, report));
+  }
+
+  /** As {@link #read}, but a success may follow a time-out. */
+  public void write(ToolCall call, long deadline, Consumer<Outcome> report) {
+    threadFor(call.tool()).execute(() -> start(call, true, deadline, report));
+  }
+
+  /** Compiles the tool, and opens a connection to it. */
+  public void warm(Json source) {
+    threadFor(source)
+        .execute(
+            () -> {
+              try {
+                Tool tool = compile(source);
+                // Certificates are a namespace's secrets, and no namespace is known yet.
+                if (tool.tls() == null) {
+                  http.warm(Origins.of(tool, secrets.keyring("")));
+                }
+              } catch (IOException | RuntimeException e) {
+                LOG.debug("Cannot warm a connection; the call itself will say why");
+              }
+            });
+  }
+
+  private void start(ToolCall call, boolean write, long deadline, Consumer<Outcome> report) {
+    Keyring keyring = secrets.keyring(call.workflow().namespace());
+    Tool tool;
+    Order order;
+    try {
+      tool = compile(call.tool());
+      Request request = Requests.build(tool, call.args(), call.idempotencyKey(), keyring::get);
+      var origin = Origins.of(tool, keyring);
+      long timeoutAt = http.now() + tool.timeoutMillis();
+      order = new Order(origin, withIds(request, call), write, deadline, timeoutAt);
+    } catch (RequestException | IOException | RuntimeException e) {
+      report.accept(unsent(e, keyring));
+      return;
+    }
+    var verdicts = new Verdicts(tool, write, keyring);
+    if (tool.mcpTool() != null) {
+      mcp.carry(http, order, call.args(), verdicts, report);
+    } else {
+      http.send(order, new Judge(verdicts, threadFor(call.tool()), report));
+    }
+  }
+
+  private static Outcome unsent(Exception cause, Keyring keyring) {
+    String why = keyring.scrub(String.valueOf(cause.getMessage()));
+    // Anything but bad arguments is this worker's trouble, which another may not have.
+    return cause instanceof RequestException bad && !bad.secretMissing()
+        ? new Outcome.Rejected(why, false)
+        : new Outcome.NotApplied(why, 0, false);
+  }
+
+  private static Request withIds(Request request, ToolCall call) {
+    var headers = new LinkedHashMap<>(request.headers());
+    headers.put("Forkline-Workflow", call.workflow().id());
+    headers.put("Forkline-Step", call.step());
+    if (call.speculative()) {
+      headers.put("Forkline-Speculative", "true");
+    }
+    if (call.idempotencyKey() != null) {
+      headers.put("Idempotency-Key", '"' + call.idempotencyKey() + '"');
+    }
+    if (call.traceParent() != null) {
+      headers.put("traceparent", call.traceParent());
+    }
+    return new Request(request.method(), request.target(), headers, request.body());
+  }
+
+  private Executor threadFor(Json tool) {
+    return plainTools.contains(tool) ? INLINE : ASIDE;
+  }
+
+  private Tool compile(Json source) {
+    Tool tool = Tool.of(source);
+    if (!plainTools.contains(source) && isPlain(tool)) {
+      if (plainTools.size() >= MAX_PLAIN_TOOLS) {
+        plainTools.clear();
+      }
+      plainTools.add(source);
+    }
+    return tool;
+  }
+
+  private static boolean isPlain(Tool tool) {
+    String text = tool.source().toString();
+    return tool.url().getScheme().equals("http")
+        && tool.mcpTool() == null
+        && !text.contains("${{")
+        && !text.contains("\"output\"")
+        && !text.contains("\"outcome\"");
+  }
+
+  /** Judges the endings of one request, in their order. */
+  private static final class Judge implements Consumer<Ending> {
+    private final Verdicts verdicts;
+    private final Executor thread;
+    private final Consumer<Outcome> report;
+    private boolean timedOut;
+
+    Judge(Verdicts verdicts, Executor thread, Consumer<Outcome> report) {
+      this.verdicts = verdicts;
+      this.thread = thread;
+      this.report = report;
+    }
+
+    @Override
+    public void accept(Ending ending) {
+      boolean late = timedOut;
+      timedOut = ending instanceof Ending.TimedOut;
+      // Only a reply leaves this thread, so a late one cannot overtake its time-out.
+      Executor where =
+          !(ending instanceof Ending.Replied reply)
+              ? INLINE
+              : reply.body().length > MAX_INLINE_BYTES ? ASIDE : thread;
+      where.execute(
+          () -> {
+            Outcome outcome = verdicts.of(ending);
+            if (!late || outcome instanceof Outcome.Succeeded) {
+              report.accept(outcome);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.forkline.worker.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.runbook.Tool;
+import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.secret.Keyring;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds where a tool's connections go, and with which certificates. */
+public final class Origins {
+  private static final int MAX_CONTEXTS = 256;
+
+  // Keyed by content, so rotated certificates get a new context, and with it new connections.
+  private static final Map<Pems, SslContext> CONTEXTS = new ConcurrentHashMap<>();
+
+  private Origins() {}
+
+  /**
+   * @throws IOException if this worker lacks a certificate, or cannot use it
+   */
+  public static Origin of(Tool tool, Keyring keyring) throws IOException {
+    if (!"https".equalsIgnoreCase(tool.url().getScheme())) {
+      return Origin.of(tool.url(), null);
+    }
+    Tool.Tls tls = tool.tls() != null ? tool.tls() : new Tool.Tls(null, null, null);
+    var pems = new Pems(pem(tls.ca(), keyring), pem(tls.cert(), keyring), pem(tls.key(), keyring));
+    SslContext context = CONTEXTS.get(pems);
+    if (context == null) {
+      if (CONTEXTS.size() >= MAX_CONTEXTS) {
+        CONTEXTS.clear();
+      }
+      SslContext built = pems.context();
+      context = CONTEXTS.computeIfAbsent(pems, _ -> built);
+    }
+    return Origin.of(tool.url(), context);
+  }
+
+  private static @Nullable String pem(@Nullable String name, Keyring keyring) throws IOException {
+    String pem = name == null ? null : keyring.get(name);
+    if (name != null && pem == null) {
+      throw new IOException("the worker has no secret \"" + name + "\"");
+    }
+    return pem;
+  }
+
+  private record Pems(@Nullable String ca, @Nullable String cert, @Nullable String key) {
+    SslContext context() throws IOException {
+      var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+      try {
+        if (ca != null) {
+          builder.trustManager(stream(ca));
+        }
+        if (cert != null && key != null) {
+          builder.keyManager(stream(cert), stream(key));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IOException("a secret named under tls is not the PEM text that it should be", e);
+      }
+      return builder.build();
+    }
+
+    private static InputStream stream(String pem) {
+      return new ByteArrayInputStream(pem.getBytes(UTF_8));
+    }
+
+    @Override
+    public String toString() {
+      return "certificates";
+    }
+  }
+}

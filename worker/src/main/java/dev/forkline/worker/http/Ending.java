@@ -1,0 +1,27 @@
+package dev.forkline.worker.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+
+/** How far a request got. A reason may quote the tool, so it may hold a secret. */
+public sealed interface Ending {
+  /**
+   * @param body empty if it was too large
+   */
+  record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) implements Ending {
+    public boolean isSuccess() {
+      return status / 100 == 2;
+    }
+  }
+
+  /** No byte of the request was sent. */
+  record NoConnection(String reason) implements Ending {}
+
+  /** No byte was sent, because {@link Order#sendBy} had passed. */
+  record TooLate() implements Ending {}
+
+  /** The tool may have the request, and no whole reply came. */
+  record Broken(String reason) implements Ending {}
+
+  /** The tool may have the request. For a write, {@link Replied} may still follow. */
+  record TimedOut() implements Ending {}
+}

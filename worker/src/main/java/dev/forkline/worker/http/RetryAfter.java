@@ -1,0 +1,42 @@
+package dev.forkline.worker.http;
+
+import dev.forkline.runbook.Limits;
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads {@code Retry-After}, which is a number of seconds or a date. */
+public final class RetryAfter {
+  private static final Pattern SECONDS = Pattern.compile("[0-9]+(\\.[0-9]+)?");
+
+  private RetryAfter() {}
+
+  /** 0 if there is none, or it cannot be read. */
+  public static long millis(HttpHeaders headers) {
+    String value = headers.get(HttpHeaderNames.RETRY_AFTER, "").strip();
+    long millis =
+        SECONDS.matcher(value).matches()
+            ? (long) Math.ceil(Double.parseDouble(value) * 1000)
+            : until(value, headers);
+    return Math.clamp(millis, 0, Limits.MAX_DURATION_MILLIS);
+  }
+
+  private static long until(String value, HttpHeaders headers) {
+    Instant then = date(value);
+    if (then == null) {
+      return 0;
+    }
+    // The date is on the tool's clock, so the tool's own idea of now is the better start.
+    Instant toolNow = date(headers.get(HttpHeaderNames.DATE, ""));
+    return Duration.between(toolNow != null ? toolNow : Instant.now(), then).toMillis();
+  }
+
+  private static @Nullable Instant date(String text) {
+    var date = DateFormatter.parseHttpDate(text);
+    return date == null ? null : date.toInstant();
+  }
+}
