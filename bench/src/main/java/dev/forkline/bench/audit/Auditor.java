@@ -1,0 +1,73 @@
+package dev.forkline.bench.audit;
+
+import dev.forkline.bench.cluster.WorkflowState;
+import dev.forkline.bench.oracle.Oracle;
+import dev.forkline.bench.tools.CallRecord;
+import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Call;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Audits the workflows of one namespace, and the keys that they share. */
+public final class Auditor {
+  private final Oracle oracle;
+  private final @Nullable String sharedTool;
+  private final Map<String, Sending> sendingsByKey = new ConcurrentHashMap<>();
+  private final Set<String> keysWithSender = ConcurrentHashMap.newKeySet();
+
+  /** What a workflow says about a shared write. All who share its key must say the same. */
+  private record Sending(Call call, String requestId) {}
+
+  public Auditor(Oracle oracle) {
+    this.oracle = oracle;
+    var bursts = oracle.world().workload().bursts();
+    sharedTool = bursts == null ? null : bursts.shared();
+  }
+
+  public Verdict audit(Arrival arrival, WorkflowState state, List<CallRecord> calls) {
+    var sendings = sendings(arrival, state);
+    var byOthers = new HashMap<String, Call>();
+    sendings.forEach(
+        (step, sending) -> {
+          if (!sending.call().workflow().equals(arrival.id())) {
+            byOthers.put(step, sending.call());
+          }
+        });
+    var audit = new Audit(oracle.world(), arrival, oracle.run(arrival, byOthers), calls);
+    sendings.forEach(
+        (step, sending) -> {
+          var key = arrival.group() + "/" + step;
+          if (!sendingsByKey.computeIfAbsent(key, _ -> sending).equals(sending)) {
+            audit.report(step, "the key " + key + " stands for two different writes");
+          }
+          if (!byOthers.containsKey(step)) {
+            keysWithSender.add(key);
+          }
+        });
+    return audit.check(state);
+  }
+
+  /** Once every workflow is audited: shared replies that no workflow got from the tool. */
+  public List<String> keysWithoutSender() {
+    return sendingsByKey.keySet().stream().filter(key -> !keysWithSender.contains(key)).toList();
+  }
+
+  private Map<String, Sending> sendings(Arrival arrival, WorkflowState state) {
+    var sendings = new HashMap<String, Sending>();
+    var steps = arrival.runbook().steps();
+    for (int i = 0; i < Math.min(steps.size(), state.steps().size()); i++) {
+      var entry = state.steps().get(i);
+      var tool = steps.get(i).tool();
+      if (tool.equals(sharedTool) && entry.status().equals("completed") && entry.args() != null) {
+        var sender = entry.sharedFrom() == null ? arrival.id() : entry.sharedFrom();
+        sendings.put(
+            entry.id(), new Sending(new Call(sender, tool, entry.args()), entry.requestId()));
+      }
+    }
+    return sendings;
+  }
+}

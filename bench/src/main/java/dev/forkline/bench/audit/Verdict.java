@@ -1,0 +1,14 @@
+package dev.forkline.bench.audit;
+
+import dev.forkline.bench.oracle.SerialRun;
+import dev.forkline.bench.tools.CallRecord;
+import java.util.List;
+
+/**
+ * What the audit of one workflow found.
+ *
+ * @param committed the calls whose replies the workflow committed, in step order
+ * @param sharedWrites how many of its writes another workflow made
+ */
+public record Verdict(
+    SerialRun expected, List<CallRecord> committed, int sharedWrites, List<String> problems) {}

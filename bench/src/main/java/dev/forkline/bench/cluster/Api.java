@@ -1,0 +1,88 @@
+package dev.forkline.bench.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.bench.http.Http;
+import dev.forkline.bench.tools.Micros;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** A cluster's HTTP API. Spreads requests over the nodes, and asks again as the API says to. */
+public final class Api {
+  private static final double AVOID_SECONDS = 2;
+  private static final double PAUSE_SECONDS = 0.2;
+
+  private final Http http;
+  private final List<String> nodes;
+  private final Map<String, String> headers;
+  private final AtomicInteger turn = new AtomicInteger();
+  private final AtomicLongArray avoidedUntil;
+  private final LongAdder retries = new LongAdder();
+
+  public Api(Http http, Cluster cluster) {
+    this.http = http;
+    nodes = cluster.apis().stream().map(url -> url.replaceAll("/+$", "")).toList();
+    headers = Map.of("Authorization", "Bearer " + cluster.token());
+    avoidedUntil = new AtomicLongArray(nodes.size());
+  }
+
+  /** Requests that had to be sent again. */
+  public long retries() {
+    return retries.sum();
+  }
+
+  /** The first 2xx answer to a request below {@code /v1/namespaces/}; any refusal is thrown. */
+  public Http.Answer ask(HttpMethod method, String path, @Nullable Object body, long deadline)
+      throws IOException {
+    for (int tries = 1; ; tries++) {
+      var answer = send(method, path, body);
+      if (answer.ok()) {
+        return answer;
+      }
+      boolean passing = answer.status() == 429 || answer.status() == 503;
+      if (!passing || Micros.now() > deadline) {
+        throw new IOException(method + " " + path + ": " + answer.describe());
+      }
+      retries.increment();
+      // After a 503 another node may do better at once. A 429 speaks for them all.
+      if (answer.status() == 429 || tries % nodes.size() == 0) {
+        Micros.sleep(retryAfter(answer));
+      }
+    }
+  }
+
+  /** A node that cannot be reached counts as one that answers 503. */
+  private Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
+    int node = nextNode();
+    try {
+      return http.send(method, nodes.get(node) + "/v1/namespaces/" + path, headers, body);
+    } catch (IOException e) {
+      avoidedUntil.set(node, Micros.now() + Micros.of(AVOID_SECONDS));
+      return new Http.Answer(503, null, ("no answer to " + e.getMessage()).getBytes(UTF_8));
+    }
+  }
+
+  private int nextNode() {
+    int first = Math.floorMod(turn.getAndIncrement(), nodes.size());
+    for (int i = 0; i < nodes.size(); i++) {
+      int node = (first + i) % nodes.size();
+      if (avoidedUntil.get(node) < Micros.now()) {
+        return node;
+      }
+    }
+    return first;
+  }
+
+  private static double retryAfter(Http.Answer answer) {
+    var header = answer.retryAfter();
+    return header != null && header.matches("\\d{1,4}")
+        ? Math.max(PAUSE_SECONDS, Integer.parseInt(header))
+        : PAUSE_SECONDS;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.forkline.bench.cluster;
+
+import dev.forkline.bench.workload.Documents;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Where a cluster is. {@code nodes} is empty when its processes are not on this machine. */
+public record Cluster(List<String> apis, String token, List<Node> nodes) {
+  public record Node(String role, long pid) {}
+
+  /** Reads the {@code cluster.json} that {@code up} wrote. */
+  public static Cluster in(Path dir) throws IOException {
+    var file = dir.resolve("cluster.json");
+    if (!Files.isRegularFile(file)) {
+      throw new IOException(file + " does not exist. Start a cluster there with `forkline up`.");
+    }
+    var tree = Documents.JSON.readTree(file.toFile());
+    var apis = new ArrayList<String>();
+    var nodes = new ArrayList<Node>();
+    for (var node : tree.path("nodes")) {
+      nodes.add(new Node(node.path("role").asText(), node.path("pid").asLong()));
+      if (node.hasNonNull("api")) {
+        apis.add(node.path("api").asText());
+      }
+    }
+    return new Cluster(apis, tree.path("token").asText(), nodes);
+  }
+
+  public String describe() {
+    long workers = nodes.stream().filter(node -> node.role().equals("worker")).count();
+    return nodes.isEmpty()
+        ? apis.size() + " API addresses"
+        : (nodes.size() - workers) + " coordinators and " + workers + " worker processes";
+  }
+
+  // The token stays out of messages.
+  @Override
+  public String toString() {
+    return describe();
+  }
+}

@@ -1,0 +1,131 @@
+package dev.forkline.bench.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.bench.workload.Documents;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/2 client, so that tens of thousands of long polls need only a few sockets. */
+public final class Http implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 10_000;
+  private static final int SILENCE_MILLIS = 90_000;
+  private static final int PING_MILLIS = 1_000;
+  private static final int MAX_UNANSWERED_PINGS = 4;
+
+  private final Vertx vertx = Vertx.vertx();
+  private final HttpClient client;
+
+  public record Answer(int status, @Nullable String retryAfter, byte[] body) {
+    public boolean ok() {
+      return status / 100 == 2;
+    }
+
+    public String describe() {
+      return status + " " + new String(body, 0, Math.min(body.length, 500), UTF_8);
+    }
+  }
+
+  /** {@code authority} is a PEM file to trust for https addresses. */
+  public Http(@Nullable Path authority) {
+    var options =
+        new HttpClientOptions()
+            .setProtocolVersion(HttpVersion.HTTP_2)
+            .setHttp2ClearTextUpgrade(false)
+            .setUseAlpn(true)
+            .setHttp2MultiplexingLimit(1_000)
+            .setHttp2ConnectionWindowSize(16 << 20);
+    if (authority != null) {
+      options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
+    }
+    client =
+        vertx
+            .httpClientBuilder()
+            .with(options)
+            .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(4))
+            .withConnectHandler(this::closeWhenSilent)
+            .build();
+  }
+
+  public Answer send(
+      HttpMethod method, String url, Map<String, String> headers, @Nullable Object body)
+      throws IOException {
+    var options =
+        new RequestOptions()
+            .setMethod(method)
+            .setAbsoluteURI(url)
+            .setConnectTimeout(CONNECT_MILLIS)
+            .setIdleTimeout(SILENCE_MILLIS);
+    headers.forEach(options::putHeader);
+    var bytes = body == null ? null : Buffer.buffer(Documents.write(body));
+    try {
+      return client
+          .request(options)
+          .compose(request -> exchange(request, bytes))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      throw new IOException(method + " " + url + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Future<Answer> exchange(HttpClientRequest request, @Nullable Buffer body) {
+    // The body's reader is attached before anything is sent. This thread may not be the
+    // connection's, and a reader attached later could miss a quick answer.
+    var answer =
+        request
+            .response()
+            .compose(
+                head ->
+                    head.body()
+                        .map(
+                            bytes ->
+                                new Answer(
+                                    head.statusCode(),
+                                    head.getHeader("Retry-After"),
+                                    bytes.getBytes())));
+    var sent =
+        body == null
+            ? request.end()
+            : request.putHeader("Content-Type", "application/json").end(body);
+    return sent.compose(_ -> answer);
+  }
+
+  // To a long poll, a paused node looks just like a slow workflow. Pings tell them apart.
+  private void closeWhenSilent(HttpConnection connection) {
+    var unanswered = new AtomicInteger();
+    long timer =
+        vertx.setPeriodic(
+            PING_MILLIS,
+            _ -> {
+              if (unanswered.incrementAndGet() > MAX_UNANSWERED_PINGS) {
+                connection.close();
+              } else {
+                connection.ping(Buffer.buffer(new byte[8])).onSuccess(_ -> unanswered.set(0));
+              }
+            });
+    connection.closeHandler(_ -> vertx.cancelTimer(timer));
+  }
+
+  @Override
+  public void close() {
+    vertx.close().await();
+  }
+}

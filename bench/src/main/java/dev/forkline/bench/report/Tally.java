@@ -1,0 +1,120 @@
+package dev.forkline.bench.report;
+
+import dev.forkline.bench.tools.CallRecord;
+import dev.forkline.bench.tools.Micros;
+import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The running totals of one mode. It keeps no workflow, so a long run needs no more memory. */
+public final class Tally {
+  static final int WINDOW_SECONDS = 30;
+  private static final int MAX_EXAMPLES = 10;
+
+  private final Workload workload;
+  private final double timeScale;
+  private final long measuredFrom;
+  private final Counts measured;
+  private final Map<Long, Counts> windows = new TreeMap<>();
+  private final long[] speculativeCallsBySecond;
+  private final List<String> examples = new ArrayList<>();
+  private long checked;
+  private long mismatches;
+  private long doubts;
+  private long doubtsAfterLostReply;
+  private long stepsWhileMeasuring;
+
+  /** {@code start} is the {@link Micros} of the workload's time 0. */
+  public Tally(Workload workload, double timeScale, long start) {
+    this.workload = workload;
+    this.timeScale = timeScale;
+    measuredFrom = start + Micros.of(workload.warmup() * timeScale);
+    measured = new Counts(timeScale);
+    speculativeCallsBySecond = new long[(int) Math.ceil(workload.end() - workload.warmup())];
+  }
+
+  public synchronized void add(Outcome outcome) {
+    checked++;
+    var id = outcome.arrival().id();
+    if (!outcome.verdict().problems().isEmpty()) {
+      mismatch(id, String.join("; ", outcome.verdict().problems()));
+    }
+    if (outcome.doubted()) {
+      doubts++;
+      if (outcome.calls().stream().anyMatch(c -> c.applied() && c.status() == CallRecord.LOST)) {
+        doubtsAfterLostReply++;
+      }
+    }
+    countsFor(id).forEach(counts -> counts.add(outcome));
+    countByTimeOfCall(outcome.calls());
+    stepsWhileMeasuring +=
+        outcome.verdict().committed().stream().filter(call -> second(call.ended()) >= 0).count();
+  }
+
+  /** Calls that reached a tool after their workflow had been audited. */
+  public synchronized void addLate(String workflow, List<CallRecord> calls) {
+    countsFor(workflow).forEach(counts -> counts.add(calls));
+    countByTimeOfCall(calls);
+    if (calls.stream().anyMatch(CallRecord::applied)) {
+      mismatch(workflow, "a write took effect that no audited step accounts for");
+    }
+  }
+
+  public synchronized void mismatch(String subject, String problem) {
+    mismatches++;
+    if (examples.size() < MAX_EXAMPLES) {
+      examples.add(subject + ": " + problem);
+    }
+  }
+
+  public synchronized Checks checks() {
+    return new Checks(checked, mismatches, List.copyOf(examples), doubts, doubtsAfterLostReply);
+  }
+
+  /** Committed steps whose tool answered during the measured time, whenever they had arrived. */
+  public synchronized long stepsWhileMeasuring() {
+    return stepsWhileMeasuring;
+  }
+
+  /** The figures of the earliest arrivals, in the warm-up or not. */
+  public synchronized Figures firstWindow() {
+    return windows.values().stream().findFirst().orElse(measured).figures();
+  }
+
+  public synchronized ModeReport report(String mode, Cost cost) {
+    var spans =
+        windows.entrySet().stream()
+            .map(w -> new ModeReport.Window(w.getKey() * windowSeconds(), w.getValue().figures()))
+            .toList();
+    return new ModeReport(
+        mode, checks(), measured.figures(), cost, spans, speculativeCallsBySecond.clone());
+  }
+
+  private List<Counts> countsFor(String workflow) {
+    double since = Arrival.secondsOf(workflow) - workload.warmup();
+    long index = (long) Math.floor(since / windowSeconds());
+    var window = windows.computeIfAbsent(index, _ -> new Counts(timeScale));
+    return since < 0 ? List.of(window) : List.of(window, measured);
+  }
+
+  private double windowSeconds() {
+    return workload.learning() == null ? WINDOW_SECONDS : workload.learning().every();
+  }
+
+  private void countByTimeOfCall(List<CallRecord> calls) {
+    for (var call : calls) {
+      if (call.speculative() && second(call.arrived()) >= 0) {
+        speculativeCallsBySecond[second(call.arrived())]++;
+      }
+    }
+  }
+
+  /** The second of the measured time that this moment falls in, or -1. */
+  private int second(long micros) {
+    double since = (micros - measuredFrom) / 1e6 / timeScale;
+    return since >= 0 && since < workload.end() - workload.warmup() ? (int) since : -1;
+  }
+}

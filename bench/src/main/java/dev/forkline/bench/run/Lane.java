@@ -1,0 +1,67 @@
+package dev.forkline.bench.run;
+
+import dev.forkline.bench.audit.Auditor;
+import dev.forkline.bench.cluster.Api;
+import dev.forkline.bench.cluster.WorkflowState;
+import dev.forkline.bench.tools.Micros;
+import dev.forkline.bench.tools.RemoteTools;
+import dev.forkline.bench.tools.Setup;
+import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Documents;
+import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
+import java.util.Map;
+
+/** One namespace, with simulated tools that no other namespace calls. */
+record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
+  private static final double SETUP_SECONDS = 30;
+
+  /** Starts the tools, and tells the cluster about them and the runbooks. */
+  void prepare(Plan plan, Setup setup) throws IOException {
+    tools.start(setup);
+    if (!namespace.equals("default")) {
+      put("", Map.of());
+    }
+    var workload = plan.workload();
+    for (var tool : workload.tools().entrySet()) {
+      var name = tool.getKey();
+      int limit = plan.declaresLimits() ? setup.slots().getOrDefault(name, 0) : 0;
+      put("/tools/" + name, tool.getValue().document(name, tools.url(name), limit));
+    }
+    for (var runbook : workload.runbooks()) {
+      put("/runbooks/" + runbook.name(), runbook.document(workload));
+    }
+    if (plan.guessing() != null) {
+      put("/guessing", plan.guessing());
+    }
+  }
+
+  /** Whether the cluster took the submission for a new workflow, and not for a repeat. */
+  boolean submit(Arrival arrival, String mode, long deadline) throws IOException {
+    var body = Map.of("runbook", arrival.runbook().name(), "input", arrival.input(), "mode", mode);
+    return api.ask(HttpMethod.PUT, path(arrival), body, deadline).status() == 201;
+  }
+
+  /** The state once the workflow has ended or is in doubt, or at the deadline. */
+  WorkflowState await(Arrival arrival, long deadline) throws IOException {
+    while (true) {
+      long seconds = Math.clamp((deadline - Micros.now()) / 1_000_000, 1, 60);
+      var answer =
+          api.ask(HttpMethod.GET, path(arrival) + "?wait=" + seconds + "s", null, deadline);
+      var state = Documents.JSON.readValue(answer.body(), WorkflowState.class);
+      if (!state.open() || Micros.now() > deadline) {
+        return state;
+      }
+      // A long poll on a waiting workflow comes back at once.
+      Micros.sleep(state.status().equals("waiting") ? 0.05 : 0);
+    }
+  }
+
+  private String path(Arrival arrival) {
+    return namespace + "/workflows/" + arrival.id();
+  }
+
+  private void put(String path, Object body) throws IOException {
+    api.ask(HttpMethod.PUT, namespace + path, body, Micros.now() + Micros.of(SETUP_SECONDS));
+  }
+}

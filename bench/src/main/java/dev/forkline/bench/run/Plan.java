@@ -1,0 +1,78 @@
+package dev.forkline.bench.run;
+
+import dev.forkline.bench.oracle.SerialLoad;
+import dev.forkline.bench.tools.Micros;
+import dev.forkline.bench.tools.Setup;
+import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Arrivals;
+import dev.forkline.bench.workload.Workload;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every mode of a run has in common.
+ *
+ * @param prefix what workflow ids start with
+ * @param guessing the settings to give each namespace, if not the defaults
+ * @param patienceSeconds how long a workflow may take, in real time, before it counts as lost
+ */
+public record Plan(
+    Workload workload,
+    SerialLoad load,
+    long seed,
+    double timeScale,
+    String prefix,
+    @Nullable Object guessing,
+    double patienceSeconds) {
+
+  /** With guessing, calls and idle connections come to about this many per serial workflow. */
+  private static final double SOCKETS_PER_WORKFLOW = 1.6;
+
+  /** Leaves room below a limit of 20,000 open files. */
+  private static final int SOCKETS_PER_PROCESS = 14_000;
+
+  /** Workflows in a second of workload time. */
+  public double rate() {
+    var learning = workload.learning();
+    if (learning != null) {
+      return learning.trials() / learning.every();
+    }
+    return workload.rate() > 0 ? workload.rate() : workload.share() * load.peakRate();
+  }
+
+  public int toolProcesses() {
+    return (int) Math.ceil(rate() * load.seconds() * SOCKETS_PER_WORKFLOW / SOCKETS_PER_PROCESS);
+  }
+
+  /** A tool has one URL, so each tool server needs a namespace of its own. */
+  public int namespaces(int toolServers) {
+    return workload.learning() == null ? toolServers : workload.learning().trials();
+  }
+
+  public Map<String, Integer> slots(int namespaces) {
+    var capacity = workload.capacity();
+    return capacity == null ? Map.of() : load.slots(rate() / namespaces, capacity.factor());
+  }
+
+  public boolean declaresLimits() {
+    return workload.capacity() != null && workload.capacity().declared();
+  }
+
+  public Setup setup(int toolServers, boolean keepsArgs) {
+    return new Setup(workload, seed, timeScale, slots(namespaces(toolServers)), 0, keepsArgs);
+  }
+
+  public Arrivals arrivals() {
+    return new Arrivals(workload, seed, prefix);
+  }
+
+  public Stream<Arrival> schedule() {
+    return arrivals().schedule(rate());
+  }
+
+  /** The real length of so many seconds of workload time. */
+  public long micros(double seconds) {
+    return Micros.of(seconds * timeScale);
+  }
+}

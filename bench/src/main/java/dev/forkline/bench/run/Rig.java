@@ -1,0 +1,63 @@
+package dev.forkline.bench.run;
+
+import dev.forkline.bench.audit.Auditor;
+import dev.forkline.bench.cluster.Api;
+import dev.forkline.bench.cluster.Cluster;
+import dev.forkline.bench.cluster.Meter;
+import dev.forkline.bench.http.Http;
+import dev.forkline.bench.oracle.Oracle;
+import dev.forkline.bench.report.Outcome;
+import dev.forkline.bench.tools.RemoteTools;
+import dev.forkline.bench.tools.Setup;
+import dev.forkline.bench.workload.World;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A running cluster, on which trials of one plan are set up. */
+public final class Rig {
+  private final Http http;
+  private final Cluster cluster;
+  private final Plan plan;
+  private final Api api;
+  private final Oracle oracle;
+
+  public Rig(Http http, Cluster cluster, Plan plan) {
+    this.http = http;
+    this.cluster = cluster;
+    this.plan = plan;
+    api = new Api(http, cluster);
+    oracle = new Oracle(new World(plan.workload(), plan.seed()));
+  }
+
+  /**
+   * Makes the trial's namespaces: {@code name}, or {@code name-0} and so on if it needs several.
+   */
+  public Trial prepare(
+      String mode, String name, List<String> toolServers, Setup setup, Consumer<Outcome> observer)
+      throws IOException {
+    int count = plan.namespaces(toolServers.size());
+    var lanes = new ArrayList<Lane>();
+    for (int i = 0; i < count; i++) {
+      var namespace = count == 1 ? name : name + "-" + i;
+      var tools = new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
+      var lane = new Lane(api, namespace, tools, new Auditor(oracle));
+      lane.prepare(plan, setup);
+      lanes.add(lane);
+    }
+    return new Trial(plan, mode, lanes, observer);
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  Api api() {
+    return api;
+  }
+
+  Meter meter() {
+    return new Meter(cluster.nodes());
+  }
+}

@@ -1,0 +1,23 @@
+package dev.forkline.bench.run;
+
+import dev.forkline.bench.cluster.Cluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a benchmark runs.
+ *
+ * @param cluster a running cluster, or null to start one as {@code own} says
+ * @param toolServers running tool servers, or none to start {@code toolProcesses} for each mode
+ * @param namespace a name shared with other load generators, or null for a fresh one
+ */
+public record Site(
+    @Nullable Cluster cluster,
+    Own own,
+    List<String> toolServers,
+    int toolProcesses,
+    @Nullable String namespace) {
+
+  public record Own(int coordinators, int workers, int port, Path scratch) {}
+}

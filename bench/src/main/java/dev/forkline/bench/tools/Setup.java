@@ -1,0 +1,20 @@
+package dev.forkline.bench.tools;
+
+import dev.forkline.bench.workload.Workload;
+import java.util.Map;
+
+/**
+ * What a tool server is told to simulate.
+ *
+ * @param timeScale real seconds for each second of the workload
+ * @param slots how many calls each tool works on at once; a tool that is absent has no limit
+ * @param holdSeconds real seconds added to each workflow's first call
+ * @param keepsArgs whether the record has each call's arguments, and not only their hash
+ */
+public record Setup(
+    Workload workload,
+    long seed,
+    double timeScale,
+    Map<String, Integer> slots,
+    double holdSeconds,
+    boolean keepsArgs) {}

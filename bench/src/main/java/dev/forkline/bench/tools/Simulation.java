@@ -1,0 +1,156 @@
+package dev.forkline.bench.tools;
+
+import dev.forkline.bench.workload.Attempt;
+import dev.forkline.bench.workload.Call;
+import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One set of tools: decides each attempt's outcome when it arrives, and keeps the record. */
+final class Simulation {
+  private final Setup setup;
+  private final World world;
+  private final Map<String, Slots> slots = new HashMap<>();
+  private final Map<String, History> histories = new ConcurrentHashMap<>();
+  private final Map<String, CallRecord> writesByKey = new ConcurrentHashMap<>();
+
+  record Request(Call call, String step, boolean speculative, @Nullable String idempotencyKey) {}
+
+  /** An attempt in progress. The server calls {@code finish} at the record's end, then answers. */
+  record Work(CallRecord record, Map<String, Object> answer, Runnable finish) {}
+
+  private static final class History {
+    final List<CallRecord> calls = new ArrayList<>();
+    final List<String> finishedWrites = new ArrayList<>(0);
+  }
+
+  private record Outcome(long started, long ended, int status, boolean applied, String requestId) {
+    static Outcome atOnce(long now, int status, String requestId) {
+      return new Outcome(now, now, status, false, requestId);
+    }
+  }
+
+  Simulation(Setup setup) {
+    this.setup = setup;
+    world = new World(setup.workload(), setup.seed());
+    setup
+        .slots()
+        .forEach((tool, n) -> slots.put(tool, new Slots(n, setup.workload().tool(tool).refuses())));
+  }
+
+  Setup setup() {
+    return setup;
+  }
+
+  Work accept(Request request, long now) {
+    var call = request.call();
+    long argsHash = Draw.hash(call.args());
+    var history = histories.computeIfAbsent(call.workflow(), _ -> new History());
+    synchronized (history) {
+      var key = setup.workload().tool(call.tool()).deduplicates() ? request.idempotencyKey() : null;
+      var first = key == null ? null : writesByKey.get(key);
+      var outcome =
+          first == null
+              ? work(call, attemptsSoFar(history, call.tool(), argsHash), history, now)
+              : Outcome.atOnce(now, first.ended() > now ? 409 : 200, first.requestId());
+      var record = record(request, argsHash, now, outcome);
+      if (key != null && outcome.applied()) {
+        writesByKey.put(key, record);
+      }
+      int position = history.calls.size();
+      history.calls.add(record);
+      // A read sees the world as it was on arrival, so one sent too early gives itself away.
+      var answer = world.answer(call, history.finishedWrites);
+      return new Work(record, answer, () -> finish(history, position));
+    }
+  }
+
+  Map<String, Object> reply(Call call, Work work) {
+    return world.reply(call, work.answer(), work.record().requestId());
+  }
+
+  /** Hands over a workflow's record. Calls that come later begin a new one. */
+  List<CallRecord> take(String workflow) {
+    var history = histories.remove(workflow);
+    if (history == null) {
+      return List.of();
+    }
+    synchronized (history) {
+      return List.copyOf(history.calls);
+    }
+  }
+
+  Map<String, List<CallRecord>> takeAll(String prefix) {
+    var records = new HashMap<String, List<CallRecord>>();
+    for (var workflow : histories.keySet()) {
+      if (workflow.startsWith(prefix)) {
+        records.put(workflow, take(workflow));
+      }
+    }
+    return records;
+  }
+
+  private Outcome work(Call call, int number, History history, long now) {
+    var attempt = world.attempt(call, number);
+    double hold = history.calls.isEmpty() ? setup.holdSeconds() : 0;
+    long length = Micros.of(attempt.seconds() * setup.timeScale() + hold);
+    var limit = slots.get(call.tool());
+    var start = limit == null ? OptionalLong.of(now) : limit.take(now, length);
+    if (start.isEmpty()) {
+      return Outcome.atOnce(now, 429, "");
+    }
+    int status =
+        switch (attempt.fate()) {
+          case ANSWERED -> 200;
+          case FAILED -> 503;
+          case LOST -> CallRecord.LOST;
+        };
+    boolean applied =
+        setup.workload().tool(call.tool()).writes() && attempt.fate() != Attempt.Fate.FAILED;
+    var requestId = "req-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    return new Outcome(start.getAsLong(), start.getAsLong() + length, status, applied, requestId);
+  }
+
+  // A refusal is no attempt: otherwise a full tool would change which latency a call gets.
+  private static int attemptsSoFar(History history, String tool, long argsHash) {
+    int attempts = 0;
+    for (var call : history.calls) {
+      if (call.argsHash() == argsHash && call.tool().equals(tool) && call.status() != 429) {
+        attempts++;
+      }
+    }
+    return attempts;
+  }
+
+  private CallRecord record(Request request, long argsHash, long now, Outcome outcome) {
+    return new CallRecord(
+        request.step(),
+        request.call().tool(),
+        argsHash,
+        setup.keepsArgs() ? request.call().args() : null,
+        request.speculative(),
+        now,
+        outcome.started(),
+        outcome.ended(),
+        outcome.status(),
+        outcome.applied(),
+        outcome.requestId());
+  }
+
+  private static void finish(History history, int position) {
+    synchronized (history) {
+      var call = history.calls.get(position);
+      history.calls.set(position, call.endedAt(Micros.now()));
+      if (call.applied()) {
+        history.finishedWrites.add(call.tool());
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.forkline.bench.tools;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A tool server in a process of its own, on loopback. */
+public record ToolProcess(Process process, String url) implements AutoCloseable {
+
+  /** An {@code attached} server ends with this process, however that ends. */
+  public static ToolProcess start(boolean attached) throws IOException {
+    var command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-Xmx2g",
+            "-XX:MaxGCPauseMillis=20",
+            "-cp",
+            System.getProperty("java.class.path"),
+            ToolsCommand.class.getName(),
+            "--attached=" + attached);
+    // A server that outlives us must not hold on to the pipe or terminal that we write to.
+    var errors = attached ? ProcessBuilder.Redirect.INHERIT : ProcessBuilder.Redirect.DISCARD;
+    var process = new ProcessBuilder(command).redirectError(errors).start();
+    var url = process.inputReader().lines().filter(line -> line.startsWith("http://")).findFirst();
+    return new ToolProcess(
+        process, url.orElseThrow(() -> new IOException("the tool server did not start")));
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly().onExit().join();
+  }
+}
