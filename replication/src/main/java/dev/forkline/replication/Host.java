@@ -1,9 +1,12 @@
 package dev.forkline.replication;
 
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.host.LocalHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +23,8 @@ public interface Host extends AutoCloseable {
    *
    * @param machines called once for each replica that this node holds or comes to hold
    */
-  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
   static Host start(HostConfig config, Function<Log, Machine> machines) throws IOException {
-    throw new UnsupportedOperationException("the implementation follows");
+    return new LocalHost(config, machines, UnaryOperator.identity());
   }
 
   /**
@@ -30,9 +32,18 @@ public interface Host extends AutoCloseable {
    * member; the group starts once all its members run. Founding is a one-time act that must be no
    * part of starting a node. It does nothing if the directory knows the group.
    */
-  @SuppressWarnings("DoNotCallSuggester") // Until the implementation lands.
   static void found(Path dataDir, int group, List<Member> members) throws IOException {
-    throw new UnsupportedOperationException("the implementation follows");
+    found(dataDir, group, members, null);
+  }
+
+  /**
+   * As {@link #found(Path, int, List)}, with a first state.
+   *
+   * @param snapshot a directory that {@link Machine#snapshot} filled, which is copied
+   */
+  static void found(Path dataDir, int group, List<Member> members, @Nullable Path snapshot)
+      throws IOException {
+    new GroupDir(dataDir, group).found(members, snapshot);
   }
 
   /** As {@link #found(Path, int, List)}, on a running member. */

@@ -27,10 +27,10 @@ public record HostConfig(
    * Settings that only tests have reason to change. A snapshot is due when either of its two limits
    * is reached.
    *
-   * @param electionMillis a follower that hears no leader campaigns after one to two times this
+   * @param electionMillis a follower that hears no leader campaigns after one to three times this
    */
   public record Tuning(long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes) {
-    public static final Tuning DEFAULT = new Tuning(600, 20_000, 64L << 20);
+    public static final Tuning DEFAULT = new Tuning(500, 20_000, 64L << 20);
   }
 
   public HostConfig {

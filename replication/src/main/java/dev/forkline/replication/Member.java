@@ -1,8 +1,18 @@
 package dev.forkline.replication;
 
+import java.util.List;
+
 /**
  * A node that holds a replica.
  *
  * @param address where other nodes reach its replication port, as {@code host:port}
  */
-public record Member(String id, String address) {}
+public record Member(String id, String address) {
+
+  /** Throws unless these can be a group's members. */
+  public static void check(List<Member> members) {
+    if (members.isEmpty() || members.stream().map(Member::id).distinct().count() < members.size()) {
+      throw new IllegalArgumentException("a group needs members with distinct ids: " + members);
+    }
+  }
+}

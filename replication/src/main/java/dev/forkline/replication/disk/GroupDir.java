@@ -1,0 +1,180 @@
+package dev.forkline.replication.disk;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one replica.
+ *
+ * <pre>
+ * group-N/members     the members when the replica was made; the log and snapshot override it
+ * group-N/log/        Ratis's directory
+ * group-N/snapshots/
+ * group-N/incoming/   a snapshot on its way here; "received" once it is whole
+ * group-N/damaged/    what was last set aside, for an operator to look at
+ * left-N              all that remains of a replica that was removed
+ * </pre>
+ */
+public final class GroupDir {
+  private static final String PREFIX = "group-";
+
+  /**
+   * Sends a replica that still takes this node for a member on to the real ones.
+   *
+   * @param last where the removed replica's log ended
+   */
+  public record Tombstone(List<Member> members, Position last) {}
+
+  /** The files, checked and ready for Ratis. */
+  public record Opened(Roster firstRoster, Snapshots snapshots, LogFiles log) {}
+
+  private final int group;
+  private final Path dir;
+  private final Path tombstone;
+  private final Incoming incoming;
+
+  public GroupDir(Path dataDir, int group) {
+    this.group = group;
+    dir = dataDir.toAbsolutePath().normalize().resolve(PREFIX + group);
+    tombstone = dir.resolveSibling("left-" + group);
+    incoming = new Incoming(dir.resolve("incoming"));
+  }
+
+  /** The groups that a node holds. Finishes any removal that a crash cut short. */
+  public static List<Integer> groupsIn(Path dataDir) throws IOException {
+    Disk.createDirectories(dataDir);
+    var groups = new ArrayList<Integer>();
+    for (Path path : Disk.list(dataDir)) {
+      String name = path.getFileName().toString();
+      if (name.matches(PREFIX + "-?\\d+")) {
+        int group = Integer.parseInt(name.substring(PREFIX.length()));
+        if (new GroupDir(dataDir, group).tombstone().isPresent()) {
+          Disk.delete(path);
+        } else {
+          groups.add(group);
+        }
+      }
+    }
+    return groups;
+  }
+
+  public int group() {
+    return group;
+  }
+
+  public UUID uuid() {
+    return new UUID(0, group);
+  }
+
+  public Path logRoot() {
+    return dir.resolve("log");
+  }
+
+  public long freeBytes() {
+    return dir.toFile().getUsableSpace();
+  }
+
+  public Incoming incoming() {
+    return incoming;
+  }
+
+  /** Does nothing if this node holds the group, or once did. */
+  public void found(List<Member> members, @Nullable Path snapshot) throws IOException {
+    Member.check(members);
+    if (Stream.of(dir.resolve("members"), logRoot(), tombstone).anyMatch(Files::exists)) {
+      return;
+    }
+    if (snapshot != null) {
+      Disk.delete(dir);
+      var snapshots = new Snapshots(dir.resolve("snapshots"));
+      Path files = snapshots.begin();
+      for (Path path : Disk.tree(snapshot)) {
+        Files.copy(path, files.resolve(snapshot.relativize(path)));
+      }
+      snapshots.publish(new Position(1, 0), foundingEntry(members).toByteArray());
+    }
+    create(new Roster(members, List.of()));
+  }
+
+  public void create(Roster roster) throws IOException {
+    Disk.createDirectories(dir);
+    Disk.write(dir.resolve("members"), roster);
+    Files.deleteIfExists(tombstone);
+    Disk.sync(Disk.parent(dir));
+  }
+
+  public Opened open() throws IOException {
+    var log = new LogFiles(logRoot().resolve(uuid() + "/current"), dir.resolve("damaged"));
+    Path received = dir.resolve("received");
+    if (Files.exists(received)) {
+      // In this order, a crash leaves "received" in place, and the next start does it all again.
+      Position position = Snapshot.open(received).position();
+      log.clear();
+      Disk.delete(dir.resolve("snapshots"));
+      Disk.createDirectories(dir.resolve("snapshots"));
+      Disk.rename(received, Snapshots.place(dir.resolve("snapshots"), position));
+      Disk.sync(dir);
+    }
+    Disk.delete(dir.resolve("incoming"));
+    var snapshots = new Snapshots(dir.resolve("snapshots"));
+    log.repair(snapshots.latest());
+    Roster roster = Disk.read(dir.resolve("members"), Roster.class).orElse(Roster.UNKNOWN);
+    return new Opened(roster, snapshots, log);
+  }
+
+  /** The incoming snapshot replaces the log and all other snapshots at the next {@link #open}. */
+  public void receive(long transfer, Manifest manifest) throws IOException {
+    incoming.finish(transfer, manifest, dir.resolve("received"));
+  }
+
+  /**
+   * The log is of no use without the snapshot before it, so it goes too. So do the members, or a
+   * group whose every snapshot was damaged would start afresh, as if just founded.
+   */
+  public void setAsideSnapshot() throws IOException {
+    Path damaged = dir.resolve("damaged");
+    Disk.delete(damaged);
+    Files.createDirectory(damaged);
+    for (String name : List.of("members", "log", "received", "snapshots")) {
+      if (Files.exists(dir.resolve(name))) {
+        Disk.rename(dir.resolve(name), damaged.resolve(name));
+      }
+    }
+  }
+
+  public Optional<Tombstone> tombstone() throws IOException {
+    return Disk.read(tombstone, Tombstone.class);
+  }
+
+  public void remove(Tombstone left) throws IOException {
+    Disk.write(tombstone, left);
+    Disk.delete(dir);
+  }
+
+  private static LogEntryProto foundingEntry(List<Member> members) {
+    var configuration = RaftConfigurationProto.newBuilder();
+    for (Member member : members) {
+      configuration.addPeers(
+          RaftPeerProto.newBuilder()
+              .setId(ByteString.copyFromUtf8(member.id()))
+              .setAddress(member.address())
+              .setStartupRole(RaftPeerRole.FOLLOWER));
+    }
+    return LogEntryProto.newBuilder().setTerm(1).setConfigurationEntry(configuration).build();
+  }
+}

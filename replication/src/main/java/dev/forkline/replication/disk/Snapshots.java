@@ -1,0 +1,113 @@
+package dev.forkline.replication.disk;
+
+import dev.forkline.replication.recovery.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's snapshots. It keeps the latest, and any that a follower is catching up from. */
+public final class Snapshots {
+  private final Path dir;
+  private final List<Snapshot> pinned = new ArrayList<>();
+  private volatile @Nullable Snapshot latest;
+
+  Snapshots(Path dir) throws IOException {
+    this.dir = dir;
+    Disk.createDirectories(dir);
+    Disk.delete(draft());
+    var newest = Disk.list(dir).stream().max(Comparator.naturalOrder());
+    latest = newest.isPresent() ? Snapshot.open(newest.get()) : null;
+    dropOld();
+  }
+
+  static Path place(Path dir, Position position) {
+    return dir.resolve("%019d".formatted(position.index()));
+  }
+
+  public @Nullable Snapshot latest() {
+    return latest;
+  }
+
+  /** Where the machine is to put its next snapshot. One is made at a time. */
+  public Path begin() throws IOException {
+    Files.createDirectory(draft());
+    return Snapshot.filesIn(draft());
+  }
+
+  /** Makes the begun snapshot durable, and the latest. */
+  public void publish(Position position, byte[] configuration) throws IOException {
+    var manifest = new Manifest(position, configuration, syncNewFiles());
+    Disk.write(Snapshot.manifestIn(draft()), manifest);
+    Path place = place(dir, position);
+    Disk.rename(draft(), place);
+    synchronized (this) {
+      latest = new Snapshot(place, manifest);
+    }
+    dropOld();
+  }
+
+  /** Keeps the latest snapshot, and the log after it, until {@link #release}. */
+  public synchronized @Nullable Snapshot pin() {
+    Snapshot snapshot = latest;
+    if (snapshot != null) {
+      pinned.add(snapshot);
+    }
+    return snapshot;
+  }
+
+  public synchronized void release(Snapshot snapshot) {
+    pinned.remove(snapshot);
+  }
+
+  /** The highest index, up to {@code wanted}, through which the log may be purged. */
+  public synchronized long purgeable(long wanted) {
+    return pinned.stream().mapToLong(s -> s.position().index()).reduce(wanted, Math::min);
+  }
+
+  /** A file that the last snapshot links to as well has been summed and synced already. */
+  private List<Manifest.Item> syncNewFiles() throws IOException {
+    Snapshot last = latest;
+    Map<String, Manifest.Item> known = new HashMap<>();
+    if (last != null) {
+      last.manifest().files().forEach(item -> known.put(item.name(), item));
+    }
+    Path files = Snapshot.filesIn(draft());
+    var items = new ArrayList<Manifest.Item>();
+    for (Path path : Disk.tree(files)) {
+      String name = files.relativize(path).toString();
+      Manifest.Item item = known.get(name);
+      if (last != null && item != null && Files.isSameFile(path, last.files().resolve(name))) {
+        items.add(item);
+        continue;
+      }
+      Disk.sync(path);
+      if (Files.isRegularFile(path)) {
+        items.add(new Manifest.Item(name, Files.size(path), Snapshot.scan(path, (_, _) -> {})));
+      }
+    }
+    return items;
+  }
+
+  private void dropOld() throws IOException {
+    var old = new ArrayList<>(Disk.list(dir));
+    synchronized (this) {
+      pinned.forEach(snapshot -> old.remove(snapshot.dir()));
+      if (latest != null) {
+        old.remove(latest.dir());
+      }
+    }
+    for (Path path : old) {
+      Disk.delete(path);
+    }
+  }
+
+  private Path draft() {
+    return dir.resolve("draft");
+  }
+}

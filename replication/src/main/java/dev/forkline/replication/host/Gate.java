@@ -1,0 +1,187 @@
+package dev.forkline.replication.host;
+
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.ratis.Protos;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.jspecify.annotations.Nullable;
+
+/** Stands between an engine and its peers, and lets through only what its {@link Trust} allows. */
+final class Gate {
+  private final String self;
+  private final Engine engine;
+  private final Recovery recovery;
+  private final Peers peers;
+  private final GroupDir dir;
+  private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
+  private volatile boolean stale;
+
+  Gate(String self, Engine engine, Recovery recovery, Peers peers, GroupDir dir) {
+    this.self = self;
+    this.engine = engine;
+    this.recovery = recovery;
+    this.peers = peers;
+    this.dir = dir;
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  Recovery recovery() {
+    return recovery;
+  }
+
+  Trust trust() {
+    return recovery.trust(engine::last);
+  }
+
+  /** Whether the files have changed under the engine, which must start again to take them up. */
+  boolean stale() {
+    return stale;
+  }
+
+  Standing standing() {
+    Trust trust = trust();
+    long term = engine.term();
+    Position last = engine.last();
+    return new Standing(
+        self,
+        recovery.incarnation(),
+        trust instanceof Trust.Whole,
+        engine.leads(term),
+        Math.max(term, Math.max(last.term(), trust.floor())),
+        last,
+        engine.roster());
+  }
+
+  /** A replica that has set its files aside cannot vote until it knows the members again. */
+  Message.Reply onProbe(Standing asker) throws IOException {
+    recovery.hearOf(asker.roster().all());
+    if (!engine.roster().known() && asker.roster().includes(self)) {
+      learnMembers(asker.roster());
+    }
+    return new Message.Report(standing());
+  }
+
+  private synchronized void learnMembers(Roster roster) throws IOException {
+    if (!stale) {
+      dir.create(roster);
+      stale = true;
+    }
+  }
+
+  synchronized Message.Reply onAppend(AppendEntriesRequestProto request) throws IOException {
+    Message.Reply refusal = refusal(request.getLeaderTerm());
+    return refusal != null ? refusal : engine.onAppend(request);
+  }
+
+  /** A log that lacks the snapshot's last entry holds nothing after it that could be committed. */
+  synchronized Message.Reply onInstall(Message.Install install) throws IOException {
+    Message.Reply refusal = refusal(install.term());
+    if (refusal != null) {
+      return refusal;
+    }
+    if (!engine.holds(install.manifest().position())) {
+      dir.receive(install.transfer(), install.manifest());
+      stale = true;
+    }
+    return new Message.Done();
+  }
+
+  private Message.@Nullable Reply refusal(long leaderTerm) {
+    if (stale) {
+      return new Message.Busy();
+    }
+    Trust trust = trust();
+    if (trust instanceof Trust.Suspect) {
+      return new Message.Recovering();
+    }
+    return trust.follows(leaderTerm) && leaderTerm >= engine.term()
+        ? null
+        : new Message.Outdated(Math.max(trust.floor(), engine.term()));
+  }
+
+  Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
+    if (trust() instanceof Trust.Suspect) {
+      return new Message.Recovering();
+    }
+    if (!mayVote(request)) {
+      return refusedVote();
+    }
+    var reply = engine.onVote(request);
+    return new Message.Ballot(
+        reply.getServerReply().getSuccess(), reply.getTerm(), recovery.incarnation());
+  }
+
+  Message.Reply onTakeOver(Message.TakeOver order) throws IOException {
+    return trust() instanceof Trust.Whole && engine.onTakeOver(order.raft())
+        ? new Message.Done()
+        : new Message.Recovering();
+  }
+
+  /** A candidate votes for itself, so the same rule holds it back. */
+  Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException {
+    if (!mayVote(request)) {
+      return refusedVote();
+    }
+    Message.Ballot ballot = ballot(voter, request);
+    if (request.getPreVote() || !ballot.granted()) {
+      return ballot;
+    }
+    int majority = joinCampaign(voter, request.getCandidateTerm());
+    // In a majority of two, the candidate itself is the witness that the voter's poll will meet.
+    if (majority == 2 || (majority > 2 && ballot(voter, request).equals(ballot))) {
+      return ballot;
+    }
+    throw new IOException(voter.id() + "'s vote came late, or was forgotten");
+  }
+
+  private int joinCampaign(Member voter, long term) throws InterruptedIOException {
+    var fresh = new Campaign(term, engine.roster(), self);
+    Campaign current = campaign.updateAndGet(c -> c == null || c.term() < term ? fresh : c);
+    try {
+      return current != null && current.term() == term ? current.join(voter.id()) : 0;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the election is over");
+    }
+  }
+
+  private Message.Ballot ballot(Member voter, RequestVoteRequestProto request) throws IOException {
+    return call(voter, new Message.Vote(request)) instanceof Message.Ballot ballot
+        ? ballot
+        : refusedVote();
+  }
+
+  private boolean mayVote(RequestVoteRequestProto request) {
+    // Ratis's pre-vote carries the term before the one that it is about.
+    long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+    return trust().votes(term, Protos.position(request.getCandidateLastEntry()));
+  }
+
+  /** Its term lifts the candidate past those in which this replica may have voted. */
+  private Message.Ballot refusedVote() {
+    return new Message.Ballot(false, trust().floor(), recovery.incarnation());
+  }
+
+  /** A peer that has lost its data may not know whom to poll, so this one introduces the group. */
+  Message.Reply call(Member to, Message.Request request) throws IOException {
+    Message.Reply reply = peers.call(to, request);
+    if (reply instanceof Message.Recovering || reply instanceof Message.Absent) {
+      peers.call(to, new Message.Probe(standing(), engine.role() == Role.LEADER));
+    }
+    return reply;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.forkline.replication.host;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.forkline.replication.Host;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Machine;
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.GroupDir.Tombstone;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.wire.Dialer;
+import dev.forkline.replication.wire.Listener;
+import dev.forkline.replication.wire.Message;
+import dev.forkline.replication.wire.Network;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which replicas this node holds, and routes each request to its replica. */
+public final class LocalHost implements Host {
+  private static final long HAND_OFF_SECONDS = 3;
+
+  private final HostConfig config;
+  private final Function<Log, Machine> machines;
+  private final Map<Integer, Replica> replicas = new ConcurrentSkipListMap<>();
+  private final Map<String, Member> moved = new ConcurrentHashMap<>();
+  private final FileChannel lock;
+  private final Listener listener;
+  private final Dialer dialer;
+  private final Network network;
+  private boolean closed;
+
+  /**
+   * Starts the host.
+   *
+   * @param interference wraps the network; only tests interfere
+   */
+  public LocalHost(
+      HostConfig config, Function<Log, Machine> machines, UnaryOperator<Network> interference)
+      throws IOException {
+    this.config = config;
+    this.machines = machines;
+    List<Integer> groups = GroupDir.groupsIn(config.dataDir());
+    lock = FileChannel.open(config.dataDir().resolve("lock"), CREATE, WRITE);
+    try {
+      if (lock.tryLock() == null) {
+        throw new IOException("another node is using " + config.dataDir());
+      }
+      listener = new Listener(config);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+    dialer = new Dialer(config);
+    network =
+        interference.apply(
+            (to, group, request, timeout) ->
+                dialer.call(moved.getOrDefault(to.id(), to), group, request, timeout));
+    groups.forEach(group -> open(dirOf(group)));
+    listener.start(this::handle);
+  }
+
+  private GroupDir dirOf(int group) {
+    return new GroupDir(config.dataDir(), group);
+  }
+
+  private void open(GroupDir dir) {
+    var replica = new Replica(config, dir, network, machines);
+    replicas.put(dir.group(), replica);
+    replica.supervisor().start();
+  }
+
+  private Message.Reply handle(int group, Message.Request request) throws IOException {
+    Replica replica = replicas.get(group);
+    return replica != null ? replica.handle(request) : handleAbsent(dirOf(group), request);
+  }
+
+  /**
+   * A node that left the group must not come back empty for a replica that has not heard of that:
+   * enough of them would answer its poll, and a second group would start from an old disk.
+   */
+  private synchronized Message.Reply handleAbsent(GroupDir dir, Message.Request request)
+      throws IOException {
+    Optional<Tombstone> left = dir.tombstone();
+    if (request instanceof Message.Probe(Standing asker, boolean invite)
+        && (invite || asker.roster().includes(config.nodeId()))
+        && left.map(tombstone -> !tombstone.last().reaches(asker.last())).orElse(true)
+        && !closed
+        && !replicas.containsKey(dir.group())) {
+      dir.create(asker.roster());
+      open(dir);
+    }
+    return new Message.Absent(left.map(Tombstone::members).orElse(List.of()));
+  }
+
+  @Override
+  public synchronized void found(int group, List<Member> members) throws IOException {
+    if (!names(members)) {
+      throw new IllegalArgumentException(config.nodeId() + " is not one of " + members);
+    }
+    GroupDir dir = dirOf(group);
+    if (!closed && !replicas.containsKey(group) && dir.tombstone().isEmpty()) {
+      dir.found(members, null);
+      open(dir);
+    }
+  }
+
+  @Override
+  public @Nullable Log log(int group) {
+    return replicas.get(group);
+  }
+
+  @Override
+  public List<Log> logs() {
+    return List.copyOf(replicas.values());
+  }
+
+  @Override
+  public synchronized void remove(int group, List<Member> members) throws IOException {
+    Member.check(members);
+    if (names(members)) {
+      throw new IllegalArgumentException(config.nodeId() + " is still one of " + members);
+    }
+    Replica replica = replicas.remove(group);
+    if (replica != null) {
+      replica.supervisor().stop();
+      replica.close(true);
+      dirOf(group).remove(new Tombstone(members, replica.supervisor().lastHeld()));
+    }
+  }
+
+  private boolean names(List<Member> members) {
+    return members.stream().anyMatch(member -> member.id().equals(config.nodeId()));
+  }
+
+  @Override
+  public void setAddress(Member member) {
+    moved.put(member.id(), member);
+  }
+
+  @Override
+  public void handOff() {
+    var handOffs = replicas.values().stream().map(Replica::handOff);
+    CompletableFuture.allOf(handOffs.toArray(CompletableFuture[]::new))
+        .orTimeout(HAND_OFF_SECONDS, SECONDS)
+        .exceptionally(_ -> null) // The group then elects a leader in the usual way.
+        .join();
+  }
+
+  @Override
+  public void close() {
+    handOff();
+    halt();
+  }
+
+  /** Stops with no hand-off. */
+  public synchronized void halt() {
+    closed = true;
+    listener.close();
+    replicas.values().forEach(replica -> replica.supervisor().stop());
+    replicas.values().forEach(replica -> replica.close(false));
+    replicas.clear();
+    dialer.close();
+    IOUtils.cleanup(null, lock);
+  }
+}

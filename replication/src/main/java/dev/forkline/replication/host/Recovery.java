@@ -1,0 +1,105 @@
+package dev.forkline.replication.host;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.recovery.Poll;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/** One incarnation's way back to being trusted: it asks the questions that {@link Poll} judges. */
+final class Recovery {
+  private final long incarnation = ThreadLocalRandom.current().nextLong();
+  private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
+  private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
+  private final Peers peers;
+  private volatile Poll lastPoll = new Poll(List.of());
+
+  Recovery(Peers peers) {
+    this.peers = peers;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  Trust trust(Supplier<Position> last) {
+    Trust now = trust.get();
+    return now instanceof Trust.Bound ? trust.updateAndGet(t -> t.holding(last.get())) : now;
+  }
+
+  /** These nodes are worth asking. Which of them count is for the most complete log to say. */
+  void hearOf(Collection<Member> members) {
+    members.forEach(member -> heardOf.put(member.id(), member));
+  }
+
+  void poll(Supplier<Standing> own) throws InterruptedException {
+    Poll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
+    lastPoll = ask(own.get());
+    lastPoll.steadySince(earlier).bound().ifPresent(b -> trust.updateAndGet(t -> t.polled(b)));
+  }
+
+  /** Gives this replica, and each other that is recovering, the same forced bound. */
+  void force(Supplier<Standing> own) throws IOException, InterruptedException {
+    ask(own.get()); // Finds the members, if this replica's own list is out of date.
+    Poll poll = ask(own.get());
+    Trust.Bound bound =
+        poll.forcedBound()
+            .orElseThrow(() -> new IOException("a majority must answer; silent: " + poll.silent()));
+    if (poll.answers().stream().anyMatch(Standing::leads) && poll.bound().isPresent()) {
+      return; // The group is not waiting, so nothing needs to be written off.
+    }
+    for (Standing answer : poll.answers().subList(1, poll.answers().size())) {
+      Member member = heardOf.get(answer.id());
+      if (member != null && !answer.whole()) {
+        peers.call(member, new Message.Resume(answer.incarnation(), bound));
+      }
+    }
+    resume(new Message.Resume(incarnation, bound));
+  }
+
+  /** An order that was meant for an earlier incarnation is ignored. */
+  void resume(Message.Resume order) {
+    if (order.incarnation() == incarnation) {
+      trust.updateAndGet(now -> now instanceof Trust.Whole ? now : order.bound());
+    }
+  }
+
+  String waitingFor() {
+    Poll poll = lastPoll;
+    if (trust.get() instanceof Trust.Bound bound) {
+      return "entries through " + bound.owed().index() + ", from a leader";
+    }
+    if (!poll.answers().isEmpty() && !poll.roster().known()) {
+      return "a member that holds the group's data";
+    }
+    return poll.answers().isEmpty() || poll.silent().isEmpty()
+        ? "the other replicas' answers"
+        : "an answer from " + String.join(" and ", poll.silent());
+  }
+
+  private Poll ask(Standing own) throws InterruptedException {
+    own.roster().all().forEach(member -> heardOf.putIfAbsent(member.id(), member));
+    var others = heardOf.values().stream().filter(m -> !m.id().equals(own.id())).toList();
+    var answers = new ArrayList<>(List.of(own));
+    for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
+      if (reply instanceof Message.Report(Standing standing)) {
+        answers.add(standing);
+      } else if (reply instanceof Message.Absent(List<Member> members)) {
+        hearOf(members);
+      }
+    }
+    var poll = new Poll(answers);
+    hearOf(poll.roster().all());
+    return poll;
+  }
+}

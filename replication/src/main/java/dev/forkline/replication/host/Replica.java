@@ -1,0 +1,332 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.Machine;
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.recovery.MemberChange;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import dev.forkline.replication.wire.Network;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One group on this node, as its user and its peers address it, through all its restarts. */
+final class Replica implements Log {
+  /** An append that takes this long means that the leader's own disk hangs. */
+  private static final long APPEND_NANOS = SECONDS.toNanos(15);
+
+  /** A busy follower always trails its leader a little. */
+  private static final long MAX_READY_LAG = 100;
+
+  private static final long SUCCESSOR_READY_NANOS = SECONDS.toNanos(5);
+
+  private record Pending(CompletableFuture<Long> outcome, long term, long sinceNanos) {}
+
+  private interface Task {
+    void run() throws IOException, InterruptedException, ExecutionException;
+  }
+
+  private final String self;
+  private final GroupDir dir;
+  private final Peers peers;
+  private final Driver driver;
+  private final Supervisor supervisor;
+  private final AtomicInteger handingOver = new AtomicInteger();
+  private volatile @Nullable Pending pending;
+
+  Replica(HostConfig config, GroupDir dir, Network network, Function<Log, Machine> machines) {
+    this.dir = dir;
+    self = config.nodeId();
+    peers = new Peers(network, dir.group(), config.tuning().electionMillis());
+    driver = new Driver(machines.apply(this));
+    supervisor = new Supervisor(config, dir, peers, driver, this::endStaleTerm);
+  }
+
+  Supervisor supervisor() {
+    return supervisor;
+  }
+
+  @Override
+  public int group() {
+    return dir.group();
+  }
+
+  @Override
+  public CompletableFuture<Long> append(long term, byte[] entry) {
+    var append = new Pending(new CompletableFuture<>(), term, System.nanoTime());
+    try {
+      if (entry.length > MAX_ENTRY_BYTES) {
+        throw new IOException("an entry of " + entry.length + " bytes is over the limit");
+      }
+      if (!driver.leads(term)) {
+        throw new IOException(self + " does not lead group " + group() + " in term " + term);
+      }
+      pending = append;
+      supervisor
+          .running()
+          .engine()
+          .append(term, entry)
+          .whenComplete(
+              (index, failure) -> {
+                if (failure == null) {
+                  append.outcome().complete(index);
+                } else {
+                  fail(append, failure);
+                }
+              });
+    } catch (IOException | RuntimeException e) {
+      fail(append, e);
+    }
+    return append.outcome();
+  }
+
+  /** Ratis reports failures under its lock, which is no place for the user's code. */
+  private void fail(Pending append, Throwable cause) {
+    resign(append.term());
+    Thread.startVirtualThread(() -> append.outcome().completeExceptionally(cause));
+  }
+
+  @Override
+  public void resign(long term) {
+    driver.resign(term);
+    supervisor.changed();
+  }
+
+  private void endStaleTerm(Engine engine) throws IOException {
+    Pending last = pending;
+    if (last != null
+        && !last.outcome().isDone()
+        && System.nanoTime() - last.sinceNanos() > APPEND_NANOS) {
+      fail(last, new TimeoutException("the entry was not committed in time"));
+    }
+    long term = engine.term();
+    if (engine.leads(term) && driver.resigned(term) && handingOver.get() == 0) {
+      engine.handOver(null);
+    }
+  }
+
+  @Override
+  public GroupStatus status() {
+    Gate gate = supervisor.gate();
+    if (gate != null) {
+      try {
+        return statusOf(gate);
+      } catch (IllegalStateException | IllegalArgumentException closedMeanwhile) {
+        return stoppedStatus(); // Ratis's log throws once it is closed.
+      }
+    }
+    return stoppedStatus();
+  }
+
+  private GroupStatus stoppedStatus() {
+    return new GroupStatus(
+        group(), Role.STOPPED, null, 0, -1, List.of(), false, supervisor.stoppedFor(), Map.of());
+  }
+
+  private GroupStatus statusOf(Gate gate) {
+    Engine engine = gate.engine();
+    boolean whole = gate.trust() instanceof Trust.Whole;
+    String waitingFor = whole ? catchingUp(engine) : gate.recovery().waitingFor();
+    return new GroupStatus(
+        group(),
+        whole ? engine.role() : Role.RECOVERING,
+        engine.leader(),
+        engine.term(),
+        engine.appliedIndex(),
+        engine.roster().all(),
+        waitingFor == null,
+        waitingFor,
+        engine.lag());
+  }
+
+  private @Nullable String catchingUp(Engine engine) {
+    if (!engine.roster().includes(self)) {
+      return "a place among the members";
+    }
+    if (engine.leader() == null) {
+      return "a leader to be elected";
+    }
+    return engine.behind() > MAX_READY_LAG ? "the leader's entries to be applied" : null;
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(String nodeId) {
+    return inBackground(() -> handOver(supervisor.running().engine(), nodeId));
+  }
+
+  /** Each group draws its successor, so that no node gets them all. */
+  CompletableFuture<Void> handOff() {
+    return inBackground(
+        () -> {
+          Engine engine = supervisor.running().engine();
+          List<String> successors = engine.successors();
+          if (!successors.isEmpty()) {
+            int choice = ThreadLocalRandom.current().nextInt(successors.size());
+            handOver(engine, successors.get(choice));
+          }
+        });
+  }
+
+  private void handOver(Engine engine, String successor)
+      throws IOException, InterruptedException, ExecutionException {
+    long term = leadingTerm(engine);
+    if (successor.equals(self)) {
+      return;
+    }
+    if (!engine.successors().contains(successor)) {
+      throw new IOException(successor + " has not caught up in group " + group());
+    }
+    handingOver.incrementAndGet();
+    try {
+      resign(term);
+      engine.handOver(successor).get();
+    } finally {
+      handingOver.decrementAndGet();
+      supervisor.changed();
+    }
+  }
+
+  private long leadingTerm(Engine engine) throws IOException {
+    long term = engine.readyTerm();
+    if (term < 0) {
+      throw new IOException(self + " does not lead group " + group());
+    }
+    driver.look(engine);
+    return term;
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembers(List<Member> members) {
+    return inBackground(() -> change(members));
+  }
+
+  private void change(List<Member> members)
+      throws IOException, InterruptedException, ExecutionException {
+    Member.check(members);
+    Engine engine = supervisor.running().engine();
+    leadingTerm(engine);
+    if (!engine.membersCommitted()) {
+      throw new IOException("the members of group " + group() + " are being changed");
+    }
+    List<Member> from = engine.roster().current();
+    for (List<Member> step : MemberChange.steps(from, members)) {
+      if (step.stream().noneMatch(member -> member.id().equals(self))) {
+        leave(engine, members);
+        return;
+      }
+      engine.setMembers(from, step).get();
+      from = step;
+    }
+  }
+
+  /** A leader that removed itself would leave the group to wait for an election time-out. */
+  private void leave(Engine engine, List<Member> members)
+      throws IOException, InterruptedException, ExecutionException {
+    List<String> ready = engine.successors();
+    Member successor =
+        members.stream()
+            .filter(member -> ready.contains(member.id()))
+            .findFirst()
+            .orElseThrow(() -> new IOException("no member has caught up to take the lead"));
+    handOver(engine, successor.id());
+    if (!(peers.call(successor, new Message.Reassign(members)) instanceof Message.Done)) {
+      throw new IOException(successor.id() + " did not finish the change");
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> forceResume() {
+    return inBackground(
+        () -> {
+          Gate gate = supervisor.running();
+          gate.recovery().force(gate::standing);
+        });
+  }
+
+  Message.Reply handle(Message.Request request) throws IOException {
+    if (request instanceof Message.Append && supervisor.installing()) {
+      return new Message.Busy();
+    }
+    Gate gate = supervisor.running();
+    switch (request) {
+      case Message.Append append -> {
+        return gate.onAppend(append.raft());
+      }
+      case Message.Vote vote -> {
+        return gate.onVote(vote.raft());
+      }
+      case Message.TakeOver order -> {
+        return gate.onTakeOver(order);
+      }
+      case Message.Probe probe -> {
+        return prompt(gate.onProbe(probe.asker()));
+      }
+      case Message.Install install -> {
+        return prompt(gate.onInstall(install));
+      }
+      case Message.Chunk(long transfer, String file, long offset, byte[] data) ->
+          dir.incoming().write(transfer, file, offset, data);
+      case Message.Resume order -> gate.recovery().resume(order);
+      case Message.Reassign(List<Member> members) -> inBackground(() -> succeed(members)).join();
+    }
+    return new Message.Done();
+  }
+
+  private Message.Reply prompt(Message.Reply reply) {
+    Gate gate = supervisor.gate();
+    if (gate != null && gate.stale()) {
+      supervisor.changed();
+    }
+    return reply;
+  }
+
+  private void succeed(List<Member> members)
+      throws IOException, InterruptedException, ExecutionException {
+    long due = System.nanoTime() + SUCCESSOR_READY_NANOS;
+    while (supervisor.running().engine().readyTerm() < 0 && due - System.nanoTime() > 0) {
+      MILLISECONDS.sleep(10);
+    }
+    change(members);
+  }
+
+  /** Call after {@link Supervisor#stop}. */
+  void close(boolean removed) {
+    supervisor.awaitStopped();
+    driver.close(removed);
+  }
+
+  private static CompletableFuture<Void> inBackground(Task task) {
+    var done = new CompletableFuture<Void>();
+    Thread.ofPlatform()
+        .daemon()
+        .name("replica-task")
+        .start(
+            () -> {
+              try {
+                task.run();
+                done.complete(null);
+              } catch (ExecutionException e) {
+                done.completeExceptionally(e.getCause());
+              } catch (IOException | InterruptedException | RuntimeException e) {
+                done.completeExceptionally(e);
+              }
+            });
+    return done;
+  }
+}

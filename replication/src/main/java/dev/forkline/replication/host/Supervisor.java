@@ -1,0 +1,241 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.replication.CorruptSnapshotException;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.ratis.Owner;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica's engine running, on a thread of its own. After any failure the replica starts
+ * again as a suspect, just as after a crash: a failed write leaves the disk in an unknown state.
+ */
+final class Supervisor implements Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+
+  /** The replica stops below this much room, before a write fails, and starts at twice as much. */
+  private static final long MIN_FREE_BYTES = 16 << 20;
+
+  private static final long POLL_MILLIS = 50;
+  private static final long IDLE_MILLIS = 500;
+  private static final long MAX_BACKOFF_MILLIS = 10_000;
+
+  /** Done whenever the engine is looked at. */
+  interface Chores {
+    void run(Engine engine) throws IOException;
+  }
+
+  private final HostConfig config;
+  private final GroupDir dir;
+  private final Peers peers;
+  private final Driver driver;
+  private final Chores chores;
+  private final Thread thread;
+  private final Semaphore news = new Semaphore(0);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private volatile @Nullable Gate gate;
+  private volatile String stoppedFor = "its files to be opened";
+  private volatile boolean installing;
+  private volatile boolean closed;
+  private volatile Position lastHeld = Position.EMPTY;
+  private long backoffMillis;
+
+  Supervisor(HostConfig config, GroupDir dir, Peers peers, Driver driver, Chores chores) {
+    this.config = config;
+    this.dir = dir;
+    this.peers = peers;
+    this.driver = driver;
+    this.chores = chores;
+    thread = Thread.ofPlatform().name("replica-" + dir.group()).unstarted(this::supervise);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** Null while no engine runs. */
+  @Nullable Gate gate() {
+    return failure.get() == null ? gate : null;
+  }
+
+  Gate running() throws IOException {
+    Gate now = gate();
+    if (now == null) {
+      throw new IOException("the replica is stopped, and waits for " + stoppedFor);
+    }
+    return now;
+  }
+
+  String stoppedFor() {
+    return stoppedFor;
+  }
+
+  boolean installing() {
+    return installing;
+  }
+
+  void stop() {
+    closed = true;
+    changed();
+  }
+
+  void awaitStopped() {
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  /** Where the log ended when the engine was last looked at. */
+  Position lastHeld() {
+    return lastHeld;
+  }
+
+  private void supervise() {
+    var recovery = new Recovery(peers);
+    try {
+      while (!closed) {
+        try {
+          run(recovery);
+        } catch (IOException | RuntimeException e) {
+          failed(e);
+        }
+        Throwable cause = failure.get();
+        if (cause != null) {
+          recovery = new Recovery(peers);
+          recoverFrom(cause);
+          failure.set(null);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns when the engine has failed, or must start again from other files. */
+  private void run(Recovery recovery) throws IOException, InterruptedException {
+    GroupDir.Opened files = dir.open();
+    Snapshot snapshot = files.snapshots().latest();
+    driver.restore(snapshot == null ? null : snapshot.files());
+    recovery.hearOf(files.firstRoster().all());
+    try (var engine = new Engine(config, dir, files, this)) {
+      var current = new Gate(config.nodeId(), engine, recovery, peers, dir);
+      gate = current;
+      installing = false;
+      try {
+        while (!closed && failure.get() == null && !current.stale()) {
+          tend(current);
+        }
+      } finally {
+        installing = current.stale();
+        stoppedFor = "its files to be opened";
+        gate = null;
+        driver.look(null);
+      }
+    }
+  }
+
+  private void tend(Gate current) throws IOException, InterruptedException {
+    if (!current.engine().alive()) {
+      throw new IOException("its log says that it is no member, or could not be written");
+    }
+    if (dir.freeBytes() < MIN_FREE_BYTES) {
+      throw new IOException("the disk is full");
+    }
+    lastHeld = current.engine().last();
+    driver.look(current.engine());
+    chores.run(current.engine());
+    if (current.trust() instanceof Trust.Whole) {
+      if (!awaitNews(IDLE_MILLIS) && current.engine().behind() <= 0) {
+        backoffMillis = 0;
+      }
+    } else {
+      current.recovery().poll(current::standing);
+      awaitNews(POLL_MILLIS);
+    }
+  }
+
+  private void recoverFrom(Throwable cause) throws InterruptedException {
+    installing = false;
+    stoppedFor = "another try, after: " + cause.getMessage();
+    LOG.error("Group {} stopped here, and will start again", dir.group(), cause);
+    if (cause instanceof CorruptSnapshotException) {
+      try {
+        dir.setAsideSnapshot();
+      } catch (IOException e) {
+        LOG.error("Group {} cannot set its files aside", dir.group(), e);
+      }
+    }
+    backoffMillis = Math.clamp(2 * backoffMillis, POLL_MILLIS, MAX_BACKOFF_MILLIS);
+    long due = System.nanoTime() + MILLISECONDS.toNanos(backoffMillis);
+    while (!closed && due - System.nanoTime() > 0) {
+      awaitNews(POLL_MILLIS);
+    }
+    while (!closed && dir.freeBytes() < 2 * MIN_FREE_BYTES) {
+      stoppedFor = "room on the disk";
+      awaitNews(IDLE_MILLIS);
+    }
+  }
+
+  private boolean awaitNews(long millis) throws InterruptedException {
+    boolean woken = news.tryAcquire(millis, MILLISECONDS);
+    news.drainPermits();
+    return woken;
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) throws IOException {
+    Gate now = gate;
+    driver.apply(now == null ? null : now.engine(), index, entry);
+  }
+
+  @Override
+  public void snapshot(Path directory) throws IOException {
+    driver.snapshot(directory);
+  }
+
+  @Override
+  public void checkMayLead() {
+    Gate now = gate;
+    if (now == null || !now.trust().votes(now.engine().term(), now.engine().last())) {
+      var early = new IllegalStateException("it took the lead before it had recovered");
+      failed(early);
+      throw early;
+    }
+  }
+
+  @Override
+  public void changed() {
+    news.release();
+  }
+
+  @Override
+  public void failed(Throwable cause) {
+    failure.compareAndSet(null, cause);
+    changed();
+  }
+
+  @Override
+  public Message.Reply call(Member to, Message.Request request) throws IOException {
+    return running().call(to, request);
+  }
+
+  @Override
+  public Message.Ballot askForVote(Member voter, RequestVoteRequestProto request)
+      throws IOException {
+    return running().askForVote(voter, request);
+  }
+}

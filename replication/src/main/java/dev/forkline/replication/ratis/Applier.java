@@ -1,0 +1,183 @@
+package dev.forkline.replication.ratis;
+
+import dev.forkline.replication.HostConfig.Tuning;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.recovery.Position;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine that Ratis sees. It passes committed entries on, and takes snapshots. */
+final class Applier extends BaseStateMachine {
+  private final Owner owner;
+  private final GroupDir.Opened files;
+  private final Tuning tuning;
+  private final Parts parts = new Parts();
+  private byte[] configuration = {};
+  private long configurationTerm;
+  private long entriesToSnapshot;
+  private long bytesToSnapshot;
+  private volatile CompletableFuture<Void> publishing = CompletableFuture.completedFuture(null);
+  private volatile long readyTerm = -1;
+
+  Applier(Owner owner, GroupDir.Opened files, Tuning tuning) {
+    this.owner = owner;
+    this.files = files;
+    this.tuning = tuning;
+    Snapshot snapshot = files.snapshots().latest();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(Protos.termIndex(snapshot.position()));
+      configuration = snapshot.manifest().configuration();
+    }
+    planSnapshot();
+  }
+
+  /** The last term in which this replica led with its whole log applied. */
+  long readyTerm() {
+    return readyTerm;
+  }
+
+  /** Ratis holds the lock that guards the term from here until the record is in the log. */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext transaction)
+      throws IOException {
+    long term = Parts.term(transaction.getClientRequest().getMessage().getContent());
+    if (term != division().getInfo().getCurrentTerm()) {
+      throw new StateMachineException("term " + term + " is over", false);
+    }
+    return transaction;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    ByteString record = logged.getStateMachineLogEntry().getLogData();
+    try {
+      byte[] entry = parts.add(record);
+      if (entry != null) {
+        owner.apply(logged.getIndex(), entry);
+        snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
+      }
+    } catch (IOException | RuntimeException e) {
+      owner.failed(e);
+      // A failed future would let Ratis go on to the next entry.
+      throw new IllegalStateException("cannot apply entry " + logged.getIndex(), e);
+    }
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void snapshotIfDue(Position applied, int entryBytes) throws IOException {
+    entriesToSnapshot--;
+    bytesToSnapshot -= entryBytes;
+    if ((entriesToSnapshot > 0 && bytesToSnapshot > 0) || !publishing.isDone()) {
+      return;
+    }
+    planSnapshot();
+    owner.snapshot(files.snapshots().begin());
+    byte[] members = configuration;
+    publishing =
+        CompletableFuture.runAsync(
+            () -> publish(applied, members), Thread.ofPlatform().name("snapshot")::start);
+  }
+
+  /** Shards fill at the same rate, and should not all stop for a snapshot at once. */
+  private void planSnapshot() {
+    double share = ThreadLocalRandom.current().nextDouble(0.75, 1);
+    entriesToSnapshot = (long) (share * (double) tuning.snapshotEveryEntries());
+    bytesToSnapshot = (long) (share * (double) tuning.snapshotEveryBytes());
+  }
+
+  /** The log stays back to the snapshot before, so that a short absence costs no snapshot. */
+  private void publish(Position position, byte[] members) {
+    try {
+      Snapshot before = files.snapshots().latest();
+      files.snapshots().publish(position, members);
+      if (before != null) {
+        division().getRaftLog().purge(files.snapshots().purgeable(before.position().index()));
+      }
+    } catch (IOException | RuntimeException e) {
+      owner.failed(e);
+    }
+  }
+
+  void awaitSnapshot() {
+    publishing.join();
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    Snapshot snapshot = files.snapshots().latest();
+    return snapshot == null
+        ? null
+        : new FileListSnapshotInfo(List.of(), Protos.termIndex(snapshot.position()));
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    var entry = LogEntryProto.newBuilder().setTerm(term).setIndex(index);
+    configuration = entry.setConfigurationEntry(members).build().toByteArray();
+    configurationTerm = term;
+  }
+
+  /** Ratis opens each term with an entry that names the members, and has just applied it. */
+  @Override
+  public void notifyLeaderReady() {
+    readyTerm = configurationTerm;
+    owner.changed();
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+    if (leader.equals(self.getPeerId())) {
+      owner.checkMayLead();
+    }
+    owner.changed();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    owner.changed();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    owner.failed(cause);
+  }
+
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      files.log().syncSegmentName();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(long index) {
+    files.log().forgetSegmentName();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private RaftServer.Division division() throws IOException {
+    return getServer().join().getDivision(getGroupId());
+  }
+}

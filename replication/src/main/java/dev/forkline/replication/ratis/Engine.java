@@ -1,0 +1,234 @@
+package dev.forkline.replication.ratis;
+
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Member;
+import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.disk.Snapshots;
+import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** One run of Ratis over one replica's files. Each has its own server, so it can fail alone. */
+public final class Engine implements AutoCloseable {
+  /** A follower this far behind would keep the group waiting if it were handed the lead. */
+  private static final long MAX_SUCCESSOR_LAG = 100;
+
+  private final ClientId client = ClientId.randomId();
+  private final RaftGroupId group;
+  private final Snapshots snapshots;
+  private final Transport transport;
+  private final Applier applier;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final DivisionInfo info;
+  private final Intake intake;
+
+  public Engine(HostConfig config, GroupDir dir, GroupDir.Opened files, Owner owner)
+      throws IOException {
+    group = RaftGroupId.valueOf(dir.uuid());
+    snapshots = files.snapshots();
+    transport = new Transport(owner, snapshots);
+    applier = new Applier(owner, files, config.tuning());
+    // With no members, Ratis waits for a leader to name them.
+    Roster first = files.firstRoster();
+    List<Member> members = first.includes(config.nodeId()) ? first.all() : List.of();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.nodeId()))
+            .setGroup(RaftGroup.valueOf(group, Protos.peers(members)))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(Settings.of(dir.logRoot(), config.tuning()))
+            .setParameters(transport.asParameters())
+            .setStateMachine(applier)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(group);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    info = division.getInfo();
+    intake = new Intake(division, owner);
+  }
+
+  /** Ratis shuts down by itself when its log says that it is not a member. */
+  public boolean alive() {
+    return info.isAlive();
+  }
+
+  public long term() {
+    return info.getCurrentTerm();
+  }
+
+  public Role role() {
+    return info.isLeader() ? Role.LEADER : info.isCandidate() ? Role.CANDIDATE : Role.FOLLOWER;
+  }
+
+  public boolean leads(long term) {
+    return info.isLeader() && term() == term && alive();
+  }
+
+  /** The term that this replica leads with its whole earlier log applied, or -1. */
+  public long readyTerm() {
+    long term = applier.readyTerm();
+    return leads(term) ? term : -1;
+  }
+
+  public @Nullable String leader() {
+    RaftPeerId leader = info.getLeaderId();
+    return leader == null ? null : leader.toString();
+  }
+
+  public long appliedIndex() {
+    return applier.getLastAppliedTermIndex().getIndex();
+  }
+
+  /** How many committed entries remain to be applied here; very many if no leader has told us. */
+  public long behind() {
+    return readyTerm() >= 0 ? 0 : intake.leaderCommit() - Math.max(0, appliedIndex());
+  }
+
+  public Position last() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    Snapshot snapshot = snapshots.latest();
+    if (last != null) {
+      return Protos.position(last);
+    }
+    return snapshot == null ? Position.EMPTY : snapshot.position();
+  }
+
+  public boolean holds(Position entry) {
+    return division.getRaftLog().getLastCommittedIndex() >= entry.index()
+        || division.getRaftLog().contains(Protos.termIndex(entry));
+  }
+
+  public Roster roster() {
+    RaftConfiguration conf = division.getRaftConf();
+    return new Roster(
+        Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+  }
+
+  public boolean membersCommitted() {
+    RaftConfiguration conf = division.getRaftConf();
+    return conf.getPreviousPeers().isEmpty()
+        && conf.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex();
+  }
+
+  public Map<String, Long> lag() {
+    var lag = new TreeMap<String, Long>();
+    transport.senders().forEach(sender -> lag.put(sender.getFollowerId().toString(), sender.lag()));
+    return lag;
+  }
+
+  /** The members that could take the lead at once. */
+  public List<String> successors() {
+    Roster roster = roster();
+    return transport.senders().stream()
+        .filter(sender -> sender.answering() && sender.lag() <= MAX_SUCCESSOR_LAG)
+        .map(sender -> sender.getFollowerId().toString())
+        .filter(roster::includes)
+        .sorted()
+        .toList();
+  }
+
+  public Message.Reply onAppend(AppendEntriesRequestProto request) throws IOException {
+    return intake.append(request);
+  }
+
+  public RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
+    return server.requestVote(request);
+  }
+
+  public boolean onTakeOver(StartLeaderElectionRequestProto request) throws IOException {
+    return server.startLeaderElection(request).getServerReply().getSuccess();
+  }
+
+  /** Completes with the entry's index once it has been applied here. */
+  public CompletableFuture<Long> append(long term, byte[] entry) throws IOException {
+    var index = CompletableFuture.completedFuture(-1L);
+    for (ByteString part : Parts.split(term, entry)) {
+      var request =
+          RaftClientRequest.newBuilder()
+              .setClientId(client)
+              .setServerId(server.getId())
+              .setGroupId(group)
+              .setCallId(CallId.getAndIncrement())
+              .setType(RaftClientRequest.writeRequestType())
+              .setMessage(org.apache.ratis.protocol.Message.valueOf(part))
+              .build();
+      // The server would hand the request to another thread, and wait for it.
+      var reply = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+      index = index.thenCombine(reply, (_, last) -> succeeded(last).getLogIndex());
+    }
+    return index;
+  }
+
+  /** With no successor, the replica only steps down. Blocks while it asks the successor. */
+  public CompletableFuture<?> handOver(@Nullable String successor) throws IOException {
+    var request =
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            group,
+            CallId.getAndIncrement(),
+            successor == null ? null : RaftPeerId.valueOf(successor),
+            2L * division.properties().minRpcTimeoutMs());
+    return server.transferLeadershipAsync(request).thenApply(Engine::succeeded);
+  }
+
+  public CompletableFuture<?> setMembers(List<Member> from, List<Member> to) throws IOException {
+    var change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(Protos.peers(from))
+            .setServersInNewConf(Protos.peers(to))
+            .build();
+    var request =
+        new SetConfigurationRequest(
+            client, server.getId(), group, CallId.getAndIncrement(), change);
+    return server.setConfigurationAsync(request).thenApply(Engine::succeeded);
+  }
+
+  private static RaftClientReply succeeded(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(new IOException(String.valueOf(reply.getException())));
+    }
+    return reply;
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    applier.awaitSnapshot();
+  }
+}

@@ -1,0 +1,121 @@
+package dev.forkline.replication.ratis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.replication.CorruptSnapshotException;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** Hands a leader's requests to Ratis one at a time, and acknowledges only what is synced. */
+final class Intake {
+  private final RaftServer.Division division;
+  private final Owner owner;
+  private Future<?> writing = CompletableFuture.completedFuture(null);
+  private volatile long leaderCommit = Long.MAX_VALUE;
+
+  Intake(RaftServer.Division division, Owner owner) {
+    this.division = division;
+    this.owner = owner;
+  }
+
+  /** The commit index that a leader last told us; the largest long if none has yet. */
+  long leaderCommit() {
+    return leaderCommit;
+  }
+
+  /** A slow disk gets a quick "busy", so that the leader does not take us for dead. */
+  synchronized Message.Reply append(AppendEntriesRequestProto request) throws IOException {
+    long term = division.getInfo().getCurrentTerm();
+    if (request.getLeaderTerm() < term) {
+      return new Message.Outdated(term);
+    }
+    if (!finishes(writing)) {
+      return new Message.Busy();
+    }
+    checkAgreesWithCommitted(request);
+    long end = request.getEntriesCount() - 1L;
+    end += request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0;
+    var result = division.getRaftServer().appendEntriesAsync(withoutKnownEntries(request, end));
+    writing = result;
+    if (!finishes(result)) {
+      return new Message.Busy();
+    }
+    AppendEntriesReplyProto reply = result.join();
+    return switch (reply.getResult()) {
+      case SUCCESS -> {
+        leaderCommit = request.getLeaderCommit();
+        // Entries from our own time as leader can be in the log and not yet on the disk.
+        yield new Message.Appended(Math.min(end, division.getRaftLog().getFlushIndex()));
+      }
+      case INCONSISTENCY -> new Message.Mismatch(reply.getNextIndex());
+      case NOT_LEADER, UNRECOGNIZED -> new Message.Outdated(reply.getTerm());
+    };
+  }
+
+  /**
+   * Given entries that it has already, Ratis forgets any change of members after them. And given a
+   * request that starts the log, it would commit one entry past the request's end.
+   */
+  private AppendEntriesRequestProto withoutKnownEntries(
+      AppendEntriesRequestProto request, long end) {
+    List<LogEntryProto> entries = request.getEntriesList();
+    int known = 0;
+    while (known < entries.size()
+        && division.getRaftLog().contains(TermIndex.valueOf(entries.get(known)))) {
+      known++;
+    }
+    var rest = request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), end));
+    if (known > 0) {
+      rest.setPreviousLog(TermIndex.valueOf(entries.get(known - 1)).toProto());
+      rest.clearEntries().addAllEntries(entries.subList(known, entries.size()));
+    }
+    return rest.build();
+  }
+
+  /** Fails only on a replica that was written off by a forced resume, and has come back. */
+  private void checkAgreesWithCommitted(AppendEntriesRequestProto request) throws IOException {
+    TermIndex ours = division.getStateMachine().getLastAppliedTermIndex();
+    boolean conflict =
+        request.hasPreviousLog() && conflicts(TermIndex.valueOf(request.getPreviousLog()), ours);
+    for (LogEntryProto entry : request.getEntriesList()) {
+      conflict |= conflicts(TermIndex.valueOf(entry), ours);
+    }
+    if (conflict) {
+      var e = new CorruptSnapshotException("it has applied entries that its group gave up", null);
+      owner.failed(e);
+      throw e;
+    }
+  }
+
+  private static boolean conflicts(TermIndex theirs, TermIndex applied) {
+    return theirs.getIndex() == applied.getIndex()
+        ? theirs.getTerm() != applied.getTerm()
+        : theirs.getIndex() < applied.getIndex() && theirs.getTerm() > applied.getTerm();
+  }
+
+  private boolean finishes(Future<?> work) throws IOException {
+    try {
+      work.get(division.properties().minRpcTimeoutMs() / 3, MILLISECONDS);
+      return true;
+    } catch (TimeoutException slow) {
+      return false;
+    } catch (ExecutionException e) {
+      owner.failed(e);
+      throw new IOException("cannot write the log", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

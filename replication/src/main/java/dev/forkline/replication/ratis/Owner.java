@@ -1,0 +1,28 @@
+package dev.forkline.replication.ratis;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
+/** What an {@link Engine} needs from the replica that runs it. Ratis's threads make these calls. */
+public interface Owner {
+
+  void apply(long index, byte[] entry) throws IOException;
+
+  void snapshot(Path directory) throws IOException;
+
+  /** Throws if the replica may not lead. Ratis elects a sole member without asking for votes. */
+  void checkMayLead();
+
+  /** The role or the leader may be different now. Must not block. */
+  void changed();
+
+  /** The engine cannot go on. Must not block. */
+  void failed(Throwable cause);
+
+  Message.Reply call(Member to, Message.Request request) throws IOException;
+
+  Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException;
+}

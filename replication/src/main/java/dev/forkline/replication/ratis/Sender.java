@@ -1,0 +1,265 @@
+package dev.forkline.replication.ratis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.replication.CorruptSnapshotException;
+import dev.forkline.replication.disk.Manifest;
+import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.disk.Snapshots;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one follower up to date for one term, a request at a time. Unlike Ratis's own senders, it
+ * forgets what a follower acknowledged when that follower's log may have gone backwards.
+ */
+final class Sender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Sender.class);
+
+  private final Owner owner;
+  private final Snapshots snapshots;
+  private final long term;
+  private final long heartbeatNanos;
+  private final RaftRpcRequestProto header;
+  private volatile @Nullable Thread thread;
+  private volatile boolean answering;
+  private boolean complained;
+  private @Nullable Snapshot pinned;
+
+  Sender(
+      RaftServer.Division server,
+      LeaderState leader,
+      FollowerInfo follower,
+      Owner owner,
+      Snapshots snapshots) {
+    super(server, leader, follower);
+    this.owner = owner;
+    this.snapshots = snapshots;
+    term = server.getInfo().getCurrentTerm();
+    heartbeatNanos = MILLISECONDS.toNanos(server.properties().minRpcTimeoutMs()) / 3;
+    header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(server.getId().toByteString())
+            .setReplyId(follower.getId().toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(server.getMemberId().getGroupId()))
+            .build();
+    // Ratis would start a newcomer at 0. Its first answer tells us better.
+    if (leader.isFollowerBootstrapping(follower)) {
+      follower.setNextIndex(server.getRaftLog().getNextIndex());
+    }
+    follower.setAttemptedToInstallSnapshot();
+  }
+
+  boolean answering() {
+    return answering;
+  }
+
+  long lag() {
+    return getRaftLog().getNextIndex() - 1 - getFollower().getMatchIndex();
+  }
+
+  @Override
+  public void run() {
+    thread = Thread.currentThread();
+    try {
+      while (isRunning()) {
+        long due = System.nanoTime() + heartbeatNanos;
+        boolean onward = exchange();
+        while (isRunning() && !(onward && hasAppendEntries()) && due - System.nanoTime() > 0) {
+          LockSupport.parkNanos(due - System.nanoTime());
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      if (isRunning()) { // Otherwise it is the interrupt that stopped us.
+        owner.failed(e);
+      }
+    } finally {
+      unpin();
+    }
+  }
+
+  /** Returns whether to go on without waiting for the next heartbeat. Throws for our own faults. */
+  private boolean exchange() throws IOException {
+    try {
+      var request = nextRequest();
+      if (request == null) {
+        sendSnapshot();
+        return true;
+      }
+      return onReply(request, call(new Message.Append(request)));
+    } catch (RaftLogIOException | CorruptSnapshotException ours) {
+      throw ours;
+    } catch (IOException e) {
+      if (!complained && isRunning()) {
+        LOGGER.warn("{} gets no answer: {}", getFollower().getName(), e.getMessage());
+        complained = true;
+      }
+      return lostTouch();
+    }
+  }
+
+  private boolean onReply(AppendEntriesRequestProto request, Message.Reply reply) {
+    FollowerInfo follower = getFollower();
+    switch (reply) {
+      case Message.Appended(long synced) -> {
+        follower.setNextIndex(follower.getNextIndex() + request.getEntriesCount());
+        if (pinned != null && synced >= request.getLeaderCommit()) {
+          unpin();
+        }
+        heard();
+        if (follower.updateMatchIndex(synced)
+            || getLeaderState().isFollowerBootstrapping(follower)) {
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+        return true;
+      }
+      case Message.Mismatch(long next) -> {
+        if (next <= follower.getMatchIndex()) {
+          voidAcknowledgements();
+        }
+        follower.setNextIndex(Math.min(next, getRaftLog().getNextIndex()));
+        heard();
+        return true;
+      }
+      case Message.Busy _ -> {
+        heard();
+        return false;
+      }
+      case Message.Outdated(long laterTerm) -> onFollowerTerm(laterTerm);
+      default -> voidAcknowledgements();
+    }
+    return lostTouch();
+  }
+
+  private void heard() {
+    getFollower().updateLastRpcResponseTime();
+    answering = true;
+    complained = false;
+  }
+
+  private boolean lostTouch() {
+    answering = false;
+    unpin();
+    getFollower().setNextIndex(getRaftLog().getNextIndex()); // Read no entries for the dead.
+    return false;
+  }
+
+  private void voidAcknowledgements() {
+    long next = getFollower().getNextIndex();
+    getFollower().setSnapshotIndex(-1); // The only call that lowers the match index.
+    getFollower().setNextIndex(next);
+  }
+
+  /** Null if the log no longer reaches back to what the follower needs. */
+  private @Nullable AppendEntriesRequestProto nextRequest() throws RaftLogIOException {
+    long next = getFollower().getNextIndex();
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderTerm(term)
+            .setLeaderCommit(getRaftLog().getLastCommittedIndex())
+            .setInitializing(getServer().getRaftConf().getPeer(getFollowerId()) == null);
+    TermIndex previous = getPrevious(next);
+    if (previous != null) {
+      request.setPreviousLog(previous.toProto());
+    } else if (next > 0) {
+      return null;
+    }
+    long end = getRaftLog().getNextIndex();
+    for (long bytes = 0; next < end && bytes < Parts.PART_BYTES; next++) {
+      LogEntryProto entry = read(next);
+      if (entry == null) {
+        return null;
+      }
+      request.addEntries(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return request.build();
+  }
+
+  /** Null if the entry has been purged, perhaps while it was being read. */
+  private @Nullable LogEntryProto read(long index) throws RaftLogIOException {
+    try {
+      return getRaftLog().get(index);
+    } catch (RaftLogIOException | IllegalStateException e) {
+      if (getRaftLog().getTermIndex(index) == null) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private void sendSnapshot() throws IOException {
+    unpin();
+    Snapshot snapshot = snapshots.pin();
+    if (snapshot == null) {
+      throw new IOException("there is no snapshot to send");
+    }
+    pinned = snapshot;
+    LOGGER.info("{} sends snapshot {}", getFollower().getName(), snapshot.position().index());
+    long transfer = ThreadLocalRandom.current().nextLong();
+    for (Manifest.Item file : snapshot.manifest().files()) {
+      snapshot.read(
+          file, (offset, data) -> deliver(new Message.Chunk(transfer, file.name(), offset, data)));
+    }
+    deliver(new Message.Install(term, transfer, snapshot.manifest()));
+    getFollower().setNextIndex(snapshot.position().index() + 1);
+  }
+
+  private void deliver(Message.Request piece) throws IOException {
+    if (!(call(piece) instanceof Message.Done)) {
+      throw new IOException("it restarted while the snapshot was sent");
+    }
+    heard();
+  }
+
+  private Message.Reply call(Message.Request request) throws IOException {
+    // The request was read from a log that a later leader may have rewritten meanwhile.
+    if (!isRunning() || getServer().getInfo().getCurrentTerm() != term) {
+      throw new IOException("term " + term + " is over");
+    }
+    return owner.call(Protos.member(getFollower().getPeer()), request);
+  }
+
+  private void unpin() {
+    if (pinned != null) {
+      snapshots.release(pinned);
+      pinned = null;
+    }
+  }
+
+  /** Ratis calls this at each commit too, when there is nothing to send. */
+  @Override
+  public void notifyLogAppender() {
+    if (answering && hasAppendEntries()) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Call ids serve Ratis's own reads only, which we do not use. */
+  @Override
+  public long getCallId() {
+    return 0;
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return Comparator.naturalOrder();
+  }
+}

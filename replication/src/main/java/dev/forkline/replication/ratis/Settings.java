@@ -1,0 +1,66 @@
+package dev.forkline.replication.ratis;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.replication.HostConfig.Tuning;
+import dev.forkline.replication.disk.LogFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults. By default it syncs before it acknowledges. */
+final class Settings {
+  private static final long MAX_SEGMENT_BYTES = 2 << 20;
+
+  private Settings() {}
+
+  static RaftProperties of(Path logRoot, Tuning tuning) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new Transport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(logRoot.toFile()));
+    elections(properties, tuning.electionMillis());
+    log(properties, tuning);
+    // A newcomer counts towards commits once it is this close, so a wide gap would stall them.
+    RaftServerConfigKeys.setStagingCatchupGap(properties, 50);
+    RaftServerConfigKeys.setStagingTimeout(properties, millis(30_000));
+    LeaderElection.setMemberMajorityAdd(properties, true); // From one member to two.
+    RetryCache.setExpiryTime(properties, millis(1_000)); // No append is ever retried.
+    return properties;
+  }
+
+  private static void elections(RaftProperties properties, long electionMillis) {
+    Rpc.setTimeoutMin(properties, millis(electionMillis));
+    Rpc.setTimeoutMax(properties, millis(electionMillis * 3 / 2));
+    // A leader that lost its majority may have the longest log, and then no other can win.
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(electionMillis * 3));
+    // Ratis would shut down for good after a pause of a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, DAYS));
+  }
+
+  private static void log(RaftProperties properties, Tuning tuning) {
+    // The open segment, and the one before it, stay on the heap.
+    var segment = SizeInBytes.valueOf(Math.min(MAX_SEGMENT_BYTES, tuning.snapshotEveryBytes()));
+    Log.setSegmentSizeMax(properties, segment);
+    Log.setPreallocatedSize(properties, segment);
+    Log.setSegmentCacheNumMax(properties, 1);
+    Log.setSegmentCacheSizeMax(properties, segment);
+    Log.Appender.setBufferByteLimit(properties, LogFiles.MAX_RECORD);
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LogFiles.MAX_RECORD.getSize() + 8));
+    Log.setPurgeGap(properties, 1);
+    Log.setLogMetadataEnabled(properties, false); // It would log each commit, in a second round.
+    Log.setAppendEntriesComposeEnabled(properties, false); // Intake takes one request at a time.
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, MILLISECONDS);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.forkline.replication.recovery;
+
+import dev.forkline.replication.Member;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * A group's members, as one log has them.
+ *
+ * @param previous during a change, the members before it, whose majority is needed too
+ */
+public record Roster(List<Member> current, List<Member> previous) {
+  public static final Roster UNKNOWN = new Roster(List.of(), List.of());
+
+  public boolean known() {
+    return !current.isEmpty();
+  }
+
+  public List<Member> all() {
+    return Stream.concat(current.stream(), previous.stream()).distinct().toList();
+  }
+
+  public boolean includes(String id) {
+    return all().stream().anyMatch(member -> member.id().equals(id));
+  }
+
+  /** Whether these nodes could elect a leader, or commit. */
+  public boolean quorum(Predicate<String> nodes) {
+    return majority(current, nodes) && (previous.isEmpty() || majority(previous, nodes));
+  }
+
+  /** Whether these nodes are a majority either before the change or after it. */
+  boolean anyMajority(Predicate<String> nodes) {
+    return majority(current, nodes) || majority(previous, nodes);
+  }
+
+  private static boolean majority(List<Member> members, Predicate<String> nodes) {
+    return 2 * members.stream().map(Member::id).filter(nodes).count() > members.size();
+  }
+}

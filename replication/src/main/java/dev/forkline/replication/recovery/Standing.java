@@ -1,0 +1,17 @@
+package dev.forkline.replication.recovery;
+
+/**
+ * A replica's answer to a poll.
+ *
+ * @param incarnation drawn at random each time the replica becomes suspect
+ * @param whole whether it has recovered since then, and so has forgotten nothing that matters
+ * @param leads whether it leads in {@code term}
+ */
+public record Standing(
+    String id,
+    long incarnation,
+    boolean whole,
+    boolean leads,
+    long term,
+    Position last,
+    Roster roster) {}

@@ -1,0 +1,84 @@
+package dev.forkline.replication.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.replication.HostConfig;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.apache.ratis.thirdparty.com.google.common.hash.HashFunction;
+import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.JdkSslContext;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContextBuilder;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
+import org.jspecify.annotations.Nullable;
+
+/** Proves to the other end of a connection that this node belongs to its cluster, and checks it. */
+final class Credentials {
+  private static final int MAGIC_AND_FORMAT = 0x464c_5201;
+  private static final int NONCE_BYTES = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final HashFunction mac;
+  private final @Nullable SSLContext tls;
+
+  Credentials(HostConfig config) throws IOException {
+    mac = Hashing.hmacSha256(config.token().getBytes(UTF_8));
+    tls = config.tls() == null ? null : load(config.tls());
+  }
+
+  private static SSLContext load(HostConfig.Tls files) throws IOException {
+    var context =
+        SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
+            .trustManager(files.authority().toFile())
+            .sslProvider(SslProvider.JDK)
+            .build();
+    return ((JdkSslContext) context).context();
+  }
+
+  /** Any certificate from the cluster's authority will do: the greeting then checks the node. */
+  Socket secure(Socket plain, boolean dialed) throws IOException {
+    if (tls == null) {
+      return plain;
+    }
+    var socket =
+        (SSLSocket) tls.getSocketFactory().createSocket(plain, null, plain.getPort(), true);
+    socket.setUseClientMode(dialed);
+    socket.setNeedClientAuth(true);
+    socket.setEnabledProtocols(new String[] {"TLSv1.3"});
+    return socket;
+  }
+
+  /**
+   * Each end signs the other's nonce, so the token never travels. The signature covers the dialed
+   * node's id, so a node that has taken over another's address is not mistaken for it.
+   */
+  void greet(DataInputStream in, DataOutputStream out, String dialedId, boolean dialed)
+      throws IOException {
+    byte[] nonce = new byte[NONCE_BYTES];
+    RANDOM.nextBytes(nonce);
+    out.writeInt(MAGIC_AND_FORMAT);
+    out.write(nonce);
+    out.flush();
+    if (in.readInt() != MAGIC_AND_FORMAT) {
+      throw new IOException("the other end is not a replication port of this version");
+    }
+    byte[] theirs = in.readNBytes(NONCE_BYTES);
+    out.write(sign(theirs, nonce, dialedId, dialed));
+    out.flush();
+    byte[] expected = sign(nonce, theirs, dialedId, !dialed);
+    if (!MessageDigest.isEqual(expected, in.readNBytes(expected.length))) {
+      throw new IOException("the other end has another token, or is not node " + dialedId);
+    }
+  }
+
+  private byte[] sign(byte[] challenge, byte[] own, String dialedId, boolean dialed) {
+    var hasher = mac.newHasher().putBoolean(dialed).putBytes(challenge).putBytes(own);
+    return hasher.putString(dialedId, UTF_8).hash().asBytes();
+  }
+}

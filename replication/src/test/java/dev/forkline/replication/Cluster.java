@@ -1,0 +1,289 @@
+package dev.forkline.replication;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.host.LocalHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.apache.ratis.util.FileUtils;
+
+/** One real group on loopback. Closing it fails the test if replicas ever disagreed. */
+final class Cluster implements AutoCloseable {
+  static final int GROUP = 7;
+  static final long ELECTION_MILLIS = 150;
+  private static final long PATIENCE_SECONDS = 60;
+
+  /** Below the range that outgoing connections use, so that a stopped node's port stays free. */
+  private static final AtomicInteger PORTS =
+      new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 20) * 500);
+
+  final Wires wires = new Wires();
+  final History history = new History();
+  final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  volatile long snapshotEvery = 1_000_000;
+  volatile UnaryOperator<HostConfig> configure = UnaryOperator.identity();
+
+  private final Path root;
+  private final Map<String, Integer> ports = new ConcurrentHashMap<>();
+  private final Map<String, LocalHost> hosts = new ConcurrentSkipListMap<>();
+  private final Map<String, Ledger> ledgers = new ConcurrentSkipListMap<>();
+
+  Cluster(Path root) {
+    this.root = root;
+  }
+
+  /** Founds the group, and returns once the first node leads and all are ready. */
+  void found(String... nodes) throws Exception {
+    for (String node : nodes) {
+      Host.found(dir(node), GROUP, members(nodes));
+    }
+    start(nodes);
+    lead(nodes[0]);
+    awaitReady(nodes);
+  }
+
+  List<Member> members(String... nodes) {
+    return Arrays.stream(nodes).map(node -> new Member(node, "127.0.0.1:" + port(node))).toList();
+  }
+
+  void start(String... nodes) throws IOException {
+    for (String node : nodes) {
+      var config =
+          new HostConfig(
+              node,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node)),
+              dir(node),
+              "test-token",
+              null,
+              new HostConfig.Tuning(ELECTION_MILLIS, snapshotEvery, snapshotEvery * 100));
+      hosts.put(
+          node,
+          new LocalHost(
+              configure.apply(config),
+              log -> ledgerFor(node, log),
+              net -> wires.around(node, net)));
+    }
+  }
+
+  private Ledger ledgerFor(String node, Log log) {
+    var ledger = new Ledger(node, log, history);
+    ledgers.put(node, ledger);
+    return ledger;
+  }
+
+  void kill(String... nodes) {
+    for (String node : nodes) {
+      requireNonNull(hosts.remove(node)).halt();
+      ledgers.remove(node);
+    }
+  }
+
+  void restart(String... nodes) throws IOException {
+    kill(nodes);
+    start(nodes);
+  }
+
+  LocalHost host(String node) {
+    return requireNonNull(hosts.get(node));
+  }
+
+  Ledger ledger(String node) throws Exception {
+    await(node + " to hold a replica", () -> ledgers.containsKey(node));
+    return requireNonNull(ledgers.get(node));
+  }
+
+  GroupStatus status(String node) throws Exception {
+    return ledger(node).log.status();
+  }
+
+  Path dir(String node) {
+    return root.resolve(node);
+  }
+
+  /** The files of a node's replica whose paths match. */
+  List<Path> files(String node, String pattern) throws IOException {
+    try (var paths = Files.walk(dir(node))) {
+      return paths.filter(path -> path.toString().matches(".*/" + pattern)).sorted().toList();
+    }
+  }
+
+  /** Copies the disk of a node that is stopped. */
+  Path copyDisk(String node) throws IOException {
+    Path copy = Files.createTempDirectory(root, "copy").resolve(node);
+    copyTree(dir(node), copy);
+    return copy;
+  }
+
+  void rollBack(String node, Path copy) throws IOException {
+    wipe(node);
+    copyTree(copy, dir(node));
+  }
+
+  void wipe(String node) throws IOException {
+    FileUtils.deleteFully(dir(node));
+  }
+
+  private static void copyTree(Path from, Path to) throws IOException {
+    try (var paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  /** The replicas that believe they lead. */
+  List<String> leaders() {
+    return ledgers.entrySet().stream()
+        .filter(e -> e.getValue().term >= 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  Optional<Ledger> latestLeader() {
+    return ledgers.values().stream()
+        .filter(l -> l.term >= 0)
+        .reduce((a, b) -> a.term > b.term ? a : b);
+  }
+
+  void lead(String node) throws Exception {
+    await(
+        node + " to lead",
+        () -> {
+          var leader = latestLeader();
+          return ledger(node).term >= 0
+              || (leader.isPresent()
+                  && succeeds(leader.get().log.transferLeadership(node))
+                  && ledger(node).term >= 0);
+        });
+  }
+
+  CompletableFuture<Long> append(Ledger leader, String entry) {
+    return leader
+        .log
+        .append(leader.term, entry.getBytes(ISO_8859_1))
+        .thenApply(
+            index -> {
+              history.check(leader.entries().contains(entry), "acknowledged before it was applied");
+              acknowledged.add(entry);
+              return index;
+            });
+  }
+
+  /** Appends through whoever leads until it is acknowledged, so it may be applied twice. */
+  void commit(String entry) throws Exception {
+    await(
+        "an entry to commit",
+        () -> {
+          var leader = latestLeader();
+          return leader.isPresent() && succeeds(append(leader.get(), entry));
+        });
+  }
+
+  void commitMany(String prefix, int count) throws Exception {
+    for (int i = 0; i < count; i++) {
+      commit(prefix + i);
+    }
+  }
+
+  void changeMembers(String... nodes) throws Exception {
+    await(
+        "the members to change",
+        () -> {
+          var leader = latestLeader();
+          return leader.isPresent() && succeeds(leader.get().log.changeMembers(members(nodes)));
+        });
+  }
+
+  static boolean succeeds(CompletableFuture<?> future) throws Exception {
+    try {
+      future.get(PATIENCE_SECONDS, SECONDS);
+      return true;
+    } catch (ExecutionException e) {
+      return false;
+    }
+  }
+
+  void awaitReady(String... nodes) throws Exception {
+    for (String node : nodes) {
+      await(node + " to be ready", () -> status(node).ready());
+    }
+  }
+
+  void awaitWaiting(String node, String reason) throws Exception {
+    await(node + " to wait for " + reason, () -> reason.equals(status(node).waitingFor()));
+  }
+
+  /** Commits one more entry, and checks that these nodes hold everything ever acknowledged. */
+  void assertNothingLost(String... nodes) throws Exception {
+    String last = "last-" + acknowledged.size();
+    commit(last);
+    for (String node : nodes) {
+      await(node + " to catch up", () -> ledger(node).entries().contains(last));
+      assertThat(ledger(node).entries()).as(node).containsSubsequence(acknowledged);
+    }
+    awaitReady(nodes);
+  }
+
+  /** Watches for several election time-outs. A slow machine can only make this pass wrongly. */
+  void assertStays(String what, Callable<Boolean> condition) throws Exception {
+    long end = System.nanoTime() + MILLISECONDS.toNanos(8 * ELECTION_MILLIS);
+    while (end - System.nanoTime() > 0) {
+      assertThat(condition.call()).as(what).isTrue();
+      Thread.sleep(5);
+    }
+  }
+
+  void await(String what, Callable<Boolean> condition) throws Exception {
+    long end = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS);
+    while (!condition.call()) {
+      if (end - System.nanoTime() < 0) {
+        var statuses = new ArrayList<String>();
+        ledgers.forEach((node, ledger) -> statuses.add(node + " " + ledger.log.status()));
+        throw new AssertionError(
+            "gave up waiting for " + what + "\n" + String.join("\n", statuses));
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  private int port(String node) {
+    return ports.computeIfAbsent(node, _ -> freePort());
+  }
+
+  private static int freePort() {
+    int port = PORTS.incrementAndGet();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return port;
+    } catch (IOException taken) {
+      return freePort();
+    }
+  }
+
+  @Override
+  public void close() {
+    wires.heal();
+    hosts.values().forEach(LocalHost::halt);
+    assertThat(history.violations()).isEmpty();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.forkline.replication;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** A machine that lists the entries applied to it, and reports each to the cluster's checker. */
+final class Ledger implements Machine {
+  interface Hook {
+    void run() throws IOException;
+  }
+
+  final Log log;
+  final AtomicInteger snapshotsRestored = new AtomicInteger();
+  volatile long term = -1;
+  volatile Hook beforeApply = () -> {};
+  volatile Hook duringSnapshot = () -> {};
+
+  private final String node;
+  private final History history;
+  private final List<String> entries = new ArrayList<>();
+
+  Ledger(String node, Log log, History history) {
+    this.node = node;
+    this.log = log;
+    this.history = history;
+  }
+
+  synchronized List<String> entries() {
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public synchronized void restore(@Nullable Path snapshot) throws IOException {
+    entries.clear();
+    if (snapshot != null) {
+      var lines = Files.readAllLines(snapshot.resolve("entries"), ISO_8859_1);
+      if (!lines.getFirst().equals("ledger")) {
+        throw new CorruptSnapshotException("not a ledger", null);
+      }
+      lines.subList(1, lines.size()).forEach(this::add);
+      snapshotsRestored.incrementAndGet();
+    }
+  }
+
+  @Override
+  public void apply(long index, byte[] entry) throws IOException {
+    beforeApply.run();
+    add(new String(entry, ISO_8859_1));
+  }
+
+  private synchronized void add(String entry) {
+    history.applied(node, entries.size(), entry);
+    entries.add(entry);
+  }
+
+  @Override
+  public void snapshot(Path directory) throws IOException {
+    Files.createDirectory(directory);
+    Files.createFile(directory.resolve("empty"));
+    duringSnapshot.run();
+    var lines = new ArrayList<>(entries());
+    lines.addFirst("ledger");
+    Files.write(directory.resolve("entries"), lines, ISO_8859_1);
+  }
+
+  @Override
+  public void leading(long newTerm) {
+    history.check(term == -1, node + " leads twice without being deposed");
+    history.led(node, newTerm);
+    term = newTerm;
+  }
+
+  @Override
+  public void deposed() {
+    history.check(term != -1, node + " is deposed without leading");
+    term = -1;
+  }
+
+  @Override
+  public void leaderChanged(@Nullable String leader) {}
+
+  @Override
+  public void close(boolean removed) {
+    history.check(term == -1, node + " is closed while it leads");
+  }
+}

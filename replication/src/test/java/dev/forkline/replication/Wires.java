@@ -1,0 +1,79 @@
+package dev.forkline.replication;
+
+import dev.forkline.replication.wire.Message;
+import dev.forkline.replication.wire.Network;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+
+/** Lets a test decide the fate of each message between real hosts. */
+final class Wires {
+  record Call(String from, String to, Message.Request request) {
+    boolean touches(String node) {
+      return from.equals(node) || to.equals(node);
+    }
+
+    boolean between(String one, String other) {
+      return touches(one) && touches(other);
+    }
+
+    boolean carriesEntries() {
+      return request instanceof Message.Append append && append.raft().getEntriesCount() > 0;
+    }
+
+    boolean isRealVote() {
+      return request instanceof Message.Vote vote && !vote.raft().getPreVote();
+    }
+  }
+
+  interface Delivery {
+    Message.Reply deliver() throws IOException;
+  }
+
+  /** May deliver a call late, twice or never, and may lose its reply. */
+  interface Rule {
+    Message.Reply apply(Call call, Delivery delivery) throws IOException;
+  }
+
+  private final List<Rule> rules = new CopyOnWriteArrayList<>();
+
+  Rule add(Rule rule) {
+    rules.add(rule);
+    return rule;
+  }
+
+  Rule drop(Predicate<Call> lost) {
+    return add(
+        (call, delivery) -> {
+          if (lost.test(call)) {
+            throw new IOException("dropped");
+          }
+          return delivery.deliver();
+        });
+  }
+
+  Rule isolate(String node) {
+    return drop(call -> call.touches(node));
+  }
+
+  void remove(Rule rule) {
+    rules.remove(rule);
+  }
+
+  void heal() {
+    rules.clear();
+  }
+
+  Network around(String from, Network real) {
+    return (to, group, request, timeout) -> {
+      var call = new Call(from, to.id(), request);
+      Delivery delivery = () -> real.call(to, group, request, timeout);
+      for (Rule rule : rules) {
+        Delivery inner = delivery;
+        delivery = () -> rule.apply(call, inner);
+      }
+      return delivery.deliver();
+    };
+  }
+}
