@@ -78,7 +78,9 @@ final class Database implements AutoCloseable {
    */
   void compact(Key from, Key to, double shareOfFiles) throws RocksDBException {
     ColumnFamilyHandle family = handle(from.family());
-    moveBlobsOutOf(family, shareOfFiles);
+    // RocksDB rounds down to whole files. Rounding up makes sure that each round frees one.
+    long files = Math.max(1, rocks.getLongProperty(family, "rocksdb.num-blob-files"));
+    moveBlobsOutOf(family, Math.min(1, shareOfFiles + 1.0 / files));
     try (var options = new CompactRangeOptions()) {
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocks.compactRange(family, from.bytes(), to.bytes(), options);
