@@ -1,0 +1,117 @@
+package dev.forkline.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The workflows of one namespace. Each method returns a workflow's state, as the API gives it, and
+ * is safe to repeat: an id, a step or an attempt names what it is to change.
+ */
+public final class Workflows {
+  /** Short, because a paused node looks like a quiet workflow until the poll is overdue. */
+  private static final Duration POLL = Duration.ofSeconds(10);
+
+  private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
+
+  private final Cluster cluster;
+  private final Request all;
+
+  Workflows(Cluster cluster, String namespace) {
+    this.cluster = cluster;
+    this.all = Request.to("namespaces", namespace, "workflows");
+  }
+
+  /** Whether this state is a workflow's last. */
+  public static boolean hasEnded(JsonNode state) {
+    return ENDED.contains(state.path("status").asText());
+  }
+
+  /** Starts a workflow, unless this very request has started it before. */
+  public JsonNode submit(String id, String runbook, JsonNode input) throws InterruptedException {
+    return submit(id, object().put("runbook", runbook).set("input", input));
+  }
+
+  /** The same with a whole submission, which may hold {@code mode} and {@code dry_run}. */
+  public JsonNode submit(String id, ObjectNode submission) throws InterruptedException {
+    return cluster.send(all.under(id).put(submission));
+  }
+
+  public JsonNode get(String id) throws InterruptedException {
+    return cluster.send(all.under(id));
+  }
+
+  /** Waits until the workflow is not {@code running}: it has ended, waits, or is in doubt. */
+  public JsonNode await(String id) throws InterruptedException {
+    JsonNode state;
+    do {
+      state = cluster.send(poll(id));
+    } while (state.path("status").asText().equals("running"));
+    return state;
+  }
+
+  /**
+   * Shows the state now and after changes, until the workflow ends or the watcher returns false.
+   */
+  public JsonNode watch(String id, Predicate<JsonNode> watcher) throws InterruptedException {
+    JsonNode state = get(id);
+    while (watcher.test(state) && !hasEnded(state)) {
+      Request change =
+          poll(id)
+              .with("after", state.path("steps").size())
+              .with("while", state.path("status").asText());
+      JsonNode shown = state;
+      while (state.equals(shown)) {
+        state = cluster.send(change);
+      }
+    }
+    return state;
+  }
+
+  public JsonNode cancel(String id) throws InterruptedException {
+    return act(id, "cancel", object());
+  }
+
+  /** Says that a write in doubt took effect, with this output. */
+  public JsonNode resolveApplied(String id, String step, int attempt, JsonNode output)
+      throws InterruptedException {
+    return act(id, "resolve", verdict(step, attempt, "applied").set("output", output));
+  }
+
+  /** Says that a write in doubt took no effect, so that it is sent again. */
+  public JsonNode resolveNotApplied(String id, String step, int attempt, boolean force)
+      throws InterruptedException {
+    return act(id, "resolve", verdict(step, attempt, "not_applied").put("force", force));
+  }
+
+  /** Approves or refuses the step that waits for a person. */
+  public JsonNode decide(String id, String step, boolean approved, String comment)
+      throws InterruptedException {
+    return act(
+        id, approved ? "approve" : "refuse", object().put("step", step).put("comment", comment));
+  }
+
+  /** Starts a failed workflow again at its failed step. The state is that of the new workflow. */
+  public JsonNode resume(String id) throws InterruptedException {
+    return act(id, "resume", object());
+  }
+
+  private Request poll(String id) {
+    return all.under(id).with("wait", POLL.toSeconds() + "s").heldFor(POLL);
+  }
+
+  private JsonNode act(String id, String action, JsonNode body) throws InterruptedException {
+    return cluster.send(all.under(id, action).post(body).safeToRepeat());
+  }
+
+  private static ObjectNode verdict(String step, int attempt, String outcome) {
+    return object().put("step", step).put("attempt", attempt).put("outcome", outcome);
+  }
+
+  private static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}
