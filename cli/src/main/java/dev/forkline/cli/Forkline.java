@@ -1,0 +1,129 @@
+package dev.forkline.cli;
+
+import dev.forkline.cli.local.DownCommand;
+import dev.forkline.cli.local.UpCommand;
+import dev.forkline.cli.node.CertsCommand;
+import dev.forkline.cli.node.InitCommand;
+import dev.forkline.cli.node.NodeCommand;
+import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.client.ForklineException;
+import dev.forkline.runbook.Durations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.List;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * The entry point, which turns every expected failure into one message and an {@link Exit} code.
+ */
+@Command(
+    name = "forkline",
+    description = "Runs incident runbooks faster by guessing slow steps' outputs.",
+    versionProvider = Forkline.Version.class,
+    synopsisSubcommandLabel = "COMMAND",
+    footer = "%nNew here? Try `forkline demo`. Each command has its own --help.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Done.",
+      "1:Refused, or a file is wrong.",
+      "2:The command line is wrong.",
+      "3:The workflow failed or was cancelled.",
+      "4:The workflow needs a person.",
+      "5:The cluster is unreachable or not ready."
+    })
+public final class Forkline {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          UpCommand.class,
+          DownCommand.class,
+          CertsCommand.class,
+          InitCommand.class,
+          NodeCommand.class);
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  private Forkline() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine(args).execute(args));
+  }
+
+  /** Reading a subcommand's options takes time, so only the one that the arguments name is read. */
+  static CommandLine commandLine(String... args) {
+    var root = new CommandLine(new Forkline());
+    List<Class<?>> named =
+        COMMANDS.stream().filter(type -> args.length > 0 && name(type).equals(args[0])).toList();
+    for (Class<?> type : named.isEmpty() ? COMMANDS : named) {
+      root.addSubcommand(type);
+    }
+    if (named.isEmpty()) {
+      root.addSubcommand("completion", new AutoComplete.GenerateCompletion());
+    }
+    return root.setExpandAtFiles(false) // An input such as @oncall is text, not a file to read.
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpAutoWidth(false)
+        .setUsageHelpWidth(100)
+        .registerConverter(Duration.class, text -> Duration.ofMillis(Durations.parseMillis(text)))
+        .setParameterExceptionHandler(Forkline::misused)
+        .setExecutionExceptionHandler(Forkline::failed);
+  }
+
+  private static String name(Class<?> command) {
+    return command.getAnnotation(Command.class).name();
+  }
+
+  private static int misused(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    if (args.length == 0) {
+      command.usage(command.getErr());
+      return Exit.USAGE;
+    }
+    Terminal.complain(command, String.valueOf(mistake.getMessage()));
+    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    Terminal.complain(command, "See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    return Exit.USAGE;
+  }
+
+  private static int failed(Exception thrown, CommandLine command, ParseResult parsed)
+      throws Exception {
+    Exception failure =
+        thrown instanceof UncheckedIOException io && io.getCause() != null ? io.getCause() : thrown;
+    Terminal.complain(
+        command,
+        switch (failure) {
+          case NoSuchFileException e -> e.getFile() + " does not exist.";
+          case AccessDeniedException e -> e.getFile() + ": permission denied.";
+          case IOException _, IllegalArgumentException _, ForklineException _ ->
+              String.valueOf(failure.getMessage());
+          default -> throw thrown; // A bug, whose stack is wanted.
+        });
+    return failure instanceof ForklineException.Unavailable ? Exit.UNAVAILABLE : Exit.REFUSED;
+  }
+
+  static final class Version implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"forkline " + Forkline.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

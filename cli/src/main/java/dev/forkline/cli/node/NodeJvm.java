@@ -1,0 +1,68 @@
+package dev.forkline.cli.node;
+
+import dev.forkline.transport.Role;
+import dev.forkline.worker.WorkerMain;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The command line of a node's process. */
+public final class NodeJvm {
+  private static final String COORDINATOR_MAIN = "dev.forkline.api.CoordinatorMain";
+  private static final List<String> COORDINATOR_FLAGS =
+      List.of(
+          "-Xms128m",
+          "-XX:MaxRAMPercentage=50",
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=50",
+          "-XX:+ExplicitGCInvokesConcurrent", // Admission asks for one when the heap looks full.
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:+PerfDisableSharedMem", // Or a busy disk stalls each collection.
+          "-XX:+ExitOnOutOfMemoryError",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private NodeJvm() {}
+
+  /**
+   * Runs the node from any directory.
+   *
+   * @param config a real path
+   * @param flags they override the role's own, and FORKLINE_JAVA_OPTS overrides them
+   */
+  public static List<String> command(Role role, Path config, List<String> flags) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(mark(config));
+    command.addAll(role == Role.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
+    command.addAll(flags);
+    Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
+        .filter(flag -> !flag.isEmpty())
+        .forEach(command::add);
+    command.addAll(List.of("-cp", classPath()));
+    command.add(role == Role.WORKER ? WorkerMain.class.getName() : COORDINATOR_MAIN);
+    command.add(config.toString());
+    return command;
+  }
+
+  /** Variables that make the process smaller. It runs without them too. */
+  public static Map<String, String> environment(Role role) {
+    return role == Role.WORKER ? WorkerMain.ENVIRONMENT : Map.of("MALLOC_ARENA_MAX", "4");
+  }
+
+  /** The argument by which a node's process is found. It comes first: systems cut long lists. */
+  public static String mark(Path config) {
+    return "-Dforkline.node=" + config;
+  }
+
+  private static String classPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}
