@@ -1,11 +1,10 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
-import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -16,6 +15,8 @@ import dev.forkline.store.Query;
 import dev.forkline.store.Summary;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,18 @@ public interface Coordinator extends AutoCloseable {
    */
   static void found(NodeConfig config, Founding founding) throws IOException {
     try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
-      data.found(config.id(), new Metadata(1, founding.topology(), CatalogState.INITIAL));
+      data.found(config.id(), founding);
+    }
+  }
+
+  /**
+   * Like {@link #found}, for a new cluster that starts with what a backup holds, and holds every
+   * write until an operator releases it. Give it a token of its own, so that no node of the old
+   * cluster can reach it.
+   */
+  static void restore(NodeConfig config, List<Contact> founders, Path backup) throws IOException {
+    try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
+      data.restore(config.id(), founders, backup);
     }
   }
 
@@ -105,6 +117,12 @@ public interface Coordinator extends AutoCloseable {
    * @return what became of each such group, in words
    */
   CompletableFuture<Map<Integer, String>> resumeRecovery();
+
+  /**
+   * Writes a backup of the whole running cluster, as one zip file. It blocks, and throws {@link
+   * UnavailableException} if a node that it needs goes away. It leaves {@code out} open.
+   */
+  void backup(OutputStream out) throws IOException;
 
   /** This node's planner, for its statistics. */
   Speculator speculator();

@@ -1,8 +1,16 @@
 package dev.forkline.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.backup.Manifest;
+import dev.forkline.coordinator.backup.Unpacker;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.coordinator.process.Trees;
 import dev.forkline.replication.Host;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +18,8 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a coordinator's files. Only one process at a time may have it open. */
@@ -40,6 +50,11 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("stores");
   }
 
+  /** For a backup that is being made or restored. */
+  Path checkpoints() {
+    return root.resolve("checkpoints");
+  }
+
   Path lessons() {
     return root.resolve("lessons");
   }
@@ -49,19 +64,53 @@ final class DataDirectory implements AutoCloseable {
     return Sealed.read(foundingFile(), Metadata.class);
   }
 
-  /** Founds the groups that {@code self} is a member of. */
-  void found(String self, Metadata founding) throws IOException {
+  /** Founds the groups that {@code self} is a member of, empty. */
+  void found(String self, Founding founding) throws IOException {
+    Topology topology = founding.topology();
+    requireFounder(self, topology);
+    found(self, new Metadata(1, topology, CatalogState.INITIAL), null);
+  }
+
+  /** Founds the groups that {@code self} is a member of, with what a backup holds. */
+  void restore(String self, List<Contact> founders, Path file) throws IOException {
+    Path unpacked = checkpoints();
+    try (var backup = new Unpacker(file)) {
+      Manifest manifest = backup.manifest();
+      Topology old = manifest.metadata().topology();
+      // Every founder derives the same identity, and it is never the old cluster's.
+      String seed =
+          old.clusterId()
+              + manifest.takenAt()
+              + founders.stream().map(Contact::toString).sorted().toList();
+      String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
+      Topology topology = new Founding(id, founders, old.shards(), old.replicas()).topology();
+      requireFounder(self, topology);
+      try {
+        backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
+        found(self, manifest.restoredAs(topology), unpacked);
+      } finally {
+        Trees.delete(unpacked);
+      }
+    }
+  }
+
+  private void requireFounder(String self, Topology topology) throws IOException {
     if (Files.exists(replication()) || Files.exists(foundingFile())) {
       throw new IOException(root + " has been used. A new cluster needs an empty data directory.");
     }
-    Topology topology = founding.topology();
     if (!topology.coordinators().containsKey(self)) {
       throw new IOException(self + " is not one of the founders, " + topology.staying() + ".");
     }
+  }
+
+  private void found(String self, Metadata founding, @Nullable Path shards) throws IOException {
+    Topology topology = founding.topology();
     Sealed.write(foundingFile(), founding);
     for (int group : topology.groups().keySet()) {
       if (topology.group(group).isHeldBy(self)) {
-        Host.found(replication(), group, topology.members(group));
+        boolean empty = shards == null || group == Topology.METADATA;
+        Path state = empty ? null : requireNonNull(shards).resolve(Integer.toString(group));
+        Host.found(replication(), group, topology.members(group), state);
       }
     }
   }

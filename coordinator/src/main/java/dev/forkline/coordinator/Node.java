@@ -2,6 +2,8 @@ package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.admission.Gauges;
+import dev.forkline.coordinator.backup.Backup;
+import dev.forkline.coordinator.backup.Checkpoints;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
@@ -49,6 +51,7 @@ import dev.forkline.transport.Role;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -133,6 +136,7 @@ final class Node implements Coordinator {
                         observer)));
     router = new Router(mesh, metadata);
     listing = own(new Listing(mesh, metadata, shards));
+    own(new Checkpoints(mesh, shards, data.checkpoints()));
     var metadataReplica = own(new MetadataReplica(mesh));
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
 
@@ -299,6 +303,11 @@ final class Node implements Coordinator {
   @Override
   public CompletableFuture<Map<Integer, String>> resumeRecovery() {
     return recovery.resume();
+  }
+
+  @Override
+  public void backup(OutputStream out) throws IOException {
+    Backup.write(mesh, metadata, now(), out);
   }
 
   @Override

@@ -26,6 +26,7 @@ final class ShardReplica implements Machine {
   private final Log log;
   private final ShardStore store;
   private final Shards shards;
+  private final Object applying = new Object();
   private volatile long electedIn = NOT_ELECTED;
   private volatile @Nullable Term term;
 
@@ -80,13 +81,18 @@ final class ShardReplica implements Machine {
       Term current = term;
       Term.InFlight own = current == null ? null : current.inFlight();
       boolean known = own != null && Arrays.equals(own.entry(), entry);
-      store.apply(known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class));
+      Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
+      synchronized (applying) {
+        store.apply(batch);
+      }
     }
   }
 
   @Override
   public void snapshot(Path directory) throws IOException {
-    store.snapshot(directory);
+    synchronized (applying) { // A backup's checkpoint, too, must fall between two batches.
+      store.snapshot(directory);
+    }
   }
 
   @Override

@@ -23,6 +23,8 @@ import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.Stores;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +92,15 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);
     return term == null ? failedFuture(Term.deposed()) : term.confirm();
+  }
+
+  /** Creates {@code directory}, and fills it with a shard's state as it is now. It blocks. */
+  public void checkpoint(int shard, Path directory) throws IOException {
+    ShardReplica replica = replicas.get(shard);
+    if (replica == null) {
+      throw Term.deposed();
+    }
+    replica.snapshot(directory);
   }
 
   public List<NodeStatus.Replica> status() {

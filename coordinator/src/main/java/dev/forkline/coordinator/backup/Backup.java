@@ -1,0 +1,92 @@
+package dev.forkline.coordinator.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.core.codec.Codec;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** One backup: has every shard's leader make a checkpoint, and streams them all into a zip file. */
+public final class Backup {
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  private final String id = UUID.randomUUID().toString();
+  private final Peers peers;
+
+  private Backup(Peers peers) {
+    this.peers = peers;
+  }
+
+  /** Blocks until all is written. It leaves {@code out} open, and unfinished after a failure. */
+  public static void write(Peers peers, MetadataCopy metadata, long now, OutputStream out)
+      throws IOException {
+    var backup = new Backup(peers);
+    try {
+      backup.write(metadata, now, new ZipOutputStream(out));
+    } catch (CompletionException e) {
+      throw new UnavailableException("The backup failed. " + UnavailableException.reason(e));
+    } finally {
+      backup.tell(true);
+    }
+  }
+
+  private void write(MetadataCopy copy, long now, ZipOutputStream zip) throws IOException {
+    // All are taken before any is read, so that the shards are as close in time as they can be.
+    List<Checkpoints.Taken> checkpoints =
+        Futures.all(
+                IntStream.range(0, copy.requireTopology().shards()).mapToObj(this::take).toList())
+            .join();
+    if (!copy.isCurrent()) {
+      throw new UnavailableException("This node cannot be sure that it has the latest catalog.");
+    }
+    int files = checkpoints.stream().mapToInt(taken -> taken.files().size()).sum();
+    zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
+    zip.write(Codec.encode(new Manifest(now, files, requireNonNull(copy.get()))));
+    zip.closeEntry();
+    zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
+    for (Checkpoints.Taken taken : checkpoints) {
+      for (var file : taken.files().entrySet()) {
+        zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));
+        copy(taken, file.getKey(), file.getValue(), zip);
+        tell(false);
+      }
+    }
+    zip.finish();
+  }
+
+  private CompletableFuture<Checkpoints.Taken> take(int shard) {
+    var take = new Checkpoints.Take(id, shard);
+    return peers.askLeader(shard, Checkpoints.TAKE, () -> take, 0, PATIENCE_MILLIS);
+  }
+
+  private void copy(Checkpoints.Taken taken, String file, long size, OutputStream out)
+      throws IOException {
+    for (long offset = 0; offset < size; ) {
+      var read = new Checkpoints.Read(taken.checkpoint(), file, offset);
+      byte[] piece =
+          peers.ask(taken.coordinator(), Checkpoints.READ, read, PATIENCE_MILLIS).join().bytes();
+      if (piece.length == 0) {
+        throw new IOException(file + " on " + taken.coordinator() + " has been cut short.");
+      }
+      out.write(piece);
+      offset += piece.length;
+    }
+  }
+
+  private void tell(boolean over) {
+    var interest = new Checkpoints.Interest(id, over);
+    peers.live().forEach(node -> peers.send(node, Checkpoints.INTEREST, interest));
+  }
+}

@@ -1,0 +1,132 @@
+package dev.forkline.coordinator.backup;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.process.Trees;
+import dev.forkline.coordinator.shard.Shards;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A shard leader's part in a backup: it makes a checkpoint, and hands it out in pieces. */
+public final class Checkpoints implements AutoCloseable {
+  record Take(String backup, int shard) {}
+
+  record Taken(String coordinator, int shard, String checkpoint, Map<String, Long> files) {}
+
+  record Read(String checkpoint, String file, long offset) {}
+
+  record Piece(byte[] bytes) {}
+
+  /** Says that a backup is still being read, or that it is over. */
+  record Interest(String backup, boolean over) {}
+
+  static final Question<Take, Taken> TAKE = new Question<>("checkpoint", Take.class, Taken.class);
+  static final Question<Read, Piece> READ = new Question<>("piece", Read.class, Piece.class);
+  static final Topic<Interest> INTEREST = new Topic<>("backup", Interest.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+  private static final int PIECE_BYTES = 1 << 20;
+
+  /** A checkpoint keeps expired files on the disk, so one whose reader has gone must not stay. */
+  private static final long ABANDONED_MILLIS = 600_000;
+
+  private record Held(String backup, Taken taken) {}
+
+  private final String self;
+  private final Shards shards;
+  private final Path directory;
+  private final ScheduledExecutorService thread = Threads.pool("backup", 1);
+  private final Map<String, Held> held = new HashMap<>();
+  private final Map<String, Long> wantedAt = new HashMap<>();
+
+  public Checkpoints(Peers peers, Shards shards, Path directory) throws IOException {
+    this.self = peers.self();
+    this.shards = shards;
+    this.directory = directory;
+    Trees.delete(directory);
+    peers.answer(
+        TAKE, take -> shards.confirm(take.shard()).thenApplyAsync(_ -> take(take), thread));
+    peers.answer(READ, read -> CompletableFuture.supplyAsync(() -> read(read), thread));
+    peers.listen(INTEREST, (_, interest) -> thread.execute(() -> note(interest)));
+    thread.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.MINUTES);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Taken take(Take take) {
+    String name = UUID.randomUUID().toString();
+    var sizes = new TreeMap<String, Long>();
+    var taken = new Taken(self, take.shard(), name, sizes);
+    held.put(name, new Held(take.backup(), taken));
+    wantedAt.put(take.backup(), ClusterClock.monotonicMillis());
+    try {
+      Path checkpoint = Files.createDirectories(directory).resolve(name);
+      shards.checkpoint(take.shard(), checkpoint);
+      try (Stream<Path> files = Files.list(checkpoint)) {
+        for (Path file : files.toList()) {
+          sizes.put(String.valueOf(file.getFileName()), Files.size(file));
+        }
+      }
+      return taken;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Piece read(Read read) {
+    Held checkpoint = held.get(read.checkpoint());
+    if (checkpoint == null || !checkpoint.taken().files().containsKey(read.file())) {
+      throw new UnavailableException("Coordinator " + self + " no longer has its checkpoint.");
+    }
+    try (InputStream in = Files.newInputStream(directory.resolve(read.checkpoint(), read.file()))) {
+      in.skipNBytes(read.offset());
+      return new Piece(in.readNBytes(PIECE_BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void note(Interest interest) {
+    if (interest.over()) {
+      wantedAt.remove(interest.backup());
+      sweep();
+    } else {
+      wantedAt.replace(interest.backup(), ClusterClock.monotonicMillis());
+    }
+  }
+
+  private void sweep() {
+    wantedAt.values().removeIf(at -> ClusterClock.monotonicMillis() - at > ABANDONED_MILLIS);
+    for (Held checkpoint : List.copyOf(held.values())) {
+      if (!wantedAt.containsKey(checkpoint.backup())) {
+        try {
+          Trees.delete(directory.resolve(checkpoint.taken().checkpoint()));
+          held.remove(checkpoint.taken().checkpoint());
+        } catch (IOException e) {
+          LOG.warn("Could not delete a backup's checkpoint, and will try again", e);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.forkline.coordinator.backup;
+
+import static dev.forkline.core.Invariants.invariant;
+
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.placement.Topology;
+import java.time.Instant;
+
+/**
+ * A backup's first entry. The files of each shard follow it, as {@code shard-N/NAME}.
+ *
+ * @param takenAt the backup may lack whatever happened from then on
+ * @param files how many follow, so that a backup that was cut short is refused
+ */
+public record Manifest(long takenAt, int files, Metadata metadata) {
+  static final String ENTRY = "manifest";
+
+  /** The metadata of a cluster restored from it, which holds every write. */
+  public Metadata restoredAs(Topology topology) {
+    String reason =
+        "Restored from a backup of %s. Writes made since then are unknown here, and could be repeated."
+            .formatted(Instant.ofEpochMilli(takenAt));
+    var hold =
+        new Command(
+            topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
+    CatalogState catalog = metadata.catalog().apply(hold).state();
+    invariant(
+        catalog.holds().stream().anyMatch(held -> held.level().equals(Level.CLUSTER)),
+        "a restored cluster holds every write",
+        topology.clusterId());
+    return new Metadata(1, topology, catalog);
+  }
+}

@@ -1,0 +1,70 @@
+package dev.forkline.coordinator.backup;
+
+import dev.forkline.core.codec.Codec;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipInputStream;
+
+/** Reads a backup from start to end, which checks every entry against its checksum. */
+public final class Unpacker implements AutoCloseable {
+  /** No name that matches can lead out of the directory that it is unpacked into. */
+  private static final Pattern FILE = Pattern.compile("shard-([0-9]{1,4})/(\\w[\\w.-]*)");
+
+  private final Path file;
+  private final ZipInputStream zip;
+
+  public Unpacker(Path file) throws IOException {
+    this.file = file;
+    zip = new ZipInputStream(new BufferedInputStream(Files.newInputStream(file), 1 << 16));
+  }
+
+  /** Call it first. */
+  public Manifest manifest() throws IOException {
+    try {
+      ZipEntry first = zip.getNextEntry();
+      if (first != null && first.getName().equals(Manifest.ENTRY)) {
+        return Codec.decode(zip.readAllBytes(), Manifest.class);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw damaged(e);
+    }
+    throw new IOException(file + " is not a Forkline backup.");
+  }
+
+  /** Unpacks each wanted shard into a directory that has its number for a name. */
+  public void unpack(Manifest manifest, Predicate<Integer> wanted, Path into) throws IOException {
+    for (int i = 0; i < manifest.files(); i++) {
+      try {
+        ZipEntry entry = zip.getNextEntry();
+        Matcher name = FILE.matcher(entry == null ? "" : entry.getName());
+        if (!name.matches()) {
+          throw new EOFException("a file is missing");
+        }
+        if (wanted.test(Integer.valueOf(name.group(1)))) {
+          Files.copy(
+              zip, Files.createDirectories(into.resolve(name.group(1))).resolve(name.group(2)));
+        }
+        zip.closeEntry();
+      } catch (EOFException | ZipException e) {
+        throw damaged(e);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    zip.close();
+  }
+
+  private IOException damaged(Exception cause) {
+    return new IOException(file + " is damaged or incomplete: " + cause.getMessage(), cause);
+  }
+}

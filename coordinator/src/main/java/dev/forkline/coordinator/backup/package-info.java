@@ -1,0 +1,8 @@
+/**
+ * Copies a running cluster into one file, and unpacks such a file for a new cluster. Each shard is
+ * consistent in itself, and holds all that was shown before the backup began.
+ */
+@NullMarked
+package dev.forkline.coordinator.backup;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,98 @@
+package dev.forkline.coordinator;
+
+import static dev.forkline.coordinator.TestCluster.key;
+import static dev.forkline.coordinator.TestCluster.submission;
+import static dev.forkline.coordinator.TestCluster.untilNot;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class BackupTest {
+  @TempDir Path directory;
+
+  @Test
+  void aRestoredClusterHasTheHistoryAndHoldsItsWrites() throws IOException {
+    restores(1, 1);
+  }
+
+  @Test
+  @Tag("long")
+  void aBackupOfThreeIsRestoredOnFour() throws IOException {
+    restores(3, 4);
+  }
+
+  private void restores(int from, int to) throws IOException {
+    Path file = directory.resolve("backup.zip");
+    try (var old = TestCluster.start(directory.resolve("old"), from, 3);
+        var restored = new TestCluster(directory.resolve("new"), to)) {
+      List<String> finished = new Traffic(old, old.any()).finish();
+      old.ask(submission("open", "ask-first"));
+      old.ask(untilNot(Status.RUNNING, "open"));
+      var meanwhile = new Traffic(old, old.any());
+      try (OutputStream out = Files.newOutputStream(file)) {
+        old.any().backup(out);
+      }
+      meanwhile.finish();
+
+      assertDamageIsRefused(file, restored);
+      for (NodeConfig config : restored.configs()) {
+        Coordinator.restore(config, restored.contacts(), file);
+      }
+      restored.startAll();
+      if (to > 1) {
+        restored.stop("c0");
+        restored.wipe("c0");
+        restored.start("c0");
+        restored.awaitReady();
+      }
+
+      assertThat(restored.any().status().join().clusterId()).isNotNull().isNotEqualTo("test");
+      for (String id : finished) {
+        assertThat(restored.ask(Request.Get.now(key(id))))
+            .isEqualTo(old.ask(Request.Get.now(key(id))));
+      }
+      restored.ask(new Request.Decide(key("open"), "ok", true, "", "test"));
+      TestCluster.await(
+          "the hold", () -> phase(restored) instanceof Phase.Held ? null : phase(restored));
+      assertThat(old.tools.pages("open")).isZero();
+
+      restored.change(new Change.ReleaseWrites(Level.CLUSTER));
+      TestCluster.await(
+          "the end", () -> phase(restored) instanceof Phase.Ended ? null : phase(restored));
+      assertThat(old.tools.pages("open")).isOne();
+    }
+  }
+
+  private void assertDamageIsRefused(Path file, TestCluster cluster) throws IOException {
+    byte[] whole = Files.readAllBytes(file);
+    Path half = Files.write(directory.resolve("half.zip"), Arrays.copyOf(whole, whole.length / 2));
+    Path text = Files.writeString(directory.resolve("notes.txt"), "not a backup");
+    NodeConfig first = cluster.configs().getFirst();
+
+    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), half))
+        .hasMessageContaining("damaged or incomplete");
+    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), text))
+        .hasMessageContaining("is not a Forkline backup");
+  }
+
+  private static Phase phase(TestCluster cluster) {
+    return cluster.ask(Request.Get.now(key("open"))).progress().phase();
+  }
+}

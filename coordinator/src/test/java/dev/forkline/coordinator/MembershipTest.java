@@ -1,0 +1,137 @@
+package dev.forkline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.core.state.Status;
+import dev.forkline.store.Query;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Coordinators come and go under load, and no request fails. */
+@Tag("long")
+@Timeout(300)
+class MembershipTest {
+  @TempDir Path directory;
+
+  @Test
+  void aRollingRestartFailsNoRequest() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 6)) {
+      for (String id : List.of("c0", "c1", "c2")) {
+        var traffic = new Traffic(cluster, cluster.node(id.equals("c0") ? "c1" : "c0"));
+        cluster.stop(id);
+        cluster.start(id);
+        cluster.awaitReady();
+        traffic.finish();
+      }
+      awaitBalance(cluster, 3);
+    }
+  }
+
+  @Test
+  void oneCoordinatorGrowsToSixAndLosesItsFounder() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 6)) {
+      Node door = cluster.start("c1");
+      cluster.awaitReady();
+      var traffic = new Traffic(cluster, door);
+      for (int i = 2; i < 6; i++) {
+        cluster.start("c" + i);
+      }
+      awaitBalance(cluster, 6);
+
+      assertThat(door.removeCoordinator("c0").join()).isInstanceOf(Verdict.Accepted.class);
+      Node founder = cluster.node("c0");
+      TestCluster.await(
+          "c0 to empty", () -> founder.nodeStatus().replicas().stream().findAny().orElse(null));
+      assertThat(founder.whyNotReady()).contains("removed");
+      cluster.stop("c0");
+      awaitBalance(cluster, 5);
+
+      assertAllKept(cluster, traffic.finish());
+    }
+  }
+
+  @Test
+  void aDeadCoordinatorIsReplacedByANewOne() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 6)) {
+      Node door = cluster.node("c1");
+      var traffic = new Traffic(cluster, door);
+      cluster.stop("c0");
+      assertThat(door.removeCoordinator("c0").join())
+          .isInstanceOfSatisfying(
+              Verdict.Refused.class,
+              no -> assertThat(no.message()).contains("Start another first"));
+
+      cluster.start("c3");
+      cluster.awaitReady();
+      assertThat(door.removeCoordinator("c0").join()).isInstanceOf(Verdict.Accepted.class);
+      awaitBalance(cluster, 3);
+      cluster.stop("c2");
+
+      assertAllKept(cluster, traffic.finish());
+    }
+  }
+
+  @Test
+  void afterAFullStopAnOperatorCanGoOnWithoutOneNode() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 3)) {
+      List<String> before = new Traffic(cluster, cluster.node("c0")).finish();
+      List.of("c2", "c1", "c0").forEach(cluster::stop);
+      Node door = cluster.start("c0");
+      cluster.start("c1");
+      TestCluster.await("both to meet", () -> door.peers().live().size() == 2 ? null : "alone");
+      assertThat(door.whyNotReady()).isNotNull();
+
+      TestCluster.await(
+          "the groups to resume",
+          () -> {
+            Map<Integer, String> outcomes = door.resumeRecovery().join();
+            return door.whyNotReady() == null ? null : outcomes + " " + door.whyNotReady();
+          });
+
+      cluster.awaitReady();
+      assertAllKept(cluster, before);
+    }
+  }
+
+  private static void assertAllKept(TestCluster cluster, List<String> ids) {
+    assertThat(cluster.any().list(Query.newest("default", 1_000_000)).join())
+        .allMatch(row -> row.status() == Status.COMPLETED)
+        .hasSameSizeAs(ids);
+  }
+
+  private static void awaitBalance(TestCluster cluster, int coordinators) {
+    TestCluster.await(
+        "balance over " + coordinators,
+        () -> {
+          ClusterStatus status = cluster.any().status().join();
+          boolean settled =
+              status.coordinators().size() == coordinators
+                  && status.shards().stream()
+                      .allMatch(
+                          s -> !s.moving() && s.waitingFor() == null && s.replicas().size() == 3)
+                  && isEven(status, (shard, id) -> shard.replicas().contains(id))
+                  && isEven(status, (shard, id) -> id.equals(shard.leader()));
+          return settled ? null : status.shards();
+        });
+    cluster.awaitReady();
+  }
+
+  private static boolean isEven(
+      ClusterStatus status, BiPredicate<ClusterStatus.Group, String> has) {
+    var counts =
+        status.coordinators().stream()
+            .mapToLong(
+                n -> status.shards().stream().filter(s -> has.test(s, n.contact().id())).count())
+            .summaryStatistics();
+    return counts.getMax() - counts.getMin() <= 1;
+  }
+}
