@@ -194,7 +194,7 @@ paths:
       - {$ref: "#/components/parameters/namespace"}
     get:
       operationId: listWorkflows
-      summary: "List workflows: those in doubt, then those waiting, then the rest, each newest first"
+      summary: "List workflows: those that need a person, then the rest, each newest first"
       tags: [workflows]
       x-role: read
       parameters:
@@ -441,6 +441,9 @@ paths:
         "200":
           description: Every workflow that an alert starts is durable.
           content: {application/json: {schema: {$ref: "#/components/schemas/AlertResults"}}}
+        "400":
+          description: An alert does not fit the input of its runbook. The other alerts have started theirs.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
   /v1/cluster/controls:
     get:
@@ -852,21 +855,16 @@ paths:
           description: What became of each group that was waiting.
           content: {application/json: {schema: {$ref: "#/components/schemas/WentOn"}}}
         default: {$ref: "#/components/responses/Refused"}
-  /v1/cluster/backups:
-    post:
+  /v1/cluster/backup:
+    get:
       operationId: backUp
-      summary: Back the cluster up
+      summary: Download a backup of the whole cluster
       tags: [cluster]
       x-role: cluster admin
-      requestBody:
-        content: {application/json: {schema: {$ref: "#/components/schemas/BackupRequest"}}}
       responses:
-        "201":
-          description: Written.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
-        "409":
-          description: The directory cannot be used.
-          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "200":
+          description: A zip file. If the backup fails part way, the connection is broken off.
+          content: {application/zip: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Refused"}
   /metrics:
     get:
@@ -902,6 +900,33 @@ paths:
           description: Every replica on this node has caught up and votes.
           content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /:
+    get:
+      operationId: getConsole
+      summary: Open the web console, which asks for a token itself
+      tags: [node]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: The page.
+          content: {text/html: {schema: {type: string}}}
+  /console/{file}:
+    parameters:
+      - {$ref: "#/components/parameters/file"}
+    get:
+      operationId: getConsoleFile
+      summary: Read a file of the web console
+      tags: [node]
+      x-role: none
+      security: []
+      responses:
+        "200":
+          description: The file.
+          content: {text/*: {schema: {type: string}}}
+        "404":
+          description: There is no such file.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   /openapi.yaml:
     get:
       operationId: getOpenApi
@@ -921,6 +946,7 @@ components:
     name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/WorkflowId"}}
     node: {name: node, in: path, required: true, schema: {type: string}}
+    file: {name: file, in: path, required: true, schema: {type: string}}
     wait:
       name: wait
       in: query
@@ -1280,9 +1306,8 @@ components:
             required: [fingerprint, result]
             properties:
               fingerprint: {type: string}
-              result: {enum: [started, repeat, resolved, no_route, invalid]}
+              result: {enum: [started, repeat, resolved, no_route]}
               workflow: {$ref: "#/components/schemas/WorkflowId"}
-              error: {type: string}
     HoldRequest:
       type: object
       additionalProperties: false
@@ -1331,14 +1356,14 @@ components:
               completed: {type: integer}
               failed: {type: integer}
               cancelled: {type: integer}
-              wait_ms: {type: integer, description: "Summed over completed workflows, like the next two."}
+              wait_ms: {type: integer, description: "Summed over committed tool steps, like the next two."}
               serial_ms: {type: integer}
               saved_ms: {type: integer}
               calls: {type: integer, description: Attempts of committed steps.}
               guessed_calls: {type: integer, description: Steps whose call was made on a right guess.}
               wasted_calls: {type: integer}
               waste: {type: number, description: Wasted calls for each committed one.}
-              accuracy: {type: number, description: The share of guesses that were confirmed.}
+              accuracy: {type: number, description: The recent share of results that the first guess got right.}
         tools:
           type: array
           items:
@@ -1453,17 +1478,6 @@ components:
       additionalProperties: false
       properties:
         accept_loss: {const: true}
-    BackupRequest:
-      type: object
-      required: [directory]
-      additionalProperties: false
-      properties:
-        directory: {type: string, description: An absolute path on the coordinator that is asked.}
-    Backup:
-      type: object
-      required: [directory]
-      properties:
-        directory: {type: string}
     WentOn:
       type: object
       required: [groups]

@@ -1,0 +1,98 @@
+package dev.forkline.api;
+
+import dev.forkline.api.alerts.AlertMemory;
+import dev.forkline.api.alerts.Webhook;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Gatekeeper;
+import dev.forkline.api.http.Route;
+import dev.forkline.api.http.Server;
+import dev.forkline.api.observe.Advice;
+import dev.forkline.api.observe.Metrics;
+import dev.forkline.api.observe.Observers;
+import dev.forkline.api.observe.Statistics;
+import dev.forkline.api.observe.Tallies;
+import dev.forkline.api.observe.Tracing;
+import dev.forkline.api.workflows.Workflows;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator with the API in front of it. */
+public final class ApiNode implements AutoCloseable {
+  private final Coordinator coordinator;
+  private final Tracing tracing;
+  private final AlertMemory alerts;
+  private final List<Route> routes;
+  private final Server server;
+
+  /** Starts the coordinator, which tells {@code observer} what it commits. */
+  interface Starter {
+    Coordinator start(NodeConfig config, Observer observer) throws IOException;
+  }
+
+  /** Returns once the API listens. It answers 503 until the cluster can serve. */
+  public static ApiNode start(NodeConfig config) throws IOException {
+    return new ApiNode(
+        config,
+        Coordinator::start,
+        Tracing.fromEnvironment(config.id()),
+        ApiLimits.Patience.DEFAULT);
+  }
+
+  ApiNode(NodeConfig config, Starter starter, Tracing tracing, ApiLimits.Patience patience)
+      throws IOException {
+    if (!(config.duties() instanceof NodeConfig.Coordinator duties)) {
+      throw new IllegalArgumentException(
+          "The config of " + config.id() + " is not a coordinator's.");
+    }
+    this.tracing = tracing;
+    var tallies = new Tallies();
+    var metrics = new Metrics(tallies);
+    coordinator =
+        starter.start(config, new Observers(List.of(tallies, metrics, tracing, new Advice())));
+    metrics.watch(coordinator);
+    alerts = new AlertMemory(coordinator);
+    routes =
+        new Routes(
+                new Workflows(tracing),
+                new Webhook(alerts, tracing),
+                new Statistics(coordinator, tallies),
+                metrics)
+            .all();
+    try {
+      server =
+          Server.start(
+              new Server.Settings(duties.api(), config.tls(), patience),
+              coordinator,
+              new Gatekeeper(coordinator, config.token()),
+              routes,
+              metrics);
+    } catch (IOException e) {
+      coordinator.close();
+      throw e;
+    }
+    LoggerFactory.getLogger(ApiNode.class)
+        .info(
+            "Coordinator {} serves the API at {}://{}",
+            config.id(),
+            config.tls() == null ? "http" : "https",
+            duties.api());
+  }
+
+  List<Route> routes() {
+    return routes;
+  }
+
+  /** Gives its shards away first, so that the requests still open find their new leaders. */
+  @Override
+  public void close() {
+    coordinator.handOff();
+    server.close();
+    alerts.close();
+    coordinator.close();
+    tracing.close();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.forkline.api;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ProblemException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Serves the files that ship in the jar: the web console and the API's description. */
+final class Assets {
+  private static final Pattern FILE = Pattern.compile("[A-Za-z0-9_-]+\\.([a-z]+)");
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "js", "text/javascript; charset=utf-8",
+          "svg", "image/svg+xml",
+          "png", "image/png",
+          "yaml", "application/yaml");
+
+  private Assets() {}
+
+  /** One file, directly in the directory. */
+  static Answer serve(String directory, String file) {
+    Matcher name = FILE.matcher(file);
+    String type = name.matches() ? TYPES.get(name.group(1)) : null;
+    try (InputStream in =
+        type == null ? null : Assets.class.getResourceAsStream(directory + file)) {
+      if (type == null || in == null) {
+        throw ProblemException.missing("such file");
+      }
+      return new Answer.Content(type, in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

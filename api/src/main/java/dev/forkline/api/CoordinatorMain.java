@@ -1,0 +1,32 @@
+package dev.forkline.api;
+
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** The process of one coordinator. */
+public final class CoordinatorMain {
+  private CoordinatorMain() {}
+
+  /**
+   * Takes the path of a config file. Exits with 2 if that is wrong, and 1 if the node cannot start.
+   */
+  public static void main(String[] args) throws InterruptedException {
+    try {
+      if (args.length != 1) {
+        throw new IllegalArgumentException("Give the path of a coordinator's config file.");
+      }
+      run(NodeConfig.read(Path.of(args[0])));
+    } catch (IllegalArgumentException | IOException e) {
+      System.err.println(e.getMessage());
+      System.exit(e instanceof IOException ? 1 : 2);
+    }
+  }
+
+  /** Runs the node until the process is told to stop. It never returns normally. */
+  public static void run(NodeConfig config) throws IOException, InterruptedException {
+    ApiNode node = ApiNode.start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
+    Thread.currentThread().join();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Catalogs;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ProblemException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Shows the cluster, changes its members, and gets it out of a recovery. */
+public final class Cluster {
+  private static final Answer OK = Answer.ok(Map.of("status", "ok"));
+
+  private Cluster() {}
+
+  public static CompletableFuture<Answer> health(Exchange exchange) {
+    return CompletableFuture.completedFuture(OK);
+  }
+
+  public static Answer readiness(Exchange exchange) {
+    String waitingFor = exchange.coordinator().whyNotReady();
+    if (waitingFor != null) {
+      throw new ProblemException(503, waitingFor);
+    }
+    return OK;
+  }
+
+  public static Answer status(Exchange exchange) {
+    return Answer.ok(view(exchange));
+  }
+
+  public static Answer remove(Exchange exchange) {
+    String id = exchange.path("node");
+    Catalogs.accepted(exchange.coordinator().removeCoordinator(id).join());
+    exchange.note("removed coordinator " + id);
+    return new Answer.Document(202, view(exchange));
+  }
+
+  public static Answer readmit(Exchange exchange) {
+    String id = exchange.path("node");
+    Catalogs.accepted(exchange.coordinator().readmitCoordinator(id).join());
+    exchange.note("readmitted coordinator " + id);
+    return status(exchange);
+  }
+
+  public static Answer goOn(Exchange exchange) {
+    Fields body = exchange.body().only("accept_loss");
+    if (!body.flag("accept_loss", false)) {
+      throw body.wrong(
+          "accept_loss", "must be true: whatever only the missing replicas held will be lost");
+    }
+    Map<Integer, String> groups = exchange.coordinator().resumeRecovery().join();
+    exchange.note(
+        "let " + groups.size() + " recovering groups go on without their missing replicas");
+    return Answer.ok(Map.of("groups", new TreeMap<>(groups)));
+  }
+
+  private static ClusterView view(Exchange exchange) {
+    return ClusterView.of(exchange.coordinator().status().join());
+  }
+}

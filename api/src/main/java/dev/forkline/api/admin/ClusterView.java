@@ -1,0 +1,87 @@
+package dev.forkline.api.admin;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.coordinator.status.NodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster, as an operator sees it. */
+record ClusterView(
+    @Nullable String clusterId,
+    List<Node> coordinators,
+    ClusterStatus.@Nullable Group metadata,
+    List<ClusterStatus.Group> shards,
+    List<WorkerView> workers) {
+
+  enum State {
+    READY,
+    NOT_READY,
+    UNREACHABLE
+  }
+
+  record Node(
+      String id,
+      String zone,
+      String address,
+      State state,
+      boolean leaving,
+      @JsonUnwrapped @Nullable Vitals vitals) {
+
+    static Node of(ClusterStatus.Node node) {
+      NodeStatus status = node.status();
+      State answering =
+          status == null || status.waitingFor() != null ? State.NOT_READY : State.READY;
+      return new Node(
+          node.contact().id(),
+          node.contact().zone(),
+          node.contact().linkAddress(),
+          status == null ? State.UNREACHABLE : answering,
+          node.leaving(),
+          status == null ? null : Vitals.of(status));
+    }
+  }
+
+  record Vitals(
+      @Nullable String waitingFor,
+      @Nullable String refusing,
+      int replicas,
+      long leads,
+      long uptimeMs,
+      long clockSkewMs,
+      long heapUsedBytes,
+      long heapMaxBytes,
+      long diskFreeBytes,
+      long diskTotalBytes,
+      long storeBytes) {
+
+    static Vitals of(NodeStatus status) {
+      return new Vitals(
+          status.waitingFor(),
+          status.refusing(),
+          status.replicas().size(),
+          status.replicas().stream().filter(replica -> replica.work() != null).count(),
+          status.uptimeMillis(),
+          status.clockSkewMillis(),
+          status.heapUsedBytes(),
+          status.heapMaxBytes(),
+          status.diskFreeBytes(),
+          status.diskTotalBytes(),
+          status.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum());
+    }
+  }
+
+  record WorkerView(String id, int openCalls, boolean draining) {}
+
+  static ClusterView of(ClusterStatus status) {
+    return new ClusterView(
+        status.clusterId(),
+        status.coordinators().stream().map(Node::of).toList(),
+        status.metadata(),
+        status.shards(),
+        status.workers().stream()
+            .map(
+                worker -> new WorkerView(worker.id().name(), worker.openCalls(), worker.draining()))
+            .toList());
+  }
+}

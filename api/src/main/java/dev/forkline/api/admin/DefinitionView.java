@@ -1,0 +1,46 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Wire;
+import dev.forkline.coordinator.catalog.Definition;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.runbook.Json;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A version of a tool or a runbook, as clients see it. */
+record DefinitionView(
+    String name,
+    int version,
+    String digest,
+    String changedBy,
+    Instant changedAt,
+    @Nullable String effect,
+    @Nullable List<String> tools,
+    @Nullable Json document) {
+
+  static DefinitionView ofTool(String name, Namespace.ToolEntry tool) {
+    return of(name, tool.current(), Wire.word(tool.effect()).replace('_', '-'), null);
+  }
+
+  static DefinitionView ofRunbook(String name, Namespace.RunbookEntry runbook, Definition version) {
+    return of(name, version, null, version.equals(runbook.current()) ? runbook.tools() : null);
+  }
+
+  private static DefinitionView of(
+      String name, Definition version, @Nullable String effect, @Nullable List<String> tools) {
+    return new DefinitionView(
+        name,
+        version.version(),
+        version.source().digest(),
+        version.by(),
+        Instant.ofEpochMilli(version.at()),
+        effect,
+        tools,
+        version.source());
+  }
+
+  DefinitionView withoutDocument() {
+    return new DefinitionView(name, version, digest, changedBy, changedAt, effect, tools, null);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.Document;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Defines, shows and deletes runbooks. */
+public final class Runbooks {
+  private Runbooks() {}
+
+  public static Answer list(Exchange exchange) {
+    return Answer.ok(
+        Map.of(
+            "runbooks",
+            new TreeMap<>(exchange.definitions().runbooks())
+                .entrySet().stream()
+                    .map(runbook -> current(runbook.getKey(), runbook.getValue()).withoutDocument())
+                    .toList()));
+  }
+
+  public static Answer get(Exchange exchange) {
+    String name = exchange.path("name");
+    Namespace.RunbookEntry runbook = find(exchange);
+    Fields query = exchange.query();
+    int wanted =
+        query.has("version")
+            ? query.integer("version", 1, Integer.MAX_VALUE)
+            : runbook.current().version();
+    return runbook.versions().stream()
+        .filter(version -> version.version() == wanted)
+        .map(version -> Answer.ok(DefinitionView.ofRunbook(name, runbook, version)))
+        .findFirst()
+        .orElseThrow(() -> ProblemException.missing("version " + wanted + " of runbook " + name));
+  }
+
+  public static Answer put(Exchange exchange) {
+    String name = exchange.path("name");
+    Map<String, ToolEffect> effects = exchange.definitions().effects();
+    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange.bodyBytes(), effects);
+    effects.keySet().retainAll(Runbook.of(source).tools());
+    boolean created =
+        exchange.change(new Change.PutRunbook(exchange.namespace(), name, source, effects));
+    return Answer.put(created, current(name, find(exchange)));
+  }
+
+  public static Answer delete(Exchange exchange) {
+    exchange.change(new Change.DeleteRunbook(exchange.namespace(), exchange.path("name")));
+    return Answer.NO_CONTENT;
+  }
+
+  private static DefinitionView current(String name, Namespace.RunbookEntry runbook) {
+    return DefinitionView.ofRunbook(name, runbook, runbook.current());
+  }
+
+  private static Namespace.RunbookEntry find(Exchange exchange) {
+    Namespace.RunbookEntry runbook = exchange.definitions().runbooks().get(exchange.path("name"));
+    if (runbook == null) {
+      throw ProblemException.missing("runbook " + exchange.path("name"));
+    }
+    return runbook;
+  }
+}

@@ -1,0 +1,30 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.Document;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Problem;
+import dev.forkline.runbook.file.Reading;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Reads the body of a definition, and refuses it with every mistake. */
+final class Sources {
+  private Sources() {}
+
+  static Json read(Document.Kind kind, String name, byte[] body, Map<String, ToolEffect> tools) {
+    Reading reading = Documents.readBody(kind, name, body, tools);
+    if (!reading.ok()) {
+      throw refusal(400, "", reading.problems());
+    }
+    return reading.documents().getFirst().source();
+  }
+
+  static ProblemException refusal(int status, String introduction, List<Problem> problems) {
+    String lines = problems.stream().map(Problem::toString).collect(Collectors.joining("\n"));
+    return new ProblemException(status, introduction + lines, Map.of("errors", problems));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.Gatekeeper;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Role;
+import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.runbook.Names;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Makes, lists and revokes the tokens of the path's namespace, or of the whole cluster. */
+public final class Tokens {
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int SECRET_BYTES = 32;
+
+  private Tokens() {}
+
+  private record View(
+      String name,
+      Role role,
+      @Nullable String namespace,
+      @Nullable String createdBy,
+      @Nullable Instant createdAt,
+      @Nullable String token) {
+    static View of(Token token, @Nullable String secret) {
+      return token.name().equals(Token.ROOT)
+          ? new View(token.name(), token.role(), null, null, null, null)
+          : new View(
+              token.name(),
+              token.role(),
+              token.namespace(),
+              token.by(),
+              Instant.ofEpochMilli(token.at()),
+              secret);
+    }
+  }
+
+  public static Answer whoAmI(Exchange exchange) {
+    return Answer.ok(View.of(exchange.token(), null));
+  }
+
+  public static Answer list(Exchange exchange) {
+    String scope = exchange.scope();
+    return Answer.ok(
+        Map.of(
+            "tokens",
+            exchange.catalog().tokens().values().stream()
+                .filter(token -> scope == null || scope.equals(token.namespace()))
+                .sorted(Comparator.comparing(Token::name))
+                .map(token -> View.of(token, null))
+                .toList()));
+  }
+
+  public static Answer create(Exchange exchange) {
+    Fields body = exchange.body().only("name", "role");
+    var token =
+        new Token(
+            body.text("name", Names.NAME),
+            exchange.scope(),
+            body.choice("role", Role.class),
+            exchange.token().name(),
+            exchange.coordinator().now());
+    byte[] random = new byte[SECRET_BYTES];
+    RANDOM.nextBytes(random);
+    String secret = Gatekeeper.ISSUED_PREFIX + HexFormat.of().formatHex(random);
+    exchange.change(
+        new Change.CreateToken(Token.hash(secret), token.name(), token.namespace(), token.role()));
+    return Answer.put(true, View.of(token, secret));
+  }
+
+  public static Answer revoke(Exchange exchange) {
+    exchange.change(new Change.RevokeToken(exchange.path("name"), exchange.scope()));
+    return Answer.NO_CONTENT;
+  }
+}

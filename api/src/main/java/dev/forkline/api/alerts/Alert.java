@@ -1,0 +1,90 @@
+package dev.forkline.api.alerts;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.api.http.Fields;
+import dev.forkline.coordinator.catalog.AlertRoute;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import java.time.Instant;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One alert of a webhook's group. */
+record Alert(
+    boolean firing,
+    String fingerprint,
+    long startsAt,
+    Map<String, String> labels,
+    Map<String, String> annotations,
+    String generatorUrl) {
+
+  /** What a route may put into an input. */
+  static final Pattern PART =
+      Pattern.compile("(labels|annotations)(\\..+)?|startsAt|fingerprint|generatorURL");
+
+  private static final Pattern FINGERPRINT = Pattern.compile("[A-Za-z0-9]{1,64}");
+  private static final Map<String, String> WHOLE =
+      Stream.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL")
+          .collect(Collectors.toMap(part -> part, part -> part));
+
+  private enum State {
+    FIRING,
+    RESOLVED
+  }
+
+  static Alert read(Fields alert) {
+    return new Alert(
+        alert.choice("status", State.class) == State.FIRING,
+        alert.text("fingerprint", FINGERPRINT),
+        alert.epochMillis("startsAt"),
+        alert.texts("labels"),
+        alert.texts("annotations"),
+        alert.has("generatorURL") ? alert.text("generatorURL") : "");
+  }
+
+  /** Made only of what every delivery of this firing has in common. */
+  String workflowId(String runbook) {
+    return runbook + "." + fingerprint + "." + startsAt;
+  }
+
+  /** A label that the alert lacks is left out, so that the runbook's default applies. */
+  Json input(AlertRoute route) {
+    ObjectNode input = JsonNodeFactory.instance.objectNode();
+    requireNonNullElse(route.input(), WHOLE)
+        .forEach(
+            (field, part) -> {
+              JsonNode value = part(part);
+              if (value != null) {
+                input.set(field, value);
+              }
+            });
+    return Json.of(input, Limits.MAX_INPUT_BYTES);
+  }
+
+  private @Nullable JsonNode part(String part) {
+    String[] path = part.split("\\.", 2);
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    JsonNode value =
+        switch (path[0]) {
+          case "labels" -> object(labels);
+          case "annotations" -> object(annotations);
+          case "startsAt" -> nodes.textNode(Instant.ofEpochMilli(startsAt).toString());
+          case "fingerprint" -> nodes.textNode(fingerprint);
+          default -> nodes.textNode(generatorUrl);
+        };
+    return path.length == 1 ? value : value.get(path[1]);
+  }
+
+  private static JsonNode object(Map<String, String> texts) {
+    ObjectNode object = JsonNodeFactory.instance.objectNode();
+    texts.forEach(object::put);
+    return object;
+  }
+}

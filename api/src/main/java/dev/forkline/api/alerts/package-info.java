@@ -1,0 +1,8 @@
+/**
+ * Starts runbooks for Alertmanager. One firing of one alert starts one workflow, however often it
+ * is delivered, whatever its annotations say by then, and for as long as it keeps firing.
+ */
+@NullMarked
+package dev.forkline.api.alerts;
+
+import org.jspecify.annotations.NullMarked;

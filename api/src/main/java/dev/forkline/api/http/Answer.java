@@ -1,0 +1,23 @@
+package dev.forkline.api.http;
+
+/** What a handler answers. */
+public sealed interface Answer {
+  Answer NO_CONTENT = new Empty();
+
+  /** A record or a map, which {@link Wire} turns into JSON. */
+  record Document(int status, Object view) implements Answer {}
+
+  /** A 200 that is not JSON. */
+  record Content(String type, byte[] bytes) implements Answer {}
+
+  /** A 204, or the end of a stream of events. */
+  record Empty() implements Answer {}
+
+  static Answer ok(Object view) {
+    return new Document(200, view);
+  }
+
+  static Answer put(boolean created, Object view) {
+    return new Document(created ? 201 : 200, view);
+  }
+}

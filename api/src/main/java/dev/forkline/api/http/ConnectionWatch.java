@@ -1,0 +1,75 @@
+package dev.forkline.api.http;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.impl.HttpServerConnection;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Closes a connection that has had no request to answer for too long. A time-out on silence would
+ * not do: a long poll is silent, and a client that sends a byte now and then is not. Only the
+ * connection's event loop uses it.
+ */
+final class ConnectionWatch {
+  private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf("forkline.watch");
+
+  private final Channel channel;
+  private final long idleNanos;
+  private final long periodNanos;
+  private int open;
+  private long deadline;
+
+  private ConnectionWatch(Channel channel, ApiLimits.Patience patience) {
+    this.channel = channel;
+    idleNanos = patience.idle().toNanos();
+    periodNanos = patience.firstHeaders().toNanos();
+    deadline = System.nanoTime() + periodNanos;
+  }
+
+  static ConnectionWatch attach(Channel channel, ApiLimits.Patience patience) {
+    var watch = new ConnectionWatch(channel, patience);
+    channel.attr(KEY).set(watch);
+    return watch;
+  }
+
+  void start() {
+    ScheduledFuture<?> checks =
+        channel
+            .eventLoop()
+            .scheduleAtFixedRate(this::check, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(_ -> checks.cancel(false));
+  }
+
+  static ConnectionWatch of(HttpServerRequest request) {
+    return ((HttpServerConnection) request.connection())
+        .channelHandlerContext()
+        .channel()
+        .attr(KEY)
+        .get();
+  }
+
+  void begin() {
+    open++;
+  }
+
+  void end() {
+    open--;
+    deadline = System.nanoTime() + idleNanos;
+  }
+
+  /** Closes from the pipeline's head, because the protocols would wait for the client to read. */
+  void hangUp() {
+    var first = channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
+    }
+  }
+
+  private void check() {
+    if (open == 0 && System.nanoTime() - deadline >= 0) {
+      hangUp();
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.forkline.api.http;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Token;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.ext.web.RoutingContext;
+import java.util.concurrent.CompletableFuture;
+
+/** Takes a request from its route to its answer: token, body, handler. */
+final class Dispatcher {
+  /** Parsing more than this would hold up the other requests of an event loop. */
+  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
+
+  private final Coordinator coordinator;
+  private final Gatekeeper gatekeeper;
+  private final ApiLimits.Patience patience;
+  private final Parking parking;
+  private final BodyReader bodies;
+  private final Server.Listener listener;
+
+  Dispatcher(
+      Coordinator coordinator,
+      Gatekeeper gatekeeper,
+      ApiLimits.Patience patience,
+      Parking parking,
+      Server.Listener listener) {
+    this.coordinator = coordinator;
+    this.gatekeeper = gatekeeper;
+    this.patience = patience;
+    this.parking = parking;
+    this.listener = listener;
+    bodies = new BodyReader(patience.body());
+  }
+
+  void dispatch(Route route, RoutingContext routing) {
+    HttpServerRequest request = routing.request();
+    var responder = new Responder(request, parking, patience.idle());
+    var answered = new CompletableFuture<Boolean>();
+    CompletableFuture<Answer> answer;
+    try {
+      String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
+      String namespace = routing.pathParam("namespace");
+      Token token =
+          route.access() == Access.NONE
+              ? null
+              : gatekeeper.admit(authorization, route.access(), namespace);
+      Runnable admission = () -> gatekeeper.admit(authorization, route.access(), namespace);
+      answer =
+          bodies
+              .read(request, route.maxBodyBytes(), answered)
+              .thenCompose(
+                  body ->
+                      handle(
+                          route,
+                          new Exchange(coordinator, routing, admission, token, body, responder)));
+    } catch (RuntimeException refusal) {
+      answer = CompletableFuture.failedFuture(refusal);
+    }
+    answer.whenComplete(
+        (value, failure) -> {
+          answered.complete(true);
+          responder.finish(
+              value,
+              failure,
+              status -> {
+                listener.answered(route, status);
+                discardRest(routing.vertx(), request, status);
+              });
+        });
+  }
+
+  private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {
+    return exchange.bodyBytes().length <= MAX_INLINE_BODY_BYTES
+        ? route.handler().handle(exchange)
+        : CompletableFuture.completedFuture(exchange)
+            .thenComposeAsync(route.handler()::handle, Thread::startVirtualThread);
+  }
+
+  /**
+   * Many clients read no answer until they have sent their whole body, so a refused body is thrown
+   * away for a while before its sender is cut off.
+   */
+  private void discardRest(Vertx vertx, HttpServerRequest request, int status) {
+    if (request.isEnded()) {
+      return;
+    }
+
+    long timer =
+        vertx.setTimer(
+            status == 408 ? 100 : patience.body().toMillis(),
+            _ -> {
+              if (request.version() == HttpVersion.HTTP_2) {
+                request.response().reset();
+              } else {
+                ConnectionWatch.of(request).hangUp();
+              }
+            });
+    request.endHandler(_ -> vertx.cancelTimer(timer));
+  }
+}

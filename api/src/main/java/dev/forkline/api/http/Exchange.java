@@ -1,0 +1,133 @@
+package dev.forkline.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.runbook.Names;
+import io.vertx.ext.web.RoutingContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** One admitted request, as its handler sees it. Any thread may use it. */
+public final class Exchange {
+  private static final Map<String, Pattern> PARAMETERS =
+      Map.of("namespace", Names.NAME, "name", Names.NAME, "id", Names.WORKFLOW_ID);
+
+  private final Coordinator coordinator;
+  private final RoutingContext routing;
+  private final Runnable admission;
+  private final @Nullable Token token;
+  private final byte[] body;
+  private final Responder responder;
+
+  Exchange(
+      Coordinator coordinator,
+      RoutingContext routing,
+      Runnable admission,
+      @Nullable Token token,
+      byte[] body,
+      Responder responder) {
+    this.coordinator = coordinator;
+    this.routing = routing;
+    this.admission = admission;
+    this.token = token;
+    this.body = body;
+    this.responder = responder;
+  }
+
+  public Coordinator coordinator() {
+    return coordinator;
+  }
+
+  public Token token() {
+    return requireNonNull(token, "this route takes no token");
+  }
+
+  /** Checks the token again, since a long wait can outlast it. */
+  public void readmit() {
+    admission.run();
+  }
+
+  /** A parameter of the path. */
+  public String path(String name) {
+    String value = requireNonNull(routing.pathParam(name));
+    Pattern form = PARAMETERS.get(name);
+    if (form != null && !form.matcher(value).matches()) {
+      throw ProblemException.invalid("The " + name + " in the path must match " + form + ".");
+    }
+    return value;
+  }
+
+  public String namespace() {
+    return path("namespace");
+  }
+
+  /** The path's namespace, or null on a route of the whole cluster. */
+  public @Nullable String scope() {
+    return routing.pathParam("namespace");
+  }
+
+  public @Nullable String header(String name) {
+    return routing.request().getHeader(name);
+  }
+
+  public Fields query() {
+    return Fields.ofQuery(routing.queryParams());
+  }
+
+  public Fields body() {
+    return Fields.ofBody(body);
+  }
+
+  public byte[] bodyBytes() {
+    return body;
+  }
+
+  public CatalogState catalog() {
+    return Catalogs.current(coordinator);
+  }
+
+  public Namespace definitions() {
+    Namespace found = catalog().namespaces().get(namespace());
+    if (found == null) {
+      throw ProblemException.missing("namespace " + namespace());
+    }
+    return found;
+  }
+
+  /** Changes the catalog in the token's name, blocking. Returns whether something was made. */
+  public boolean change(Change change) {
+    return Catalogs.accepted(coordinator.change(command(change)).join());
+  }
+
+  /** Adds to the audit trail without waiting, so that emergencies need no metadata leader. */
+  public void note(String action) {
+    LoggerFactory.getLogger(Exchange.class).info("{} {}", token().name(), action);
+    coordinator.change(command(new Change.Note(scope(), action)));
+  }
+
+  private Command command(Change change) {
+    return Command.of(token().name(), coordinator.now(), change);
+  }
+
+  /** Gives up on a long wait when the client goes away or this node stops. */
+  public <T> CompletableFuture<T> park(CompletableFuture<T> wait) {
+    return responder.park(wait);
+  }
+
+  /**
+   * Starts a stream of server-sent events, or adds to it. Completes once the client has taken them.
+   */
+  public CompletableFuture<?> send(List<ServerEvent> events) {
+    return responder.send(events);
+  }
+}

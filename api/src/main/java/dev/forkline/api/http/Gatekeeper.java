@@ -1,0 +1,69 @@
+package dev.forkline.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Role;
+import dev.forkline.coordinator.catalog.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a request's token may use a route. */
+public final class Gatekeeper {
+  /** Starts every secret that the API makes, so that scanners can find one that has leaked. */
+  public static final String ISSUED_PREFIX = "fl_";
+
+  private static final String SCHEME = "Bearer ";
+  private static final Token ROOT = new Token(Token.ROOT, null, Role.ADMIN, "", 0);
+
+  private final Coordinator coordinator;
+  private final String rootHash;
+
+  public Gatekeeper(Coordinator coordinator, String clusterToken) {
+    this.coordinator = coordinator;
+    rootHash = Token.hash(clusterToken);
+  }
+
+  /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
+  Token admit(@Nullable String authorization, Access access, @Nullable String namespace) {
+    Token token = identify(authorization);
+    String own = token.namespace();
+    if (own != null && access != Access.ANY && !(access.isInNamespace() && own.equals(namespace))) {
+      throw new ProblemException(
+          403, "Token %s is for namespace %s only.".formatted(token.name(), own));
+    }
+    Role needed = requireNonNull(access.role());
+    if (!token.role().includes(needed)) {
+      throw new ProblemException(
+          403,
+          "This needs the role %s, and token %s has %s."
+              .formatted(Wire.word(needed), token.name(), Wire.word(token.role())));
+    }
+    if (access.isInNamespace()
+        && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
+      if (!Catalogs.current(coordinator).namespaces().containsKey(namespace)) {
+        throw ProblemException.missing("namespace " + namespace);
+      }
+    }
+    return token;
+  }
+
+  private Token identify(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw new ProblemException(401, "Send the header \"Authorization: Bearer <token>\".");
+    }
+    String secret = authorization.substring(SCHEME.length()).strip();
+    // Only hashes are compared, so the time that a comparison takes tells nothing of a secret.
+    String hash = Token.hash(secret);
+    if (hash.equals(rootHash)) {
+      return ROOT;
+    }
+    // A copy that is behind could hold a revoked token, or lack a new one.
+    Token token =
+        secret.startsWith(ISSUED_PREFIX) ? Catalogs.current(coordinator).tokens().get(hash) : null;
+    if (token == null) {
+      throw new ProblemException(401, "This token is unknown or revoked.");
+    }
+    return token;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.forkline.api.http;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers one route, without blocking. It refuses by throwing, or failing with, a problem. */
+@FunctionalInterface
+public interface Handler {
+  CompletableFuture<Answer> handle(Exchange exchange);
+
+  /** For code that waits or computes. Each request gets a virtual thread. */
+  static Handler blocking(Function<Exchange, Answer> handler) {
+    return exchange ->
+        CompletableFuture.supplyAsync(() -> handler.apply(exchange), Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.forkline.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes one request's answer, on its connection's own thread. */
+final class Responder {
+  private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+  private final Context context = requireNonNull(Vertx.currentContext());
+  private final HttpServerResponse response;
+  private final ConnectionWatch watch;
+  private final Parking parking;
+  private final Duration idle;
+  private volatile @Nullable CompletableFuture<?> wait;
+  private volatile boolean gone;
+  private boolean ended;
+
+  Responder(HttpServerRequest request, Parking parking, Duration idle) {
+    this.parking = parking;
+    this.idle = idle;
+    response = request.response();
+    response
+        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+        .putHeader("x-content-type-options", "nosniff");
+    response.closeHandler(_ -> abandon());
+    response.exceptionHandler(_ -> abandon());
+    watch = ConnectionWatch.of(request);
+    watch.begin();
+  }
+
+  <T> CompletableFuture<T> park(CompletableFuture<T> next) {
+    wait = parking.add(next);
+    if (gone) {
+      next.cancel(false);
+    }
+    return next;
+  }
+
+  private void abandon() {
+    gone = true;
+    CompletableFuture<?> open = wait;
+    if (open != null && !open.isDone()) {
+      open.cancel(false);
+    }
+  }
+
+  CompletableFuture<?> send(List<ServerEvent> events) {
+    var taken = new CompletableFuture<Boolean>();
+    context.runOnContext(
+        _ -> {
+          if (!response.headWritten()) {
+            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream");
+          }
+          // A comment keeps proxies from closing a quiet stream.
+          Buffer text = Buffer.buffer(events.isEmpty() ? ":\n\n" : "");
+          events.forEach(event -> event.appendTo(text));
+          response
+              .write(text)
+              .timeout(idle.toMillis(), TimeUnit.MILLISECONDS)
+              .onComplete(_ -> taken.complete(true), _ -> taken.cancel(false));
+        });
+    return taken;
+  }
+
+  /** Answers, from any thread, and then tells {@code done} the status. */
+  void finish(@Nullable Answer answer, @Nullable Throwable failure, IntConsumer done) {
+    context.runOnContext(
+        _ -> {
+          if (ended) {
+            return;
+          }
+          ended = true;
+          watch.end();
+          if (gone) {
+            return;
+          }
+          if (response.headWritten()) {
+            response.end(); // A stream has no way to refuse. Its client reconnects, and is told.
+          } else if (failure != null) {
+            refuse(response, failure);
+          } else {
+            write(requireNonNull(answer));
+          }
+          done.accept(response.getStatusCode());
+        });
+  }
+
+  private void write(Answer answer) {
+    switch (answer) {
+      case Answer.Document(var status, var view) -> end(response, status, "application/json", view);
+      case Answer.Content(var type, var bytes) ->
+          response
+              .putHeader(HttpHeaders.CONTENT_TYPE, type)
+              .putHeader("content-security-policy", POLICY)
+              .putHeader("referrer-policy", "no-referrer")
+              .end(Buffer.buffer(bytes));
+      case Answer.Empty() -> response.setStatusCode(204).end();
+    }
+  }
+
+  static void refuse(HttpServerResponse response, Throwable failure) {
+    ProblemException problem = ProblemException.behind(failure);
+    if (problem == null) {
+      LOG.error("A request met a bug. The node goes on; please report this.", failure);
+      problem = new ProblemException(500, "Forkline met a bug. This node's log has the details.");
+    }
+    switch (problem.status()) {
+      case 401 -> response.putHeader("www-authenticate", "Bearer");
+      case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
+      default -> {}
+    }
+    end(response, problem.status(), "application/problem+json", problem.document());
+  }
+
+  private static void end(HttpServerResponse response, int status, String type, Object view) {
+    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type).end(Wire.render(view));
+  }
+}

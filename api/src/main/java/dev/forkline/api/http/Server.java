@@ -1,0 +1,164 @@
+package dev.forkline.api.http;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.transport.Address;
+import dev.forkline.transport.TlsFiles;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.vertx.core.Deployable;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Listens for HTTP/1.1 and HTTP/2, with or without TLS. */
+public final class Server implements AutoCloseable {
+  private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final Duration GRACE = Duration.ofMillis(Coordinator.PATIENCE_MILLIS + 1_000);
+
+  /** Told of each answer, for metrics. */
+  public interface Listener {
+    void answered(Route route, int status);
+  }
+
+  /** Where and how to listen. */
+  public record Settings(Address address, @Nullable TlsFiles tls, ApiLimits.Patience patience) {}
+
+  private final Vertx vertx;
+  private final Parking parking = new Parking();
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  private Server(ApiLimits.Patience patience) {
+    var options =
+        new VertxOptions()
+            .setEventLoopPoolSize(LOOPS)
+            // Otherwise Vert.x makes a cache directory, which a killed node leaves behind.
+            .setFileSystemOptions(
+                new FileSystemOptions()
+                    .setClassPathResolvingEnabled(false)
+                    .setFileCachingEnabled(false));
+    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience)).build();
+  }
+
+  /** Returns once it listens. Routes are tried in order. */
+  public static Server start(
+      Settings settings,
+      Coordinator coordinator,
+      Gatekeeper gatekeeper,
+      List<Route> routes,
+      Listener listener)
+      throws IOException {
+    var server = new Server(settings.patience());
+    var dispatcher =
+        new Dispatcher(coordinator, gatekeeper, settings.patience(), server.parking, listener);
+    Router router = server.router(routes, dispatcher);
+    Supplier<Deployable> onEachLoop = () -> _ -> server.listen(settings, router);
+    try {
+      server
+          .vertx
+          .deployVerticle(onEachLoop, new DeploymentOptions().setInstances(LOOPS))
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } catch (CompletionException e) {
+      server.close();
+      throw new IOException(
+          "The API cannot listen on %s: %s".formatted(settings.address(), e.getCause()), e);
+    }
+    return server;
+  }
+
+  private Router router(List<Route> routes, Dispatcher dispatcher) {
+    Router router = Router.router(vertx);
+    for (Route route : routes) {
+      router
+          .route(route.method(), route.path().replaceAll("\\{(\\w+)}", ":$1"))
+          .handler(routing -> dispatcher.dispatch(route, routing));
+    }
+    Map.of(
+            400, "The URL or the Host header is malformed.",
+            404, "There is no such route. GET /openapi.yaml lists them.",
+            405, "This path takes other methods. GET /openapi.yaml lists them.")
+        .forEach(
+            (status, detail) ->
+                router.errorHandler(
+                    status,
+                    routing ->
+                        Responder.refuse(
+                            routing.response(), new ProblemException(status, detail))));
+    return router;
+  }
+
+  private Future<HttpServer> listen(Settings settings, Router router) {
+    return vertx
+        .createHttpServer(options(settings))
+        .requestHandler(router)
+        .invalidRequestHandler(Server::refuseGarbage)
+        .exceptionHandler(_ -> {}) // A client that hangs up or speaks no TLS is no news.
+        .listen()
+        .onSuccess(servers::add);
+  }
+
+  private static HttpServerOptions options(Settings settings) {
+    var options =
+        new HttpServerOptions()
+            .setHost(settings.address().host())
+            .setPort(settings.address().port())
+            .setMaxHeaderSize(ApiLimits.MAX_HEADER_BYTES)
+            .setMaxInitialLineLength(ApiLimits.MAX_URL_BYTES)
+            .setInitialSettings(
+                new Http2Settings()
+                    .setMaxConcurrentStreams(ApiLimits.MAX_STREAMS_PER_CONNECTION)
+                    .setMaxHeaderListSize(ApiLimits.MAX_HEADER_BYTES))
+            // A client that gives up its long polls resets all their streams at once.
+            .setHttp2RstFloodMaxRstFramePerWindow(ApiLimits.MAX_STREAMS_PER_CONNECTION);
+    TlsFiles tls = settings.tls();
+    return tls == null
+        ? options
+        : options
+            .setSsl(true)
+            .setUseAlpn(true)
+            .setKeyCertOptions(
+                new PemKeyCertOptions()
+                    .setCertPath(tls.cert().toString())
+                    .setKeyPath(tls.key().toString()));
+  }
+
+  private static void refuseGarbage(HttpServerRequest request) {
+    ProblemException problem =
+        switch (request.decoderResult().cause()) {
+          case TooLongHttpLineException _ ->
+              new ProblemException(
+                  414, "A URL may have at most " + ApiLimits.MAX_URL_BYTES + " bytes.");
+          case TooLongHttpHeaderException _ ->
+              new ProblemException(
+                  431, "Headers may have at most " + ApiLimits.MAX_HEADER_BYTES + " bytes.");
+          default -> ProblemException.invalid("This is not an HTTP request.");
+        };
+    Responder.refuse(request.response(), problem);
+    request.connection().close();
+  }
+
+  /** Tells waiting clients to ask another node, lets the other requests finish, and stops. */
+  @Override
+  public void close() {
+    parking.close();
+    Future.join(servers.stream().map(server -> server.shutdown(GRACE)).toList()).await();
+    vertx.close().await();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.forkline.api.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.vertx.core.impl.transports.NioTransport;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.transport.Transport;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sees each connection as it is accepted. Vert.x itself reports one only after its first request's
+ * headers, which a slow client never finishes.
+ */
+final class WatchedTransport extends NioTransport implements Transport {
+  /** The rest is left to the log and the store, which cannot do without. */
+  private static final long MAX_CONNECTIONS =
+      ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getMaxFileDescriptorCount()
+          * 3
+          / 4;
+
+  private final ApiLimits.Patience patience;
+  private final AtomicInteger connections = new AtomicInteger();
+
+  WatchedTransport(ApiLimits.Patience patience) {
+    this.patience = patience;
+  }
+
+  @Override
+  public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
+    super.configure(config, domainSocket, bootstrap);
+    bootstrap.handler(
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object accepted) {
+            var channel = (Channel) accepted;
+            if (connections.get() >= MAX_CONNECTIONS) {
+              channel.unsafe().closeForcibly(); // It has no event loop yet to close it in order.
+              return;
+            }
+            var watch = ConnectionWatch.attach(channel, patience);
+            context.fireChannelRead(channel); // Gives it its event loop.
+            watch.start();
+            connections.incrementAndGet();
+            channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+          }
+        });
+  }
+
+  @Override
+  public String name() {
+    return "nio";
+  }
+
+  @Override
+  public boolean available() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Throwable unavailabilityCause() {
+    return null;
+  }
+
+  @Override
+  public NioTransport implementation() {
+    return this;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.forkline.api.observe;
+
+/** What is counted for each runbook and each tool. */
+enum Count {
+  COMPLETED,
+  FAILED,
+  CANCELLED,
+  DOUBTS,
+  FAILED_STEPS,
+  CALLS,
+  GUESSED_CALLS,
+  WASTED_CALLS,
+  WAIT_MILLIS,
+  SAVED_MILLIS,
+  TOOL_MILLIS
+}

@@ -1,0 +1,106 @@
+package dev.forkline.api.observe;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.status.NodeStatus;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/** Reads the node's state at each scrape. It asks no other node, so it works in any outage. */
+final class NodeGauges implements MultiCollector {
+  private final Coordinator coordinator;
+
+  NodeGauges(Coordinator coordinator) {
+    this.coordinator = coordinator;
+  }
+
+  @Override
+  public MetricSnapshots collect() {
+    NodeStatus node = coordinator.nodeStatus();
+    CatalogState catalog = coordinator.catalog().state();
+    List<NodeStatus.Work> led =
+        node.replicas().stream().map(NodeStatus.Replica::work).filter(Objects::nonNull).toList();
+    return MetricSnapshots.of(
+        flag(
+            "ready",
+            "1 if every replica on this node has caught up and votes.",
+            node.waitingFor() == null),
+        flag("refusing", "1 if this node refuses new workflows.", node.refusing() != null),
+        flag(
+            "catalog_current",
+            "1 if this node has the latest tokens and definitions.",
+            coordinator.catalogIsCurrent()),
+        gauge("replicas", "Replicas of shards on this node.", node.replicas().size()),
+        gauge("shards_led", "Shards that this node leads.", led.size()),
+        gauge(
+            "replicas_without_leader",
+            "Replicas on this node that know of no leader.",
+            node.replicas().stream().filter(replica -> replica.log().leader() == null).count()),
+        gauge(
+            "replica_lag_entries",
+            "The most log entries that a follower of this node lacks.",
+            node.replicas().stream()
+                .flatMap(replica -> replica.log().lag().values().stream())
+                .reduce(0L, Math::max)),
+        gauge(
+            "live_workflows",
+            "Live workflows in the shards that this node leads.",
+            sum(led, NodeStatus.Work::workflows)),
+        gauge(
+            "open_calls",
+            "Attempts that are open at tools.",
+            sum(led, NodeStatus.Work::openAttempts)),
+        gauge("open_writes", "Writes that are not settled.", sum(led, NodeStatus.Work::writes)),
+        gauge(
+            "watchers",
+            "Long polls and streams that wait at this node's leaders.",
+            sum(led, NodeStatus.Work::watchers)),
+        gauge(
+            "workers",
+            "Workers that take calls from this node.",
+            node.workers().stream().filter(worker -> !worker.draining()).count()),
+        gauge("holds", "Holds on writes, in the whole cluster.", catalog.holds().size()),
+        flag(
+            "guessing_unlimited",
+            "1 if the guard is switched off anywhere.",
+            catalog.guessing().stream().anyMatch(rule -> rule.setting().unlimited())),
+        gauge("heap_used_bytes", "Heap in use.", node.heapUsedBytes()),
+        gauge("heap_max_bytes", "The heap's limit.", node.heapMaxBytes()),
+        gauge("disk_free_bytes", "Free space where the data is.", node.diskFreeBytes()),
+        gauge("disk_total_bytes", "All space where the data is.", node.diskTotalBytes()),
+        gauge(
+            "store_bytes",
+            "The stores of this node's replicas.",
+            node.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum()),
+        gauge(
+            "loop_lag_seconds",
+            "How long an event waits for a leader's thread.",
+            node.loopLagMillis() / 1000.0),
+        gauge(
+            "clock_skew_seconds",
+            "This node's wall clock less the cluster's clock.",
+            node.clockSkewMillis() / 1000.0));
+  }
+
+  private static long sum(List<NodeStatus.Work> led, ToLongFunction<NodeStatus.Work> part) {
+    return led.stream().mapToLong(part).sum();
+  }
+
+  private static GaugeSnapshot flag(String name, String help, boolean value) {
+    return gauge(name, help, value ? 1 : 0);
+  }
+
+  private static GaugeSnapshot gauge(String name, String help, Number value) {
+    return GaugeSnapshot.builder()
+        .name("forkline_" + name)
+        .help(help)
+        .dataPoint(new GaugeDataPointSnapshot(value.doubleValue(), Labels.EMPTY, null))
+        .build();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.forkline.api.observe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.api.http.Wire;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import io.opentelemetry.api.common.AttributeKey;
+import io.opentelemetry.api.common.Attributes;
+import io.opentelemetry.api.trace.Span;
+import io.opentelemetry.api.trace.SpanBuilder;
+import io.opentelemetry.api.trace.SpanContext;
+import io.opentelemetry.api.trace.SpanId;
+import io.opentelemetry.api.trace.SpanKind;
+import io.opentelemetry.api.trace.StatusCode;
+import io.opentelemetry.api.trace.TraceFlags;
+import io.opentelemetry.api.trace.TraceState;
+import io.opentelemetry.api.trace.Tracer;
+import io.opentelemetry.context.Context;
+import io.opentelemetry.sdk.OpenTelemetrySdk;
+import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
+import io.opentelemetry.sdk.resources.Resource;
+import io.opentelemetry.sdk.trace.IdGenerator;
+import io.opentelemetry.sdk.trace.samplers.SamplingDecision;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exports a span for each committed step, and one for the workflow when it ends.
+ *
+ * <p>Whichever node leads at the time makes the span, from the stored trace context alone. That
+ * context names the workflow's span, whose id is its parent's id XOR a hash of the workflow's key.
+ * So the parent can be had back without being stored, and 0 means that there is none.
+ */
+final class OtlpTracing implements Tracing {
+  private static final ScopedValue<TraceParent> CHOSEN = ScopedValue.newInstance();
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          "otel.service.name", "forkline",
+          "otel.exporter.otlp.protocol", "http/protobuf",
+          "otel.metrics.exporter", "none",
+          "otel.logs.exporter", "none",
+          "otel.bsp.max.queue.size", "16384");
+
+  private final OpenTelemetrySdk sdk;
+  private final Tracer tracer;
+
+  /** The environment overrides {@code settings}. */
+  OtlpTracing(String node, Map<String, String> settings) {
+    var instance =
+        Resource.create(Attributes.of(AttributeKey.stringKey("service.instance.id"), node));
+    sdk =
+        AutoConfiguredOpenTelemetrySdk.builder()
+            .addPropertiesSupplier(() -> DEFAULTS)
+            .addPropertiesSupplier(() -> settings)
+            .addResourceCustomizer((resource, _) -> instance.merge(resource))
+            .addTracerProviderCustomizer((provider, _) -> provider.setIdGenerator(new ChosenIds()))
+            .disableShutdownHook()
+            .build()
+            .getOpenTelemetrySdk();
+    tracer = sdk.getTracer("forkline");
+  }
+
+  @Override
+  public String begin(WorkflowKey key, @Nullable String header) {
+    TraceParent caller = TraceParent.parse(header);
+    String traceId = caller == null ? IdGenerator.random().generateTraceId() : caller.traceId();
+    SamplingDecision decision =
+        sdk.getSdkTracerProvider()
+            .getSampler()
+            .shouldSample(
+                under(caller), traceId, key.id(), SpanKind.INTERNAL, Attributes.empty(), List.of())
+            .getDecision();
+    long spanId = mask(key) ^ (caller == null ? 0 : caller.spanId());
+    return new TraceParent(traceId, spanId, decision == SamplingDecision.RECORD_AND_SAMPLE)
+        .toString();
+  }
+
+  @Override
+  public void observe(Submission workflow, Effect.Observation what) {
+    String stored = workflow.traceParent();
+    TraceParent own = stored == null || stored.endsWith("-00") ? null : TraceParent.parse(stored);
+    if (own == null) {
+      return;
+    }
+    if (what instanceof Effect.Observation.StepCommitted(var step, var tool)
+        && step.result() != StepRecord.Result.SKIPPED) {
+      exportStep(workflow, own, step, tool);
+    } else if (what instanceof Effect.Observation.Entered(Phase.Ended ended)) {
+      exportWorkflow(workflow, own, ended);
+    }
+  }
+
+  private void exportStep(
+      Submission workflow, TraceParent own, StepRecord step, @Nullable String tool) {
+    StepRecord.Timing timing = step.timing();
+    Span span =
+        span(workflow, step.id(), Math.min(timing.sentAt(), timing.turnAt()))
+            .setParent(under(own))
+            .setAttribute("forkline.tool", requireNonNullElse(tool, ""))
+            .setAttribute("forkline.attempts", timing.attempts())
+            .setAttribute("forkline.guessed", timing.guessed())
+            .setAttribute("forkline.queue_ms", Timings.queueMillis(timing))
+            .setAttribute("forkline.saved_ms", Timings.savedMillis(timing))
+            .startSpan();
+    end(
+        span,
+        step.result(),
+        step.result() != StepRecord.Result.COMPLETED,
+        timing.attempts() > 0 ? timing.repliedAt() : timing.confirmedAt());
+  }
+
+  private void exportWorkflow(Submission workflow, TraceParent own, Phase.Ended ended) {
+    SpanBuilder builder = span(workflow, workflow.runbook(), workflow.startedAt());
+    Span span;
+    if (workflow.resumedFrom() != null) {
+      // It inherited its context, which names the span of the workflow that failed.
+      span = builder.setParent(under(own)).startSpan();
+    } else {
+      long parent = own.spanId() ^ mask(workflow.key());
+      builder.setParent(under(parent == 0 ? null : new TraceParent(own.traceId(), parent, true)));
+      span = ScopedValue.where(CHOSEN, own).call(builder::startSpan);
+    }
+    end(span, ended.status(), ended.status() == Status.FAILED, ended.at());
+  }
+
+  private SpanBuilder span(Submission workflow, String name, long startedAt) {
+    return tracer
+        .spanBuilder(name)
+        .setStartTimestamp(startedAt, TimeUnit.MILLISECONDS)
+        .setAttribute("forkline.namespace", workflow.key().namespace())
+        .setAttribute("forkline.workflow", workflow.key().id());
+  }
+
+  private static void end(Span span, Enum<?> status, boolean failed, long at) {
+    span.setAttribute("forkline.status", Wire.word(status))
+        .setStatus(failed ? StatusCode.ERROR : StatusCode.UNSET)
+        .end(at, TimeUnit.MILLISECONDS);
+  }
+
+  private static Context under(@Nullable TraceParent parent) {
+    if (parent == null) {
+      return Context.root();
+    }
+    TraceFlags flags = parent.sampled() ? TraceFlags.getSampled() : TraceFlags.getDefault();
+    return Context.root()
+        .with(
+            Span.wrap(
+                SpanContext.createFromRemoteParent(
+                    parent.traceId(),
+                    SpanId.fromLong(parent.spanId()),
+                    flags,
+                    TraceState.getDefault())));
+  }
+
+  private static long mask(WorkflowKey key) {
+    return UUID.nameUUIDFromBytes(key.toString().getBytes(UTF_8)).getMostSignificantBits();
+  }
+
+  @Override
+  public void close() {
+    sdk.close();
+  }
+
+  /** The SDK has no other way to give a span the ids that its children already refer to. */
+  private static final class ChosenIds implements IdGenerator {
+    @Override
+    public String generateSpanId() {
+      return CHOSEN.isBound()
+          ? SpanId.fromLong(CHOSEN.get().spanId())
+          : IdGenerator.random().generateSpanId();
+    }
+
+    @Override
+    public String generateTraceId() {
+      return CHOSEN.get().traceId(); // Only a workflow's span can be a root.
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.forkline.api.observe;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.observe.Tallies.Tally;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.core.speculation.StepStatistics;
+import dev.forkline.runbook.Tool;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What guessing saves and costs in one namespace, summed over the coordinators. */
+public final class Statistics {
+  private static final Question<Scope, Report> QUESTION =
+      new Question<>("statistics", Scope.class, Report.class);
+  private static final long TIMEOUT_MILLIS = 2_000;
+
+  record Scope(String namespace) {}
+
+  record Report(List<Tally> tallies) {}
+
+  private record View(List<String> coordinators, List<RunbookRow> runbooks, List<ToolRow> tools) {}
+
+  private record RunbookRow(
+      String name,
+      long completed,
+      long failed,
+      long cancelled,
+      long waitMs,
+      long serialMs,
+      long savedMs,
+      long calls,
+      long guessedCalls,
+      long wastedCalls,
+      @Nullable Double waste,
+      @Nullable Double accuracy) {}
+
+  private record ToolRow(
+      String name,
+      long calls,
+      long guessedCalls,
+      long savedMs,
+      long toolMs,
+      @Nullable Integer maxConcurrency,
+      @Nullable Double maxRate) {}
+
+  private final Coordinator coordinator;
+
+  /** From now on, the node answers the others' questions. */
+  public Statistics(Coordinator coordinator, Tallies tallies) {
+    this.coordinator = coordinator;
+    coordinator
+        .peers()
+        .answer(
+            QUESTION,
+            scope ->
+                CompletableFuture.completedFuture(
+                    new Report(
+                        tallies.read().stream()
+                            .filter(tally -> tally.level().namespace().equals(scope.namespace()))
+                            .toList())));
+  }
+
+  public Answer show(Exchange exchange) {
+    String namespace = exchange.namespace();
+    Namespace defined = exchange.definitions();
+    Map<String, Report> reports =
+        coordinator.peers().askAll(QUESTION, new Scope(namespace), TIMEOUT_MILLIS).join();
+    Map<Level, Tally> sums =
+        reports.values().stream()
+            .flatMap(report -> report.tallies().stream())
+            .collect(Collectors.toMap(Tally::level, tally -> tally, Tally::plus));
+    Function<Level, Tally> sum = level -> sums.getOrDefault(level, new Tally(level, Map.of()));
+    // Predictors share what they learn, so this node's already speaks for the cluster.
+    Map<String, List<StepStatistics>> learned =
+        coordinator.speculator().statistics(namespace).stream()
+            .collect(Collectors.groupingBy(StepStatistics::runbook));
+    return Answer.ok(
+        new View(
+            reports.keySet().stream().sorted().toList(),
+            defined.runbooks().keySet().stream()
+                .sorted()
+                .map(
+                    name ->
+                        runbook(
+                            sum.apply(Level.runbook(namespace, name)),
+                            learned.getOrDefault(name, List.of())))
+                .toList(),
+            new TreeMap<>(defined.tools())
+                .entrySet().stream()
+                    .map(
+                        tool ->
+                            tool(
+                                sum.apply(Level.tool(namespace, tool.getKey())),
+                                Tool.of(tool.getValue().current().source())))
+                    .toList()));
+  }
+
+  private static RunbookRow runbook(Tally tally, List<StepStatistics> steps) {
+    return new RunbookRow(
+        tally.level().name(),
+        tally.get(Count.COMPLETED),
+        tally.get(Count.FAILED),
+        tally.get(Count.CANCELLED),
+        tally.get(Count.WAIT_MILLIS),
+        tally.get(Count.WAIT_MILLIS) + tally.get(Count.SAVED_MILLIS),
+        tally.get(Count.SAVED_MILLIS),
+        tally.get(Count.CALLS),
+        tally.get(Count.GUESSED_CALLS),
+        tally.get(Count.WASTED_CALLS),
+        share((double) tally.get(Count.WASTED_CALLS), tally.get(Count.CALLS)),
+        share(
+            steps.stream().mapToDouble(step -> step.accuracy() * (double) step.results()).sum(),
+            steps.stream().mapToLong(StepStatistics::results).sum()));
+  }
+
+  private static ToolRow tool(Tally tally, Tool tool) {
+    return new ToolRow(
+        tool.name(),
+        tally.get(Count.CALLS),
+        tally.get(Count.GUESSED_CALLS),
+        tally.get(Count.SAVED_MILLIS),
+        tally.get(Count.TOOL_MILLIS),
+        tool.maxConcurrency() == 0 ? null : tool.maxConcurrency(),
+        tool.maxRate() == 0 ? null : tool.maxRate());
+  }
+
+  private static @Nullable Double share(double part, long whole) {
+    return whole == 0 ? null : part / (double) whole;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.forkline.api.observe;
+
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each workflow the trace context that its calls carry, and sees what it commits. */
+public interface Tracing extends Observer, AutoCloseable {
+  /** Exports nothing, and hands the client's context on to the tools. */
+  Tracing RELAY =
+      new Tracing() {
+        @Override
+        public @Nullable String begin(WorkflowKey key, @Nullable String header) {
+          return Objects.toString(TraceParent.parse(header), null);
+        }
+
+        @Override
+        public void observe(Submission workflow, Effect.Observation what) {}
+
+        @Override
+        public void close() {}
+      };
+
+  /** Exports spans if OpenTelemetry's usual variables name an endpoint. */
+  static Tracing fromEnvironment(String node) {
+    boolean wanted =
+        Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
+            .anyMatch(name -> !System.getenv().getOrDefault(name, "").isBlank());
+    return wanted ? new OtlpTracing(node, Map.of()) : RELAY;
+  }
+
+  /** The context for a new workflow, given the {@code traceparent} of its submission. */
+  @Nullable String begin(WorkflowKey key, @Nullable String header);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,99 @@
+package dev.forkline.api.workflows;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.ServerEvent;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one workflow as server-sent events, by one long poll after another. The next is made only
+ * when the client has taken the last one's events, so a slow reader holds no backlog.
+ */
+public final class EventStream {
+  private static final long KEEP_ALIVE_MILLIS = 15_000;
+
+  private final Exchange exchange;
+  private final WorkflowKey key;
+  private final boolean statuses;
+  private final CompletableFuture<Answer> done = new CompletableFuture<>();
+  private int sent;
+  private @Nullable Status shown;
+
+  private EventStream(Exchange exchange) {
+    this.exchange = exchange;
+    key = Workflows.key(exchange);
+    statuses = exchange.query().flag("statuses", false);
+    String last = requireNonNullElse(exchange.header("Last-Event-ID"), "").strip();
+    if (!last.matches("[0-9]{0,9}")) {
+      throw ProblemException.invalid(
+          "Last-Event-ID must be the id of an earlier event, which is a count of steps.");
+    }
+    sent = last.isEmpty() ? 0 : Integer.parseInt(last);
+  }
+
+  public static CompletableFuture<Answer> follow(Exchange exchange) {
+    var stream = new EventStream(exchange);
+    stream.poll();
+    return stream.done;
+  }
+
+  private void poll() {
+    var get =
+        new Request.Get(
+            key,
+            sent,
+            shown == null ? 0 : KEEP_ALIVE_MILLIS,
+            requireNonNullElse(shown, Status.RUNNING),
+            sent);
+    exchange
+        .park(exchange.coordinator().ask(get))
+        .thenCompose(reply -> relay(Replies.found(reply)))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                done.completeExceptionally(failure);
+              } else if (requireNonNull(shown).isEnded()) {
+                done.complete(Answer.NO_CONTENT);
+              } else {
+                poll();
+              }
+            });
+  }
+
+  private CompletableFuture<?> relay(Reply.Found found) {
+    exchange.readmit();
+    var events = new ArrayList<ServerEvent>();
+    boolean whole = found.steps().size() == found.progress().committed();
+    for (StepRecord step : found.steps()) {
+      events.add(new ServerEvent("step", ++sent, StepView.of(step)));
+    }
+    Status before = shown;
+    shown = found.progress().status();
+    if (!shown.isEnded()) {
+      if (statuses && shown != before) {
+        events.add(new ServerEvent("status", null, WorkflowView.withoutSteps(found)));
+      }
+      return exchange.send(events);
+    }
+    CompletableFuture<Reply> last =
+        whole
+            ? CompletableFuture.completedFuture(found)
+            : exchange.coordinator().ask(Request.Get.now(key));
+    return last.thenCompose(
+        reply -> {
+          events.add(new ServerEvent("end", null, WorkflowView.of(Replies.found(reply))));
+          return exchange.send(events);
+        });
+  }
+}

@@ -1,0 +1,83 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Names;
+import dev.forkline.store.Cursor;
+import dev.forkline.store.Summary;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Lists workflows in two parts: those that need a person, then the rest. Each is newest first. */
+public final class Listing {
+  private static final Pattern CURSOR = Pattern.compile("[pr][0-9]{1,18}-" + Names.WORKFLOW_ID);
+
+  /** Past this many scans a page comes back short, with a cursor, instead of late. */
+  private static final int MAX_SCANS = 10;
+
+  private Listing() {}
+
+  private record Row(
+      String id,
+      String runbook,
+      Status status,
+      Instant startedAt,
+      @Nullable Instant endedAt,
+      int committedSteps,
+      @Nullable WaitingView waiting,
+      @Nullable DoubtView inDoubt) {
+
+    static Row of(Summary row) {
+      return new Row(
+          row.key().id(),
+          row.runbook(),
+          row.status(),
+          Instant.ofEpochMilli(row.startedAt()),
+          row.status().isEnded() ? Instant.ofEpochMilli(row.endedAt()) : null,
+          row.committed(),
+          WaitingView.of(row.phase()),
+          DoubtView.of(row.key(), row.phase()));
+    }
+  }
+
+  private record Page(List<Row> workflows, @Nullable String next) {}
+
+  public static Answer list(Exchange exchange) {
+    Fields query = exchange.query();
+    var filter = Filter.read(exchange.namespace(), query, EnumSet.allOf(Status.class));
+    int size = query.pageSize();
+    String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
+    boolean people = cursor == null || cursor.startsWith("p");
+    Cursor after = cursor == null ? null : Cursor.parse(cursor.substring(1));
+    var rows = new ArrayList<Row>();
+    for (int scan = 0; scan < MAX_SCANS; scan++) {
+      int limit = scan < 2 ? size + 1 : ApiLimits.MAX_PAGE_ITEMS + 1;
+      List<Summary> found = exchange.coordinator().list(filter.query(people, after, limit)).join();
+      for (Summary row : found) {
+        if (row.needsPerson() == people) {
+          if (rows.size() == size) {
+            return Answer.ok(new Page(rows, cursor));
+          }
+          rows.add(Row.of(row));
+        }
+        after = row.cursor();
+        cursor = (people ? "p" : "r") + after;
+      }
+      if (found.size() < limit) {
+        if (!people) {
+          return Answer.ok(new Page(rows, null));
+        }
+        people = false;
+        after = null;
+      }
+    }
+    return Answer.ok(new Page(rows, cursor));
+  }
+}

@@ -1,0 +1,100 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.observe.Timings;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Where a workflow's time went, beside where it would have gone one step at a time. */
+record Timeline(
+    String id,
+    String runbook,
+    Mode mode,
+    Status status,
+    Instant startedAt,
+    long waitMs,
+    long serialMs,
+    List<Row> steps,
+    @Nullable List<Waste> discarded) {
+
+  record Row(
+      String id,
+      StepRecord.Result status,
+      long turnAtMs,
+      long sentAtMs,
+      long repliedAtMs,
+      long confirmedAtMs,
+      long queueMs,
+      long toolMs,
+      @Nullable Long commitMs,
+      long serialStartAtMs,
+      long serialEndAtMs,
+      int attempts,
+      boolean guessed) {}
+
+  record Waste(int index, @Nullable String step, long sentAtMs, @Nullable Long repliedAtMs) {}
+
+  static Timeline of(Reply.Found found) {
+    Submission submission = found.submission();
+    long start = submission.startedAt();
+    Phase.Ended ended = found.progress().phase() instanceof Phase.Ended end ? end : null;
+    List<Long> committedAt = ended == null ? List.of() : ended.committedAt();
+    var rows = new ArrayList<Row>();
+    long saved = 0;
+    for (int i = 0; i < found.steps().size(); i++) {
+      StepRecord step = found.steps().get(i);
+      // A resumed workflow's inherited steps took none of its time.
+      if (submission.resumedFrom() == null || step.timing().confirmedAt() >= start) {
+        rows.add(row(step, start, saved, i < committedAt.size() ? committedAt.get(i) : 0));
+        saved += Timings.savedMillis(step.timing());
+      }
+    }
+    long last = rows.isEmpty() ? 0 : rows.getLast().confirmedAtMs();
+    long wait = ended == null ? last : ended.at() - start;
+    return new Timeline(
+        submission.key().id(),
+        submission.runbook(),
+        submission.mode(),
+        found.progress().status(),
+        Instant.ofEpochMilli(start),
+        wait,
+        wait + saved,
+        rows,
+        ended == null
+            ? null
+            : ended.discarded().stream().map(call -> waste(call, found.steps(), start)).toList());
+  }
+
+  private static Row row(StepRecord step, long start, long savedBefore, long committedAt) {
+    StepRecord.Timing timing = step.timing();
+    return new Row(
+        step.id(),
+        step.result(),
+        timing.turnAt() - start,
+        timing.sentAt() - start,
+        timing.repliedAt() - start,
+        timing.confirmedAt() - start,
+        Timings.queueMillis(timing),
+        Timings.toolMillis(timing),
+        committedAt == 0 ? null : committedAt - timing.confirmedAt(),
+        timing.turnAt() - start + savedBefore,
+        timing.confirmedAt() - start + savedBefore + Timings.savedMillis(timing),
+        timing.attempts(),
+        timing.guessed());
+  }
+
+  private static Waste waste(Phase.Discarded call, List<StepRecord> steps, long start) {
+    return new Waste(
+        call.step(),
+        call.step() < steps.size() ? steps.get(call.step()).id() : null,
+        call.sentAt() - start,
+        call.repliedAt() == 0 ? null : call.repliedAt() - start);
+  }
+}

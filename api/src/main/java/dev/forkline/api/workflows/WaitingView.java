@@ -1,0 +1,32 @@
+package dev.forkline.api.workflows;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.forkline.core.state.Phase;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** What a workflow with the status {@code waiting} waits for. */
+record WaitingView(
+    @JsonProperty("for") String cause,
+    String step,
+    @Nullable String message,
+    @Nullable String tool,
+    @Nullable Instant since,
+    @Nullable Instant until) {
+
+  static @Nullable WaitingView of(@Nullable Phase phase) {
+    return switch (phase) {
+      case Phase.Sleeping(var step, var since, var until) ->
+          new WaitingView("timer", step, null, null, time(since), time(until));
+      case Phase.Approving(var step, var message, var since, var until) ->
+          new WaitingView("approval", step, message, null, time(since), time(until));
+      case Phase.Held(var step, var tool) -> new WaitingView("hold", step, null, tool, null, null);
+      case Phase.Running _, Phase.Doubting _, Phase.Ended _ -> null;
+      case null -> null;
+    };
+  }
+
+  private static @Nullable Instant time(long millis) {
+    return millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(millis);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.observe.TraceParent;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A workflow's state, as clients see it. */
+record WorkflowView(
+    String id,
+    String namespace,
+    String runbook,
+    Status status,
+    Mode mode,
+    @Nullable Boolean dryRun,
+    Instant startedAt,
+    String startedBy,
+    @Nullable String resumedFrom,
+    @Nullable String traceId,
+    @Nullable WaitingView waiting,
+    @Nullable DoubtView inDoubt,
+    @Nullable Cancelled cancelled,
+    @Nullable Instant endedAt,
+    @Nullable String error,
+    Json input,
+    @Nullable List<StepView> steps,
+    @Nullable Json output,
+    @Nullable Json wouldWrite) {
+
+  record Cancelled(String by, Instant at) {
+    static @Nullable Cancelled of(Progress.@Nullable Stop stop) {
+      return stop == null || stop.by() == null
+          ? null
+          : new Cancelled(stop.by(), Instant.ofEpochMilli(stop.at()));
+    }
+  }
+
+  static WorkflowView of(Reply.Found found) {
+    return of(found, found.steps().stream().map(StepView::of).toList());
+  }
+
+  static WorkflowView withoutSteps(Reply.Found found) {
+    return of(found, null);
+  }
+
+  private static WorkflowView of(Reply.Found found, @Nullable List<StepView> steps) {
+    Submission submission = found.submission();
+    Progress progress = found.progress();
+    Status status = progress.status();
+    Phase.Ended ended = progress.phase() instanceof Phase.Ended end ? end : null;
+    Json output = ended == null ? null : ended.output();
+    return new WorkflowView(
+        submission.key().id(),
+        submission.key().namespace(),
+        submission.runbook(),
+        status,
+        submission.mode(),
+        submission.dryRun() ? true : null,
+        Instant.ofEpochMilli(submission.startedAt()),
+        submission.by(),
+        submission.resumedFrom(),
+        submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
+        WaitingView.of(progress.phase()),
+        DoubtView.of(submission.key(), progress.phase()),
+        Cancelled.of(progress.stop()),
+        ended == null ? null : Instant.ofEpochMilli(ended.at()),
+        ended == null ? null : ended.error(),
+        submission.input(),
+        steps,
+        status == Status.COMPLETED ? output : null,
+        status == Status.CANCELLED ? output : null);
+  }
+}

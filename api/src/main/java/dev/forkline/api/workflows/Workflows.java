@@ -1,0 +1,110 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.api.observe.Tracing;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Names;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of one workflow. They are the hot path, so none of them takes a thread. */
+public final class Workflows {
+  private static final Json NO_INPUT = Json.parse("{}");
+
+  private final Tracing tracing;
+
+  public Workflows(Tracing tracing) {
+    this.tracing = tracing;
+  }
+
+  public CompletableFuture<Answer> submit(Exchange exchange) {
+    WorkflowKey key = key(exchange);
+    Fields body = exchange.body().only("runbook", "input", "mode", "dry_run");
+    return ask(
+        exchange,
+        new Request.Submit(
+            key,
+            body.text("runbook", Names.NAME),
+            body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
+            body.has("mode") ? body.choice("mode", Mode.class) : Mode.SPECULATIVE,
+            body.flag("dry_run", false),
+            exchange.token().name(),
+            tracing.begin(key, exchange.header("traceparent"))));
+  }
+
+  public static CompletableFuture<Answer> get(Exchange exchange) {
+    Fields query = exchange.query();
+    var get =
+        new Request.Get(
+            key(exchange),
+            0,
+            query.has("wait")
+                ? Math.min(query.durationMillis("wait"), ApiLimits.MAX_WAIT_MILLIS)
+                : 0,
+            query.has("while") ? query.choice("while", Status.class) : Status.RUNNING,
+            query.has("after") ? query.integer("after", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
+    if (get.waitMillis() == 0) {
+      return ask(exchange, get);
+    }
+    return exchange
+        .park(exchange.coordinator().ask(get))
+        .thenApply(
+            reply -> {
+              exchange.readmit();
+              return show(reply);
+            });
+  }
+
+  public static CompletableFuture<Answer> timeline(Exchange exchange) {
+    return exchange
+        .coordinator()
+        .ask(Request.Get.now(key(exchange)))
+        .thenApply(reply -> Answer.ok(Timeline.of(Replies.found(reply))));
+  }
+
+  public static CompletableFuture<Answer> cancel(Exchange exchange) {
+    return ask(exchange, new Request.Cancel(key(exchange), exchange.token().name()));
+  }
+
+  public static CompletableFuture<Answer> resolve(Exchange exchange) {
+    Fields body = exchange.body().only("step", "attempt", "outcome", "output", "force");
+    return ask(exchange, Settlement.read(body).of(key(exchange), body, exchange.token().name()));
+  }
+
+  public static CompletableFuture<Answer> decide(Exchange exchange, boolean approved) {
+    Fields body = exchange.body().only("step", "comment");
+    return ask(
+        exchange,
+        new Request.Decide(
+            key(exchange),
+            body.text("step", Names.STEP_ID),
+            approved,
+            body.comment("comment"),
+            exchange.token().name()));
+  }
+
+  public static CompletableFuture<Answer> resume(Exchange exchange) {
+    return ask(exchange, new Request.Resume(key(exchange), exchange.token().name()));
+  }
+
+  static WorkflowKey key(Exchange exchange) {
+    return new WorkflowKey(exchange.namespace(), exchange.path("id"));
+  }
+
+  private static CompletableFuture<Answer> ask(Exchange exchange, Request request) {
+    return exchange.coordinator().ask(request).thenApply(Workflows::show);
+  }
+
+  private static Answer show(Reply reply) {
+    Reply.Found found = Replies.found(reply);
+    return Answer.put(found.created(), WorkflowView.of(found));
+  }
+}
