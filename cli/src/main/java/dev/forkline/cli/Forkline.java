@@ -1,5 +1,20 @@
 package dev.forkline.cli;
 
+import dev.forkline.bench.BenchCommand;
+import dev.forkline.bench.DemoCommand;
+import dev.forkline.cli.access.AuditCommand;
+import dev.forkline.cli.access.NamespacesCommand;
+import dev.forkline.cli.access.TokenCommand;
+import dev.forkline.cli.cluster.MembersCommand;
+import dev.forkline.cli.cluster.RecoverCommand;
+import dev.forkline.cli.cluster.StatusCommand;
+import dev.forkline.cli.control.GuessingCommand;
+import dev.forkline.cli.control.HoldCommand;
+import dev.forkline.cli.control.ReleaseCommand;
+import dev.forkline.cli.control.StatisticsCommand;
+import dev.forkline.cli.definition.ApplyCommand;
+import dev.forkline.cli.definition.McpToolsCommand;
+import dev.forkline.cli.definition.ValidateCommand;
 import dev.forkline.cli.local.DownCommand;
 import dev.forkline.cli.local.UpCommand;
 import dev.forkline.cli.node.CertsCommand;
@@ -7,6 +22,14 @@ import dev.forkline.cli.node.InitCommand;
 import dev.forkline.cli.node.NodeCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.cli.workflow.ApproveCommand;
+import dev.forkline.cli.workflow.CancelCommand;
+import dev.forkline.cli.workflow.GetCommand;
+import dev.forkline.cli.workflow.ListCommand;
+import dev.forkline.cli.workflow.ResolveCommand;
+import dev.forkline.cli.workflow.ResumeCommand;
+import dev.forkline.cli.workflow.RunCommand;
+import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.runbook.Durations;
 import java.io.IOException;
@@ -19,10 +42,11 @@ import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /**
@@ -46,18 +70,34 @@ import picocli.CommandLine.UnmatchedArgumentException;
 public final class Forkline {
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           UpCommand.class,
           DownCommand.class,
+          ValidateCommand.class,
+          ApplyCommand.class,
+          McpToolsCommand.class,
+          RunCommand.class,
+          GetCommand.class,
+          WatchCommand.class,
+          ListCommand.class,
+          ApproveCommand.class,
+          ResolveCommand.class,
+          ResumeCommand.class,
+          CancelCommand.class,
+          StatusCommand.class,
+          StatisticsCommand.class,
+          HoldCommand.class,
+          ReleaseCommand.class,
+          GuessingCommand.class,
+          NamespacesCommand.class,
+          TokenCommand.class,
+          AuditCommand.class,
           CertsCommand.class,
           InitCommand.class,
-          NodeCommand.class);
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean help;
+          NodeCommand.class,
+          MembersCommand.class,
+          RecoverCommand.class,
+          BenchCommand.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
@@ -77,8 +117,15 @@ public final class Forkline {
       root.addSubcommand(type);
     }
     if (named.isEmpty()) {
-      root.addSubcommand("completion", new AutoComplete.GenerateCompletion());
+      var completion = new CommandLine(new AutoComplete.GenerateCompletion());
+      completion
+          .getCommandSpec()
+          .name("completion")
+          .usageMessage()
+          .description("Print completion for bash and zsh: source <(forkline completion)");
+      root.addSubcommand(completion);
     }
+    offerHelp(root);
     return root.setExpandAtFiles(false) // An input such as @oncall is text, not a file to read.
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpAutoWidth(false)
@@ -86,6 +133,19 @@ public final class Forkline {
         .registerConverter(Duration.class, text -> Duration.ofMillis(Durations.parseMillis(text)))
         .setParameterExceptionHandler(Forkline::misused)
         .setExecutionExceptionHandler(Forkline::failed);
+  }
+
+  private static void offerHelp(CommandLine command) {
+    CommandSpec spec = command.getCommandSpec();
+    if (spec.findOption("--help") == null) {
+      spec.addOption(
+          OptionSpec.builder("-h", "--help")
+              .usageHelp(true)
+              .order(99)
+              .description("Show this help.")
+              .build());
+    }
+    command.getSubcommands().values().forEach(Forkline::offerHelp);
   }
 
   private static String name(Class<?> command) {

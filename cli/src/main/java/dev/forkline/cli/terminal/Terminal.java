@@ -1,14 +1,21 @@
 package dev.forkline.cli.terminal;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command's output, as a mixin. A tool's reply cannot move the cursor or forge a line in it. */
+@Command
 public final class Terminal {
   /** Control characters, line breaks, and the marks that reorder text. */
   private static final Pattern UNSAFE =
@@ -43,6 +50,28 @@ public final class Terminal {
   /** A value on one line. */
   public void json(JsonNode value) {
     line(value.toString());
+  }
+
+  /** A list of objects, with a column for each of these fields. */
+  public void table(JsonNode list, String... fields) {
+    var rows = new ArrayList<List<String>>();
+    rows.add(Stream.of(fields).map(field -> field.toUpperCase(Locale.ROOT)).toList());
+    for (JsonNode item : list) {
+      rows.add(Stream.of(fields).map(field -> cell(item.path(field))).toList());
+    }
+    table(rows);
+  }
+
+  /** Refuses a command line that the options' own rules could not. */
+  public ParameterException misuse(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
+
+  private static String cell(JsonNode value) {
+    if (value.isArray()) {
+      return value.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+    }
+    return value.isMissingNode() || value.isNull() ? "-" : value.asText();
   }
 
   /** Rows in columns as wide as their widest cell. */

@@ -1,0 +1,68 @@
+package dev.forkline.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.remote.ClientCommand;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Request;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "members",
+    description = {
+      "Remove a coordinator, or let it back in.",
+      "A new coordinator or worker needs no command: it joins when it starts."
+    },
+    subcommands = {MembersCommand.Add.class, MembersCommand.Remove.class})
+public final class MembersCommand {
+  private MembersCommand() {}
+
+  @Command(name = "add", description = "Let a coordinator that was removed join again.")
+  static final class Add extends ClientCommand {
+    @Parameters(paramLabel = "NODE", description = "The coordinator's id.")
+    String node;
+
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      return show(
+          cluster.send(Request.to("cluster", "coordinators", node).put(object())),
+          () -> terminal.line(node + " may join, and gets replicas once it runs."));
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Move every replica off a coordinator, alive or dead, and wait until it has none.")
+  static final class Remove extends ClientCommand {
+    @Parameters(paramLabel = "NODE", description = "The coordinator's id.")
+    String node;
+
+    @Option(
+        names = {"-d", "--detach"},
+        description = "Do not wait.")
+    boolean detach;
+
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      JsonNode status = cluster.send(Request.to("cluster", "coordinators", node).delete());
+      terminal.note("Moving replicas off " + node + ". Keep it running until `status` drops it.");
+      if (detach) {
+        return show(status, () -> {});
+      }
+      while (mayHoldReplicas(status)) {
+        Thread.sleep(Duration.ofMillis(500));
+        status = cluster.send(Request.to("cluster"));
+      }
+      return show(status, () -> terminal.line(node + " has left, and can be stopped."));
+    }
+
+    /** A node that knows no shards yet lists no coordinators either, which proves nothing. */
+    private boolean mayHoldReplicas(JsonNode status) {
+      return status.path("shards").isEmpty()
+          || status.path("coordinators").findValuesAsText("id").contains(node);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.forkline.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.remote.ClientCommand;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Request;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    description = {
+      "Let shards that wait for a lost replica go on without it.",
+      "Whatever only that replica held is lost, so a write could be repeated. If the missing node can be started, start it instead."
+    })
+public final class RecoverCommand extends ClientCommand {
+  @Option(names = "--accept-loss", required = true, description = "Say that you accept this.")
+  boolean acceptLoss;
+
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    JsonNode result =
+        cluster.send(
+            Request.to("cluster", "go-on")
+                .post(object().put("accept_loss", acceptLoss))
+                .heldFor(Duration.ofMinutes(1)));
+    JsonNode groups = result.path("groups");
+    return show(
+        result,
+        () -> {
+          groups.forEachEntry(
+              (group, outcome) -> terminal.line("Group " + group + ": " + outcome.asText()));
+          if (groups.isEmpty()) {
+            terminal.line("No shard was waiting.");
+          }
+        });
+  }
+}

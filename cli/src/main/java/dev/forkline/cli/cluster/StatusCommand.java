@@ -1,0 +1,118 @@
+package dev.forkline.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.cli.remote.ClientCommand;
+import dev.forkline.cli.terminal.Exit;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Request;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = {
+      "Show the cluster's nodes and shards, and what any of them waits for.",
+      "It exits 5 unless every coordinator is ready, every shard has a leader, and a worker is up."
+    })
+public final class StatusCommand extends ClientCommand {
+  @Option(names = "--shards", description = "List every shard, not only those in trouble.")
+  boolean everyShard;
+
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    JsonNode status = cluster.send(Request.to("cluster"));
+    show(status, () -> describe(status));
+    JsonNode shards = status.path("shards");
+    boolean healthy =
+        !shards.isEmpty()
+            && shards.valueStream().allMatch(shard -> shard.hasNonNull("leader"))
+            && status
+                .path("coordinators")
+                .valueStream()
+                .allMatch(node -> node.path("state").asText().equals("ready"))
+            && !status.path("workers").isEmpty();
+    return healthy ? Exit.OK : Exit.UNAVAILABLE;
+  }
+
+  private void describe(JsonNode status) {
+    JsonNode shards = status.path("shards");
+    JsonNode workers = status.path("workers");
+    terminal.line(
+        "Cluster %s: %d of %d shards have a leader, %d workers, %d live workflows, %d open calls."
+            .formatted(
+                status.path("cluster_id").asText("(not joined yet)"),
+                shards.valueStream().filter(shard -> shard.hasNonNull("leader")).count(),
+                shards.size(),
+                workers.size(),
+                sum(shards, "live_workflows"),
+                sum(workers, "open_calls")));
+    terminal.line("");
+    ArrayNode coordinators = object().arrayNode();
+    status.path("coordinators").forEach(node -> coordinators.add(row((ObjectNode) node)));
+    terminal.table(
+        coordinators,
+        "id",
+        "zone",
+        "address",
+        "state",
+        "replicas",
+        "leads",
+        "heap",
+        "store",
+        "disk_free",
+        "note");
+    ArrayNode groups = object().arrayNode();
+    if (status.path("metadata") instanceof ObjectNode metadata && isListed(metadata)) {
+      groups.add(metadata.deepCopy().put("group", "metadata"));
+    }
+    shards.valueStream().filter(this::isListed).forEach(groups::add);
+    if (!groups.isEmpty()) {
+      terminal.line("");
+      terminal.table(
+          groups,
+          "group",
+          "leader",
+          "term",
+          "replicas",
+          "lag",
+          "moving",
+          "live_workflows",
+          "waiting_for");
+    }
+  }
+
+  private boolean isListed(JsonNode group) {
+    return everyShard
+        || !group.hasNonNull("leader")
+        || group.hasNonNull("waiting_for")
+        || group.path("moving").asBoolean();
+  }
+
+  private static ObjectNode row(ObjectNode node) {
+    String note =
+        Stream.of(
+                node.path("leaving").asBoolean() ? "leaving" : "",
+                node.path("waiting_for").asText(""),
+                node.path("refusing").asText(""))
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("; "));
+    return node.deepCopy()
+        .put("heap", size(node.path("heap_used_bytes")))
+        .put("store", size(node.path("store_bytes")))
+        .put("disk_free", size(node.path("disk_free_bytes")))
+        .put("note", note);
+  }
+
+  private static String size(JsonNode bytes) {
+    long mib = bytes.asLong() >> 20;
+    return bytes.isMissingNode() ? "-" : mib < 10_000 ? mib + " MiB" : (mib >> 10) + " GiB";
+  }
+
+  private static long sum(JsonNode list, String field) {
+    return list.valueStream().mapToLong(item -> item.path(field).asLong()).sum();
+  }
+}

@@ -1,0 +1,42 @@
+package dev.forkline.cli.control;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.remote.NamespaceCommand;
+import dev.forkline.client.Cluster;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "stats",
+    description = "Show what guessing saves and costs, and why it is held back.")
+public final class StatisticsCommand extends NamespaceCommand {
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    JsonNode sums = cluster.send(route("statistics"));
+    return show(
+        sums,
+        () -> {
+          terminal.line("Runbooks");
+          terminal.table(
+              sums.path("runbooks"),
+              "name",
+              "completed",
+              "failed",
+              "wait_ms",
+              "serial_ms",
+              "calls",
+              "guessed_calls",
+              "wasted_calls");
+          terminal.line("");
+          terminal.line("Tools");
+          terminal.table(
+              sums.path("tools"),
+              "name",
+              "calls",
+              "guessed_calls",
+              "wasted_calls",
+              "open_calls",
+              "queued_calls",
+              "throttled");
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package dev.forkline.cli.workflow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Workflows;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "approve", description = "Approve, or refuse, the step that waits for a person.")
+public final class ApproveCommand extends WorkflowCommand {
+  @Parameters(paramLabel = "ID", description = "The workflow.")
+  String id;
+
+  @Option(names = "--step", paramLabel = "STEP", description = "Only if this step is waiting.")
+  @Nullable String step;
+
+  @Option(names = "--refuse", description = "Refuse it, which fails the step.")
+  boolean refuse;
+
+  @Option(
+      names = {"-m", "--comment"},
+      paramLabel = "TEXT",
+      description = "Recorded with the decision.")
+  String comment = "";
+
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    Workflows workflows = cluster.workflows(namespace);
+    return showState(
+        workflows.decide(id, step != null ? step : waitingStep(workflows), !refuse, comment));
+  }
+
+  private String waitingStep(Workflows workflows) throws InterruptedException {
+    JsonNode waiting = workflows.get(id).path("waiting");
+    if (!waiting.path("for").asText().equals("approval")) {
+      throw new IllegalArgumentException(id + " is not waiting for approval.");
+    }
+    return waiting.path("step").asText();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.forkline.cli.workflow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.cli.remote.NamespaceCommand;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Request;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "List workflows: those that need a person, then the newest.")
+public final class ListCommand extends NamespaceCommand {
+  private static final int MAX_PAGE = 1000;
+
+  @Option(
+      names = "--status",
+      paramLabel = "STATUS",
+      description = "running, waiting, in_doubt, completed, failed or cancelled.")
+  @Nullable String status;
+
+  @Mixin Filter filter;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int limit = 50;
+
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    Request query = route("workflows").with("status", status);
+    for (var field : filter.fields().entrySet()) {
+      query = query.with(field.getKey(), field.getValue());
+    }
+    ObjectNode all = object();
+    ArrayNode rows = all.putArray("workflows");
+    String next = null;
+    do {
+      JsonNode page =
+          cluster.send(
+              query.with("limit", Math.min(limit - rows.size(), MAX_PAGE)).with("cursor", next));
+      page.path("workflows").forEach(rows::add);
+      next = page.path("next").textValue();
+    } while (next != null && rows.size() < limit);
+    if (next != null) {
+      terminal.note("There are more. Raise --limit, or filter.");
+    }
+    if (!json) {
+      rows.forEach(
+          row -> ((ObjectNode) row).put("note", WorkflowView.shorten(WorkflowView.waitsFor(row))));
+    }
+    return showList(all, "workflows", "id", "runbook", "status", "started_at", "note");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.forkline.cli.workflow;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.cli.remote.Inputs;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.Workflows;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "resolve",
+    description = {
+      "Say whether a write in doubt took effect.",
+      "Look at the tool first: a wrong answer loses the write, or repeats it."
+    })
+public final class ResolveCommand extends WorkflowCommand {
+  @Parameters(arity = "0..1", paramLabel = "ID", description = "The workflow.")
+  @Nullable String id;
+
+  @Option(names = "--applied", description = "It took effect. Commit it.")
+  boolean applied;
+
+  @Option(
+      names = "--output",
+      paramLabel = "JSON",
+      description = "With --applied: the tool's reply. Default: null.")
+  @Nullable String output;
+
+  @Option(names = "--not-applied", description = "It took no effect. Send it again.")
+  boolean notApplied;
+
+  @Option(
+      names = "--force",
+      description = "With --not-applied: even if its worker might still send it.")
+  boolean force;
+
+  @Option(names = "--step", paramLabel = "STEP", description = "Only if this step is in doubt.")
+  @Nullable String step;
+
+  @Option(names = "--attempt", paramLabel = "N", description = "Only if this attempt is in doubt.")
+  @Nullable Integer attempt;
+
+  @Mixin Bulk bulk;
+
+  @Override
+  protected int run(Cluster cluster) throws InterruptedException {
+    bulk.check(id, terminal);
+    if (applied == notApplied || (applied ? force : output != null)) {
+      throw terminal.misuse("Give either --applied [--output JSON] or --not-applied [--force].");
+    }
+    JsonNode reply = Inputs.json("--output", requireNonNullElse(output, "null"));
+    return id == null
+        ? resolveAll(cluster, reply)
+        : resolve(cluster.workflows(namespace), id, reply);
+  }
+
+  private int resolve(Workflows workflows, String workflow, JsonNode reply)
+      throws InterruptedException {
+    JsonNode doubt = workflows.get(workflow).path("in_doubt");
+    if (doubt.isMissingNode()) {
+      throw new IllegalArgumentException(workflow + " has no write in doubt.");
+    }
+    String which = requireNonNullElse(step, doubt.path("step").asText());
+    int number = requireNonNullElse(attempt, doubt.path("attempt").asInt());
+    return showState(
+        applied
+            ? workflows.resolveApplied(workflow, which, number, reply)
+            : workflows.resolveNotApplied(workflow, which, number, force));
+  }
+
+  private int resolveAll(Cluster cluster, JsonNode reply) throws InterruptedException {
+    if (attempt != null) {
+      throw terminal.misuse("--attempt is for one workflow.");
+    }
+    ObjectNode selection = step == null ? object() : object().put("step", step);
+    ObjectNode verdict =
+        applied
+            ? object().put("outcome", "applied").set("output", reply)
+            : object().put("outcome", "not_applied").put("force", force);
+    return bulk.report(
+        bulk.send(cluster, route("bulk", "resolve"), selection, verdict),
+        json,
+        "resolved",
+        terminal);
+  }
+}

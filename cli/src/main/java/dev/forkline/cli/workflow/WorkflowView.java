@@ -1,0 +1,149 @@
+package dev.forkline.cli.workflow;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.terminal.Exit;
+import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.client.Workflows;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Locale;
+
+/** Shows a workflow to a person. Given later states of it, it adds only what is new. */
+final class WorkflowView {
+  private static final int DETAIL_CHARS = 100;
+
+  private final Terminal terminal;
+  private int stepsShown = -1;
+  private String statusShown = "";
+
+  WorkflowView(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  static boolean needsPerson(JsonNode state) {
+    return state.has("in_doubt")
+        || !state.path("waiting").path("for").asText("timer").equals("timer");
+  }
+
+  /** A dry run that stopped at a write has done what was asked. */
+  static int exitCode(JsonNode state) {
+    if (!Workflows.hasEnded(state)) {
+      return needsPerson(state) ? Exit.NEEDS_PERSON : Exit.OK;
+    }
+    boolean good = state.path("status").asText().equals("completed") || state.has("would_write");
+    return good ? Exit.OK : Exit.WORKFLOW_FAILED;
+  }
+
+  /** What a workflow waits for, in a few words; empty if for nothing. */
+  static String waitsFor(JsonNode state) {
+    JsonNode doubt = state.path("in_doubt");
+    if (doubt.isObject()) {
+      return "attempt %s of %s is in doubt: %s"
+          .formatted(text(doubt, "attempt"), text(doubt, "step"), text(doubt, "reason"));
+    }
+    JsonNode waiting = state.path("waiting");
+    String step = text(waiting, "step");
+    return switch (text(waiting, "for")) {
+      case "approval" -> step + " needs approval: " + text(waiting, "message");
+      case "timer" -> step + " waits until " + text(waiting, "until");
+      case "hold" -> step + " is held, before a write to " + text(waiting, "tool");
+      default -> "";
+    };
+  }
+
+  static String shorten(String text) {
+    return text.codePointCount(0, text.length()) <= DETAIL_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, DETAIL_CHARS)) + "...";
+  }
+
+  void show(JsonNode state) {
+    if (stepsShown < 0) {
+      terminal.line(
+          "%s (%s), started %s by %s"
+              .formatted(
+                  text(state, "id"),
+                  text(state, "runbook"),
+                  text(state, "started_at"),
+                  text(state, "started_by")));
+      stepsShown = 0;
+    }
+    for (JsonNode steps = state.path("steps"); stepsShown < steps.size(); stepsShown++) {
+      showStep(steps.path(stepsShown));
+    }
+    String status = status(state);
+    if (!status.equals(statusShown)) {
+      statusShown = status;
+      terminal.line(status);
+      advise(state);
+    }
+  }
+
+  private void showStep(JsonNode step) {
+    String detail =
+        step.has("error")
+            ? text(step, "error")
+            : step.has("output") ? shorten(step.path("output").toString()) : "";
+    String sharing = step.has("shared_from") ? " (sent by " + text(step, "shared_from") + ")" : "";
+    String resolving =
+        step.has("resolved") ? " (resolved by " + text(step.path("resolved"), "by") + ")" : "";
+    terminal.line(
+        "  %-9s  %-16s  %s%s%s"
+            .formatted(text(step, "status"), text(step, "id"), detail, sharing, resolving)
+            .stripTrailing());
+  }
+
+  private static String status(JsonNode state) {
+    String status = text(state, "status");
+    if (state.has("would_write")) {
+      return "The dry run stopped before this write: " + state.path("would_write");
+    }
+    if (!Workflows.hasEnded(state)) {
+      String reason = waitsFor(state);
+      return status
+          + (state.has("cancelled") ? ", and being cancelled" : "")
+          + (reason.isEmpty() ? "" : ": " + reason);
+    }
+    long millis =
+        Duration.between(
+                Instant.parse(text(state, "started_at")), Instant.parse(text(state, "ended_at")))
+            .toMillis();
+    String result =
+        state.hasNonNull("output") ? state.path("output").toString() : text(state, "error");
+    return String.format(
+        Locale.ROOT,
+        "%s after %.2f s%s",
+        status,
+        millis / 1e3,
+        result.isEmpty() ? "" : ": " + result);
+  }
+
+  private void advise(JsonNode state) {
+    String id = text(state, "id");
+    JsonNode doubt = state.path("in_doubt");
+    if (doubt.isObject()) {
+      String resolve =
+          "forkline resolve %s --step %s --attempt %s"
+              .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
+      terminal.line("Look at the tool to see whether the write took effect. Then one of:");
+      terminal.line("  " + resolve + " --applied [--output JSON]");
+      terminal.line("  " + resolve + " --not-applied");
+      if (!doubt.path("sender_stopped").asBoolean()) {
+        terminal.line("Its worker might still send it.");
+      }
+    }
+    JsonNode waiting = state.path("waiting");
+    switch (text(waiting, "for")) {
+      case "approval" ->
+          terminal.line(
+              "  forkline approve %s --step %s [--refuse]".formatted(id, text(waiting, "step")));
+      case "hold" ->
+          terminal.line("  `forkline hold` lists the holds, and `forkline release` lifts one.");
+      default -> {}
+    }
+  }
+
+  private static String text(JsonNode object, String field) {
+    return object.path(field).asText("");
+  }
+}
