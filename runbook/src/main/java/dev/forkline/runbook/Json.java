@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.Usage;
 import java.io.ByteArrayOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -32,7 +34,7 @@ public final class Json {
   private int hash;
   private @Nullable String digest;
 
-  Json(byte[] text) {
+  private Json(byte[] text) {
     this.text = text;
   }
 
@@ -85,7 +87,7 @@ public final class Json {
 
   /** A new tree, which the caller owns. */
   public JsonNode tree() {
-    return JsonText.tree(text);
+    return Usage.whole().read(text);
   }
 
   /** Whether both are one JSON value, whatever their keys' order. Here 1 and 1.0 are the same. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
+import dev.forkline.runbook.json.JsonText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 

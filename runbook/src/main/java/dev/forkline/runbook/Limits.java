@@ -28,6 +28,12 @@ public final class Limits {
   public static final int MAX_SHARED_KEY_CHARS = 4 * KIB;
   public static final int MAX_MESSAGE_CHARS = 64 * KIB;
 
+  /** A body that a tool's template makes. */
+  public static final int MAX_REQUEST_BODY_BYTES = 8 * MIB;
+
+  /** Mistakes reported at once. */
+  public static final int MAX_PROBLEMS = 500;
+
   /** A request's path and query together, and each of its headers. */
   public static final int MAX_REQUEST_LINE_CHARS = 64 * KIB;
 
@@ -35,7 +41,7 @@ public final class Limits {
   public static final int MAX_EXPRESSION_DEPTH = 100;
 
   /** Turns of all the loops ({@code map}, {@code filter}, ...) in one evaluation. */
-  public static final int MAX_EXPRESSION_ITERATIONS = 1_000_000;
+  public static final int MAX_EXPRESSION_ITERATIONS = 100_000;
 
   /** Characters and elements that the functions of one evaluation may read and make. */
   public static final long MAX_EXPRESSION_COST = 64L * MIB;

@@ -1,9 +1,47 @@
 package dev.forkline.runbook;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A write that tells someone that a workflow has failed or is in doubt. */
-public interface Notice {
-  String tool();
+public final class Notice {
+  private final Outline outline;
+  private final String tool;
+  private final Template args;
+
+  private Notice(Field field, Outline outline) {
+    this.outline = outline;
+    Field name = field.required("tool", "Name the write tool that sends the notice.");
+    tool = outline.tool(name);
+    ToolEffect effect = outline.effectOf(tool);
+    if (effect != null && effect != ToolEffect.WRITE) {
+      name.reject(
+          "a notice is a write, but " + Wording.quote(tool) + " is a read.", "Name a write tool.");
+    }
+    args =
+        outline
+            .reader(outline.ids().size(), new BitSet(), Variable.FAILURE)
+            .object(field.get("args"));
+  }
+
+  static @Nullable Notice read(Field field, Outline outline) {
+    return field.object(List.of("tool", "args")) ? new Notice(field, outline) : null;
+  }
+
+  public String tool() {
+    return tool;
+  }
 
   /** Its arguments, given the step at fault. Steps that were not reached read as null. */
-  Evaluated args(Scope scope, String step, String reason);
+  public Evaluated args(Scope scope, String step, String reason) {
+    JsonNode failure =
+        JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
+    var bindings = new ScopeBindings(scope, outline, outline.ids().size(), true, failure);
+    return Rendering.attempt(() -> Rendering.args(args, bindings));
+  }
 }

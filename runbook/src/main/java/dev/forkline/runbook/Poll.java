@@ -1,13 +1,50 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.Usage;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** Says to repeat a read until its output meets a condition. */
-public interface Poll {
+public final class Poll {
+  private static final Json TRUE = Json.parse("true");
+  private static final Json FALSE = Json.parse("false");
+
+  private final Outline outline;
+  private final int step;
+  private final long everyMillis;
+  private final long forMillis;
+  private final @Nullable Expression until;
+  private final Usage usage;
+
+  Poll(Field field, int step, Outline outline, BitSet reads) {
+    this.outline = outline;
+    this.step = step;
+    everyMillis = field.get("every").positiveMillis(10_000);
+    forMillis = field.get("for").positiveMillis(300_000);
+    TemplateReader reader = outline.reader(step, reads, Variable.OUTPUT);
+    until = reader.expression(field.get("until"));
+    usage = Objects.requireNonNullElse(reader.usage(Variable.OUTPUT), Usage.kind());
+  }
+
   /** The pause between one reply and the next call. */
-  long everyMillis();
+  public long everyMillis() {
+    return everyMillis;
+  }
 
   /** How long to go on before the step fails. */
-  long forMillis();
+  public long forMillis() {
+    return forMillis;
+  }
 
   /** Whether this output ends the polling: {@code true} or {@code false}. */
-  Evaluated done(Scope scope, Json output);
+  public Evaluated done(Scope scope, Json output) {
+    Bindings bindings = new ScopeBindings(scope, outline, step).with(usage.read(output.bytes()));
+    return Rendering.attempt(() -> Rendering.truth(requireNonNull(until), bindings) ? TRUE : FALSE);
+  }
 }

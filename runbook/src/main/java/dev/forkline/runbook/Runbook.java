@@ -1,33 +1,166 @@
 package dev.forkline.runbook;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Template;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An ordered list of steps. */
-@SuppressWarnings("DoNotCallSuggester") // Signatures only, until the next commit.
-public interface Runbook {
-  static Runbook of(Json source) {
-    throw new UnsupportedOperationException("the compiler comes next");
+/** One version of a runbook: an ordered list of steps. Two are equal when their sources are. */
+public final class Runbook {
+  private static final List<String> FIELDS =
+      List.of(
+          "kind",
+          "name",
+          "description",
+          "inputs",
+          "deadline",
+          "steps",
+          "output",
+          "on_failure",
+          "on_doubt");
+  private static final SourceCache<Runbook> CACHE = new SourceCache<>(Runbook::compile);
+
+  private final Json source;
+  private final String name;
+  private final Inputs inputs;
+  private final long deadlineMillis;
+  private final Outline outline;
+  private final List<Step> steps;
+  private final Template output;
+  private final @Nullable Notice onFailure;
+  private final @Nullable Notice onDoubt;
+
+  private Runbook(Json source, Field runbook, Catalog catalog) {
+    this.source = source;
+    runbook.object(FIELDS);
+    runbook.get("kind").oneOf(List.of("runbook"));
+    runbook.get("description").text();
+    name =
+        Objects.toString(
+            runbook.required("name", "Give the runbook a name.").matching(Names.NAME), "");
+    inputs = new Inputs(runbook.get("inputs"));
+    deadlineMillis = runbook.get("deadline").positiveMillis(0);
+
+    List<Field> fields = stepFields(runbook.required("steps", "List what the runbook does."));
+    outline = new Outline(fields, inputs, catalog);
+    var read = new ArrayList<Step>();
+    for (Field field : fields) {
+      read.add(new StepReader(field, read.size(), outline).read());
+    }
+    steps = List.copyOf(read);
+    output = outline.reader(steps.size(), new BitSet()).value(runbook.get("output"));
+    onFailure = Notice.read(runbook.get("on_failure"), outline);
+    onDoubt = Notice.read(runbook.get("on_doubt"), outline);
   }
 
-  Json source();
+  private static List<Field> stepFields(Field steps) {
+    int count = steps.node().size();
+    if (steps.node().isArray() && (count == 0 || count > Limits.MAX_STEPS)) {
+      steps.reject(
+          "a runbook has 1 to " + Limits.MAX_STEPS + " steps, but this one has " + count + ".",
+          count == 0 ? "Add one." : "Split it, or use for_each.");
+      return List.of();
+    }
+    return steps.items();
+  }
 
-  String digest();
+  /**
+   * The runbook that a source defines. Cached.
+   *
+   * @throws IllegalArgumentException if it has a mistake
+   */
+  public static Runbook of(Json source) {
+    return CACHE.get(source);
+  }
 
-  String name();
+  private static Runbook compile(Json source) {
+    var mistakes = new ArrayList<Mistake>();
+    var runbook =
+        new Runbook(source, Field.root(source.tree(), "a runbook", mistakes), Catalog.OPEN);
+    Mistake.requireNone(mistakes);
+    return runbook;
+  }
 
-  List<Step> steps();
+  /** Every mistake in a definition. */
+  public static List<Mistake> check(JsonNode definition, Catalog catalog) {
+    var mistakes = new ArrayList<Mistake>();
+    var _ = new Runbook(Json.NULL, Field.root(definition, "a runbook", mistakes), catalog);
+    return mistakes;
+  }
 
-  Set<String> tools();
+  public Json source() {
+    return source;
+  }
 
-  long deadlineMillis();
+  public String digest() {
+    return source.digest();
+  }
 
-  Json checkInput(Json input);
+  public String name() {
+    return name;
+  }
 
-  Evaluated output(Scope scope);
+  public List<Step> steps() {
+    return steps;
+  }
 
-  @Nullable Notice onFailure();
+  /** The tools that its steps and notices call, in order of their names. */
+  public Set<String> tools() {
+    return outline.toolsUsed();
+  }
 
-  @Nullable Notice onDoubt();
+  /** The inputs that it declares. If there are none, it takes any input. */
+  public Set<String> inputNames() {
+    return inputs.names();
+  }
+
+  /** 0 if it has none. */
+  public long deadlineMillis() {
+    return deadlineMillis;
+  }
+
+  /**
+   * The input with its defaults filled in.
+   *
+   * @throws InvalidInputException if it does not fit the declared inputs, or is too large
+   */
+  public Json checkInput(Json input) {
+    return inputs.apply(input);
+  }
+
+  /**
+   * The workflow's output, once every step has one. It is JSON's null if the runbook gives none.
+   */
+  public Evaluated output(Scope scope) {
+    var bindings = new ScopeBindings(scope, outline, steps.size());
+    return Rendering.attempt(
+        () -> Rendering.json("output", output.render(bindings), Limits.MAX_OUTPUT_BYTES));
+  }
+
+  public @Nullable Notice onFailure() {
+    return onFailure;
+  }
+
+  public @Nullable Notice onDoubt() {
+    return onDoubt;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Runbook runbook && source.equals(runbook.source);
+  }
+
+  @Override
+  public int hashCode() {
+    return source.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "runbook " + name;
+  }
 }

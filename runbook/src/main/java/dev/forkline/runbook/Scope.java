@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.runbook.json.TimeNode;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class Scope {
         JsonNodeFactory.instance
             .objectNode()
             .put("id", workflowId)
-            .putPOJO("started_at", Instant.ofEpochMilli(startedAtMillis));
+            .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
     return new Scope(input.tree(), workflow, new @Nullable JsonNode[runbook.steps().size()]);
   }
 

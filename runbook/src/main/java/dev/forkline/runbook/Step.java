@@ -2,37 +2,156 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a runbook. */
-public interface Step {
-  int index();
+public final class Step {
+  private static final Demand SKIP = new Demand.Skip();
 
-  String id();
+  record Rules(
+      boolean continuesOnError,
+      boolean continuesOnDoubt,
+      long idempotencyWindowMillis,
+      @Nullable Poll poll) {}
+
+  private final int index;
+  private final Outline outline;
+  private final @Nullable Expression condition;
+  private final int[] conditionDependencies;
+  private final Action action;
+  private final int[] dependencies;
+  private final Rules rules;
+
+  /** Only a predictor wants these, so they are found on first use. */
+  private volatile @Nullable List<Use> uses;
+
+  Step(
+      int index,
+      Outline outline,
+      @Nullable Expression condition,
+      int[] conditionDependencies,
+      Action action,
+      int[] dependencies,
+      Rules rules) {
+    this.index = index;
+    this.outline = outline;
+    this.condition = condition;
+    this.conditionDependencies = conditionDependencies;
+    this.action = action;
+    this.dependencies = dependencies;
+    this.rules = rules;
+  }
+
+  public int index() {
+    return index;
+  }
+
+  public String id() {
+    return outline.ids().get(index);
+  }
 
   /** Null for a wait or an approval. */
-  @Nullable String tool();
+  public @Nullable String tool() {
+    return action instanceof Action.Call call ? call.tool() : null;
+  }
 
-  /** The earlier steps that any of its expressions read, in order. */
-  int[] dependencies();
+  /** Whether it waits for a person. If it has no tool and does not, it waits for a timer. */
+  public boolean isApproval() {
+    return action instanceof Action.Approval;
+  }
 
-  int[] conditionDependencies();
+  public boolean isForEach() {
+    return action instanceof Action.Call call && call.forEach() != null;
+  }
 
-  boolean continuesOnError();
+  /**
+   * The earlier steps that any of its expressions read, in order. The caller must not change it.
+   */
+  public int[] dependencies() {
+    return dependencies;
+  }
 
-  boolean continuesOnDoubt();
+  /** The earlier steps that its condition reads, in order. The caller must not change it. */
+  public int[] conditionDependencies() {
+    return conditionDependencies;
+  }
 
-  long idempotencyWindowMillis();
+  public boolean continuesOnError() {
+    return rules.continuesOnError();
+  }
 
-  @Nullable Poll poll();
+  public boolean continuesOnDoubt() {
+    return rules.continuesOnDoubt();
+  }
 
-  Demand evaluate(Scope scope);
+  /** 0 if it has no shared key. */
+  public long idempotencyWindowMillis() {
+    return rules.idempotencyWindowMillis();
+  }
 
-  @Nullable Boolean skipped(Scope scope);
+  public @Nullable Poll poll() {
+    return rules.poll();
+  }
 
-  JsonNode view(Json output);
+  /** What it asks for in this scope. Never throws. */
+  public Demand evaluate(Scope scope) {
+    var bindings = new ScopeBindings(scope, outline, index);
+    try {
+      return condition == null || Rendering.truth(condition, bindings)
+          ? action.demand(bindings)
+          : SKIP;
+    } catch (ExpressionException e) {
+      return new Demand.Invalid(e.getMessage());
+    }
+  }
 
-  /** The leaves of its output that anything later reads. Empty if nothing does. */
-  List<JsonPointer> usedPaths();
+  /** Whether its condition is false, or null if that cannot be evaluated. */
+  public @Nullable Boolean skipped(Scope scope) {
+    try {
+      return condition != null
+          && !Rendering.truth(condition, new ScopeBindings(scope, outline, index));
+    } catch (ExpressionException e) {
+      return null;
+    }
+  }
+
+  /**
+   * An output of this step, cut down to the parts that anything later reads. Every expression of
+   * the runbook gives the same on it as on the whole output, errors included.
+   */
+  public JsonNode view(Json output) {
+    Usage usage = usage();
+    return usage == null ? NullNode.getInstance() : usage.read(output.bytes());
+  }
+
+  /** What anything later reads of its output, or null if nothing does. */
+  public @Nullable Usage usage() {
+    return outline.usage(index);
+  }
+
+  /** What its condition, list and arguments ask of earlier steps. */
+  public List<Use> uses() {
+    List<Use> known = uses;
+    if (known == null) {
+      known = Use.all(outline, index, condition, action);
+      uses = known;
+    }
+    return known;
+  }
+
+  /** The leaves of {@link #usage}, as pointers into a view. */
+  public List<JsonPointer> usedPaths() {
+    Usage usage = usage();
+    return usage == null ? List.of() : usage.leaves();
+  }
+
+  @Override
+  public String toString() {
+    return "step " + id();
+  }
 }

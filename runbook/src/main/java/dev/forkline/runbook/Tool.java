@@ -1,63 +1,296 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A tool's definition. */
-@SuppressWarnings("DoNotCallSuggester") // Signatures only, until the next commit.
-public interface Tool {
-  static Tool of(Json source) {
-    throw new UnsupportedOperationException("the compiler comes next");
+/** One version of a tool's definition. Two are equal when their sources are. */
+public final class Tool {
+  private static final List<String> FIELDS =
+      List.of(
+          "kind",
+          "name",
+          "description",
+          "effect",
+          "url",
+          "fresh_for",
+          "timeout",
+          "retry_for",
+          "max_concurrency",
+          "max_rate",
+          "max_burst",
+          "max_rate_per",
+          "deduplicates",
+          "not_applied",
+          "affects",
+          "never_guess",
+          "method",
+          "path",
+          "query",
+          "headers",
+          "body",
+          "form",
+          "output",
+          "outcome",
+          "tls",
+          "mcp");
+  private static final Pattern OUTPUT_PATH =
+      Pattern.compile("(?:[^.\\[\\]]++|\\[\\d++])(?:\\.[^.\\[\\]]++|\\[\\d++])*+");
+  private static final int MAX_COUNT = 1_000_000_000;
+  private static final SourceCache<Tool> CACHE = new SourceCache<>(Tool::compile);
+
+  /** Names of secrets that hold PEM text: the CA to trust, and the client's certificate and key. */
+  public record Tls(@Nullable String ca, @Nullable String cert, @Nullable String key) {}
+
+  private final Json source;
+  private final String name;
+  private final ToolEffect effect;
+  private final long freshForMillis;
+  private final long timeoutMillis;
+  private final long retryForMillis;
+  private final long deduplicatesMillis;
+  private final Set<Integer> notApplied;
+  private final @Nullable Set<String> affects;
+  private final int maxConcurrency;
+  private final double maxRate;
+  private final int maxBurst;
+  private final @Nullable String maxRatePer;
+  private final Set<String> neverGuessArgs;
+  private final List<JsonPointer> neverGuessOutputs;
+  private final Endpoint endpoint;
+
+  private Tool(Json source, Field tool) {
+    this.source = source;
+    tool.object(FIELDS);
+    tool.get("kind").oneOf(List.of("tool"));
+    tool.get("description").text();
+    name =
+        Objects.toString(tool.required("name", "Give the tool a name.").matching(Names.NAME), "");
+    ToolEffect declared = readEffect(tool);
+    effect = declared == null ? ToolEffect.WRITE : declared;
+
+    freshForMillis = tool.get("fresh_for").millis(60_000);
+    timeoutMillis = tool.get("timeout").positiveMillis(30_000);
+    retryForMillis = tool.get("retry_for").millis(600_000);
+    deduplicatesMillis = tool.get("deduplicates").positiveMillis(0);
+    notApplied = readStatuses(tool.get("not_applied"));
+    affects =
+        tool.get("affects").present()
+            ? readSet(tool.get("affects"), each -> each.matching(Names.NAME))
+            : null;
+
+    maxConcurrency = tool.get("max_concurrency").integer(1, MAX_COUNT, 0);
+    maxRate = readRate(tool);
+    maxBurst =
+        tool.get("max_burst").integer(1, MAX_COUNT, maxRate == 0 ? 0 : (int) Math.max(1, maxRate));
+    maxRatePer = tool.get("max_rate_per").text();
+
+    Field neverGuess = tool.get("never_guess");
+    neverGuess.object(List.of("args", "output"));
+    neverGuessArgs = readSet(neverGuess.get("args"), Field::text);
+    neverGuessOutputs = readOutputPaths(neverGuess.get("output"));
+    endpoint = EndpointReader.read(tool, declared);
   }
 
-  /** Names of secrets that hold PEM text. */
-  record Tls(@Nullable String ca, @Nullable String cert, @Nullable String key) {}
+  /**
+   * The tool that a source defines. Cached.
+   *
+   * @throws IllegalArgumentException if {@link #check} would find a mistake
+   */
+  public static Tool of(Json source) {
+    return CACHE.get(source);
+  }
 
-  Json source();
+  private static Tool compile(Json source) {
+    var mistakes = new ArrayList<Mistake>();
+    var tool = new Tool(source, Field.root(source.tree(), "a tool", mistakes));
+    Mistake.requireNone(mistakes);
+    return tool;
+  }
 
-  String digest();
+  /** Every mistake in a definition. */
+  public static List<Mistake> check(JsonNode definition) {
+    var mistakes = new ArrayList<Mistake>();
+    var _ = new Tool(Json.NULL, Field.root(definition, "a tool", mistakes));
+    return mistakes;
+  }
 
-  String name();
+  private static @Nullable ToolEffect readEffect(Field tool) {
+    Field field =
+        tool.required(
+            "effect",
+            "Add effect: read if it is harmless with any arguments, or else live-read or write.");
+    ToolEffect effect =
+        ToolEffect.named(
+            field.oneOf(Stream.of(ToolEffect.values()).map(ToolEffect::word).toList()));
+    if (effect == ToolEffect.WRITE) {
+      tool.forbid("is for reads only", "fresh_for");
+    } else if (effect != null) {
+      tool.forbid("is for writes only", "deduplicates", "not_applied", "affects", "outcome");
+    }
+    return effect;
+  }
 
-  ToolEffect effect();
+  private static Set<Integer> readStatuses(Field field) {
+    return field.present()
+        ? field.items().stream().map(each -> each.integer(300, 599, 0)).collect(Collectors.toSet())
+        : Set.of(429);
+  }
 
-  URI url();
+  private static Set<String> readSet(Field field, Function<Field, @Nullable String> reader) {
+    var names = new TreeSet<String>();
+    field.items().forEach(item -> names.add(Objects.toString(reader.apply(item), "")));
+    return Collections.unmodifiableSet(names);
+  }
 
-  long freshForMillis();
+  private static double readRate(Field tool) {
+    Field field = tool.get("max_rate");
+    if (!field.present()) {
+      tool.forbid("means nothing without \"max_rate\"", "max_burst", "max_rate_per");
+    }
+    double rate = field.node().doubleValue();
+    return field.expect(
+            rate > 0 && rate <= MAX_COUNT,
+            "a number above 0",
+            "Write calls a second, such as 20 or 0.5.")
+        ? rate
+        : 0;
+  }
 
-  long timeoutMillis();
+  private static List<JsonPointer> readOutputPaths(Field field) {
+    if (field.node().isBoolean()) {
+      return field.node().booleanValue() ? List.of(JsonPointer.empty()) : List.of();
+    }
+    var paths = new ArrayList<JsonPointer>();
+    for (Field item : field.items()) {
+      String path = item.node().asText();
+      if (item.expect(
+          item.node().isTextual() && OUTPUT_PATH.matcher(path).matches(),
+          "a path",
+          "Write it like data.items[0].id.")) {
+        JsonPointer pointer = JsonPointer.empty();
+        for (String key : path.split("[.\\[\\]]+")) {
+          pointer = key.isEmpty() ? pointer : pointer.appendProperty(key);
+        }
+        paths.add(pointer);
+      }
+    }
+    return List.copyOf(paths);
+  }
 
-  long retryForMillis();
+  public Json source() {
+    return source;
+  }
 
-  long deduplicatesMillis();
+  public String digest() {
+    return source.digest();
+  }
 
-  boolean affects(String readTool);
+  public String name() {
+    return name;
+  }
 
-  boolean notApplied(int status);
+  public ToolEffect effect() {
+    return effect;
+  }
 
-  /** 0: not declared. */
-  int maxConcurrency();
+  public long freshForMillis() {
+    return freshForMillis;
+  }
 
-  /** Calls a second. 0: not declared. */
-  double maxRate();
+  public long timeoutMillis() {
+    return timeoutMillis;
+  }
 
-  /** A second's worth unless declared. 0: no rate is declared. */
-  int maxBurst();
+  public long retryForMillis() {
+    return retryForMillis;
+  }
 
-  /** An argument's name. */
-  @Nullable String maxRatePer();
+  /** How long it remembers an idempotency key, or 0 if it does not. */
+  public long deduplicatesMillis() {
+    return deduplicatesMillis;
+  }
+
+  /** Whether a call of this write can change what a read tool answers. */
+  public boolean affects(String readTool) {
+    return affects == null || affects.contains(readTool);
+  }
+
+  /** Whether this status means that nothing happened, and the call may be made again. */
+  public boolean notApplied(int status) {
+    return notApplied.contains(status);
+  }
+
+  /** 0 if it is not declared. */
+  public int maxConcurrency() {
+    return maxConcurrency;
+  }
+
+  /** Calls a second, or 0 if it is not declared. */
+  public double maxRate() {
+    return maxRate;
+  }
+
+  /** A second's worth unless it is declared, or 0 if there is no rate. */
+  public int maxBurst() {
+    return maxBurst;
+  }
+
+  /** The argument that has a token bucket for each of its values. */
+  public @Nullable String maxRatePer() {
+    return maxRatePer;
+  }
 
   /** Arguments whose values must never rest on a guess. */
-  Set<String> neverGuessArgs();
+  public Set<String> neverGuessArgs() {
+    return neverGuessArgs;
+  }
 
   /** Parts of the output that must never be guessed. The empty pointer is all of it. */
-  List<JsonPointer> neverGuessOutputs();
+  public List<JsonPointer> neverGuessOutputs() {
+    return neverGuessOutputs;
+  }
 
-  @Nullable Tls tls();
+  public Endpoint endpoint() {
+    return endpoint;
+  }
 
-  /** The tool's name on the MCP server at {@link #url}, if it is one. */
-  @Nullable String mcpTool();
+  public URI url() {
+    return endpoint.url();
+  }
+
+  public @Nullable Tls tls() {
+    return endpoint.tls();
+  }
+
+  /** Its name on the MCP server at {@link #url}, or null for a plain HTTP tool. */
+  public @Nullable String mcpTool() {
+    return endpoint.mcpTool();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Tool tool && source.equals(tool.source);
+  }
+
+  @Override
+  public int hashCode() {
+    return source.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return "tool " + name;
+  }
 }

@@ -1,5 +1,8 @@
 package dev.forkline.runbook;
 
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** What calling a tool does to the world, and so how early it may be called. */
 public enum ToolEffect {
   /** Harmless with any arguments, so it may be asked on a guess. */
@@ -13,6 +16,11 @@ public enum ToolEffect {
 
   ToolEffect(String word) {
     this.word = word;
+  }
+
+  /** The effect that a word names, or null. */
+  public static @Nullable ToolEffect named(@Nullable String word) {
+    return Stream.of(values()).filter(each -> each.word.equals(word)).findAny().orElse(null);
   }
 
   /** The effect as a tool's definition spells it. */

@@ -1,28 +1,72 @@
 package dev.forkline.runbook.file;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Catalog;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Mistake;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads tools, runbooks and inputs. */
-@SuppressWarnings("DoNotCallSuggester") // Signatures only, until the next commit.
 public final class Documents {
-  private Documents() {}
+  private static final String BODY = "body";
+
+  private final Catalog catalog;
+  private final Map<String, Draft> defined = new HashMap<>();
+  private final List<Document> documents = new ArrayList<>();
+  private final List<Problem> problems = new ArrayList<>();
+
+  private Documents(Catalog catalog) {
+    this.catalog = catalog;
+  }
 
   /**
    * Reads files, whose runbooks may use any tool that the files define or {@code knownTools} names.
    * With null for that, a tool that the files do not define is taken on trust.
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
-    throw new UnsupportedOperationException("the reader comes next");
+    List<Parsed> parsed = files.stream().map(Parsed::from).toList();
+    var reader = new Documents(catalog(parsed, knownTools));
+    for (Parsed file : parsed) {
+      List<Draft> drafts = drafts(file);
+      drafts.forEach(reader::check);
+      if (file.stop() != null) {
+        reader.problems.add(file.stop());
+      } else if (drafts.isEmpty()) {
+        reader.problems.add(
+            new Problem(
+                file.file(), 1, "", null, "the file is empty.", "Define a tool or a runbook."));
+      }
+    }
+    return reader.reading();
   }
 
   /** Reads a PUT's body: one document, whose kind and name may be left out. */
   public static Reading readBody(
       Document.Kind kind, String name, byte[] body, Map<String, ToolEffect> knownTools) {
-    throw new UnsupportedOperationException("the reader comes next");
+    var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true));
+    Draft draft = only(Parsed.from(new SourceFile(BODY, body), true), reader.problems);
+    if (draft != null) {
+      reader.takeFromPath(draft, "kind", kind.word());
+      reader.takeFromPath(draft, "name", name);
+      reader.check(draft);
+    }
+    return reader.problems.isEmpty()
+        ? reader.reading()
+        : new Reading(List.of(), reader.reading().problems());
   }
 
   /**
@@ -31,6 +75,127 @@ public final class Documents {
    * @throws InvalidFileException with every problem
    */
   public static Json readValue(SourceFile file) {
-    throw new UnsupportedOperationException("the reader comes next");
+    var problems = new ArrayList<Problem>();
+    Draft draft = only(Parsed.from(file), problems);
+    Json value = null;
+    if (draft != null) {
+      problems.addAll(draft.slips());
+      value = draft.source(Limits.MAX_FILE_BYTES, problems);
+    }
+    if (value == null || !problems.isEmpty()) {
+      throw new InvalidFileException(problems);
+    }
+    return value;
+  }
+
+  private static @Nullable Draft only(Parsed file, List<Problem> problems) {
+    List<Tree> trees = file.trees();
+    if (trees.size() > 1) {
+      // A closing --- starts one more document, which is empty.
+      trees = trees.stream().filter(tree -> !tree.root().isNull()).toList();
+    }
+    if (file.stop() != null) {
+      problems.add(file.stop());
+    } else if (trees.size() != 1) {
+      int line = trees.isEmpty() ? 1 : trees.get(1).line();
+      problems.add(
+          new Problem(
+              file.file(),
+              line,
+              "",
+              null,
+              "there are " + trees.size() + " documents here.",
+              "Give exactly one."));
+    } else {
+      return new Draft(file.file(), trees.getFirst());
+    }
+    return null;
+  }
+
+  /** A list at the top of a file is a list of documents. */
+  private static List<Draft> drafts(Parsed file) {
+    return file.trees().stream()
+        .flatMap(
+            tree ->
+                tree.root().isArray()
+                    ? IntStream.range(0, tree.root().size()).mapToObj(tree::item)
+                    : Stream.of(tree))
+        .filter(tree -> !tree.root().isNull())
+        .map(tree -> new Draft(file.file(), tree))
+        .toList();
+  }
+
+  /**
+   * A tool with mistakes still counts as defined, so that they are not echoed by each step that
+   * calls it.
+   */
+  private static Catalog catalog(List<Parsed> files, @Nullable Map<String, ToolEffect> knownTools) {
+    var effects = new HashMap<String, ToolEffect>(knownTools == null ? Map.of() : knownTools);
+    var names = new HashSet<>(effects.keySet());
+    files.stream()
+        .flatMap(file -> drafts(file).stream())
+        .filter(draft -> draft.kind() == Document.Kind.TOOL)
+        .forEach(
+            tool -> {
+              names.add(tool.text("name"));
+              effects.compute(tool.text("name"), (_, _) -> ToolEffect.named(tool.text("effect")));
+            });
+    return new Catalog(
+        effects, names, knownTools != null && files.stream().allMatch(file -> file.stop() == null));
+  }
+
+  private void takeFromPath(Draft draft, String field, String value) {
+    if (draft.tree().root() instanceof ObjectNode object) {
+      JsonNode given = object.replace(field, TextNode.valueOf(value));
+      if (given != null && !value.equals(given.textValue())) {
+        problems.add(
+            draft.problem(
+                "/" + field,
+                "\"" + field + "\" differs from the path, which says \"" + value + "\".",
+                "Make them agree, or leave it out."));
+      }
+    }
+  }
+
+  private void check(Draft draft) {
+    var found = new ArrayList<>(draft.slips());
+    Document.Kind kind = draft.kind();
+    Json source = draft.source(Limits.MAX_DOCUMENT_BYTES, found);
+    if (kind == null) {
+      found.add(
+          draft.problem(
+              "/kind",
+              "this document has no \"kind\" of tool or runbook.",
+              "Start it with kind: tool or kind: runbook."));
+    } else if (source != null) {
+      JsonNode root = draft.tree().root();
+      List<Mistake> mistakes =
+          kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog);
+      mistakes.forEach(mistake -> found.add(draft.problem(mistake)));
+      checkUnique(draft, kind, found);
+      if (found.isEmpty()) {
+        documents.add(
+            new Document(kind, draft.text("name"), source, draft.file(), draft.tree().line()));
+      }
+    }
+    problems.addAll(
+        found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
+  }
+
+  private void checkUnique(Draft draft, Document.Kind kind, List<Problem> found) {
+    String what = kind.word() + " \"" + draft.text("name") + "\"";
+    Draft first = defined.putIfAbsent(what, draft);
+    if (first != null && !draft.text("name").isEmpty()) {
+      found.add(
+          draft.problem(
+              "/name",
+              what + " is already defined at " + first.file() + ":" + first.tree().line() + ".",
+              "Rename or remove one."));
+    }
+  }
+
+  private Reading reading() {
+    return new Reading(
+        List.copyOf(documents), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
   }
 }

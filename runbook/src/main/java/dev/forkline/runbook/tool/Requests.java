@@ -1,18 +1,40 @@
 package dev.forkline.runbook.tool;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Endpoint;
+import dev.forkline.runbook.Endpoint.Body;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.json.Usage;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the request for a call. */
-@SuppressWarnings("DoNotCallSuggester") // Signatures only, until the next commit.
 public final class Requests {
+  private static final String CONTENT_TYPE = "Content-Type";
+  private static final String JSON_TYPE = "application/json";
+
   private Requests() {}
 
   /**
-   * For an MCP tool, only the target and headers matter. {@code secrets} gives null for a missing
-   * one.
+   * The request for one attempt. For an MCP tool, only its target and headers apply.
+   *
+   * @param idempotencyKey a write's key, or null for a read
+   * @param secrets gives a secret's value by name, or null if there is none
    */
   public static Request build(
       Tool tool,
@@ -20,6 +42,91 @@ public final class Requests {
       @Nullable String idempotencyKey,
       Function<String, @Nullable String> secrets)
       throws RequestException {
-    throw new UnsupportedOperationException("the compiler comes next");
+    Endpoint endpoint = tool.endpoint();
+    Bindings bindings = bindings(endpoint, args, idempotencyKey, secrets);
+    try {
+      Map<String, String> headers = headers(endpoint, bindings);
+      byte[] body = body(endpoint.body(), args, bindings, headers);
+      return new Request(endpoint.method(), target(endpoint, bindings), headers, body);
+    } catch (ExpressionException | IllegalArgumentException e) {
+      throw new RequestException(
+          "cannot make the request for " + tool + ": " + e.getMessage(), false);
+    }
+  }
+
+  private static Bindings bindings(
+      Endpoint endpoint,
+      Json args,
+      @Nullable String idempotencyKey,
+      Function<String, @Nullable String> secrets)
+      throws RequestException {
+    ObjectNode values = JsonNodeFactory.instance.objectNode();
+    for (String name : endpoint.secrets()) {
+      String value = secrets.apply(name);
+      if (value == null) {
+        throw new RequestException("this worker has no secret " + name, true);
+      }
+      values.put(name, value);
+    }
+    Usage usage = endpoint.args();
+    JsonNode used = usage == null ? NullNode.getInstance() : usage.read(args.bytes());
+    return variable ->
+        switch (variable) {
+          case ARGS -> used;
+          case SECRETS -> values;
+          default ->
+              idempotencyKey == null ? NullNode.getInstance() : TextNode.valueOf(idempotencyKey);
+        };
+  }
+
+  private static String target(Endpoint endpoint, Bindings bindings) {
+    String path = endpoint.url().getRawPath();
+    if (endpoint.path() != null) {
+      path =
+          (path.endsWith("/") ? path.substring(0, path.length() - 1) : path)
+              + Escaping.path(endpoint.path(), bindings);
+    }
+    String query =
+        Stream.of(
+                Objects.toString(endpoint.url().getRawQuery(), ""),
+                endpoint.query() == null
+                    ? ""
+                    : Escaping.parameters("query", endpoint.query().render(bindings)))
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining("&"));
+    return Escaping.bounded(
+        "the path and query", (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query));
+  }
+
+  private static Map<String, String> headers(Endpoint endpoint, Bindings bindings) {
+    var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    endpoint
+        .headers()
+        .forEach(
+            (name, template) -> {
+              JsonNode value = template.render(bindings);
+              if (!value.isNull() && !value.isMissingNode()) {
+                headers.put(name, Escaping.header(name, value));
+              }
+            });
+    return headers;
+  }
+
+  private static byte[] body(Body body, Json args, Bindings bindings, Map<String, String> headers) {
+    return switch (body) {
+      case Body.None() -> new byte[0];
+      case Body.Args() -> {
+        headers.putIfAbsent(CONTENT_TYPE, JSON_TYPE);
+        yield args.bytes();
+      }
+      case Body.AsJson(var value) -> {
+        headers.putIfAbsent(CONTENT_TYPE, JSON_TYPE);
+        yield Json.of(value.render(bindings), Limits.MAX_REQUEST_BODY_BYTES).bytes();
+      }
+      case Body.AsForm(var fields) -> {
+        headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
+        yield Escaping.parameters("form", fields.render(bindings)).getBytes(UTF_8);
+      }
+    };
   }
 }

@@ -1,4 +1,6 @@
-package dev.forkline.runbook;
+package dev.forkline.runbook.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,16 +11,18 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 
-/** Turns bytes into trees and back, for {@link Json}. */
-final class JsonText {
+/** Checks and writes JSON text. */
+public final class JsonText {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   // Users choose the keys, so they must not fill the JVM's table of interned strings.
@@ -39,11 +43,14 @@ final class JsonText {
     return FACTORY.createParser(text);
   }
 
-  static JsonGenerator generator(OutputStream out) throws IOException {
+  public static JsonGenerator generator(OutputStream out) throws IOException {
     return FACTORY.createGenerator(out);
   }
 
-  static byte[] checked(byte[] given) {
+  /**
+   * The text without byte order mark or spacing, or an IllegalArgumentException if it is not JSON.
+   */
+  public static byte[] checked(byte[] given) {
     int mark = BYTE_ORDER_MARK.length;
     boolean marked =
         given.length >= mark && Arrays.equals(given, 0, mark, BYTE_ORDER_MARK, 0, mark);
@@ -109,19 +116,27 @@ final class JsonText {
     return kept.toByteArray();
   }
 
-  static JsonNode tree(byte[] text) {
-    return dev.forkline.runbook.expression.Usage.whole().read(parserOrFail(text));
+  /** A value as it reads inside a text: a string bare, and anything else as canonical JSON. */
+  public static String plain(JsonNode value) {
+    return value.isTextual()
+        ? value.textValue()
+        : new String(canonical(value, Limits.MAX_ARGS_BYTES), UTF_8);
   }
 
-  static JsonParser parserOrFail(byte[] text) {
-    try {
-      return parser(text);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Java would give a Unix time such as 1700000000.5 an exponent, which few APIs expect. */
+  private static String fraction(double value) {
+    double size = Math.abs(value);
+    if (size < 1e-6 || size >= 1e21) {
+      return Double.toString(value);
     }
+    String digits = BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+    return digits.contains(".") ? digits : digits + ".0";
   }
 
-  static byte[] canonical(JsonNode tree, int maxBytes) {
+  /**
+   * The tree's text with sorted keys, or an IllegalArgumentException if it is too large or deep.
+   */
+  public static byte[] canonical(JsonNode tree, int maxBytes) {
     var out = new ByteArrayOutputStream(128);
     try (JsonGenerator generator = generator(out)) {
       write(tree, generator, 0, out, maxBytes);
@@ -165,7 +180,7 @@ final class JsonText {
         if (node.isIntegralNumber()) {
           to.writeNumber(node.asText());
         } else if (Double.isFinite(node.doubleValue())) {
-          to.writeNumber(node.doubleValue());
+          to.writeNumber(fraction(node.doubleValue()));
         } else {
           throw new IllegalArgumentException("JSON has no number " + node.asText());
         }

@@ -1,4 +1,4 @@
-package dev.forkline.runbook.expression;
+package dev.forkline.runbook.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
@@ -91,11 +91,9 @@ public final class Usage {
     return List.copyOf(leaves);
   }
 
-  /**
-   * Reads the used parts of the parser's value, skips the rest undecoded, and closes the parser.
-   */
-  public JsonNode read(JsonParser parser) {
-    try (parser) {
+  /** Reads the used parts of well-formed JSON, and skips the rest without decoding it. */
+  public JsonNode read(byte[] text) {
+    try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();
       return value(parser);
     } catch (IOException e) {

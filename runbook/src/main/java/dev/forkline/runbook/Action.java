@@ -1,0 +1,83 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Template;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a step does when its condition holds. */
+sealed interface Action {
+  /** Throws an {@link ExpressionException} if one of its fields cannot be evaluated. */
+  Demand demand(ScopeBindings bindings);
+
+  record Call(String tool, @Nullable Template forEach, Template args, @Nullable Template sharedKey)
+      implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      if (forEach == null) {
+        return new Demand.Calls(List.of(invocation(bindings)), false);
+      }
+      JsonNode items = forEach.render(bindings);
+      if (!items.isArray()) {
+        throw Rendering.wrongKind("for_each", "a list", items);
+      }
+      if (items.size() > Limits.MAX_FOR_EACH_ITEMS) {
+        throw new ExpressionException(
+            "\"for_each\" has "
+                + items.size()
+                + " items, and the limit is "
+                + Limits.MAX_FOR_EACH_ITEMS);
+      }
+      var invocations = new ArrayList<Invocation>(items.size());
+      long bytes = 0;
+      for (JsonNode item : items) {
+        try {
+          invocations.add(invocation(bindings.with(item)));
+        } catch (ExpressionException e) {
+          throw new ExpressionException("item " + invocations.size() + ": " + e.getMessage());
+        }
+        bytes += invocations.getLast().args().size();
+        if (bytes > Limits.MAX_FOR_EACH_BYTES) {
+          throw new ExpressionException(
+              "the items' arguments pass the limit of "
+                  + Limits.MAX_FOR_EACH_BYTES
+                  + " bytes in all");
+        }
+      }
+      return new Demand.Calls(List.copyOf(invocations), true);
+    }
+
+    private Invocation invocation(Bindings bindings) {
+      return new Invocation(
+          Rendering.args(args, bindings),
+          sharedKey == null
+              ? null
+              : Rendering.text(
+                  "idempotency_key", sharedKey.render(bindings), Limits.MAX_SHARED_KEY_CHARS));
+    }
+  }
+
+  record Wait(Template duration) implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      String text = Rendering.text("wait", duration.render(bindings), Limits.MAX_MESSAGE_CHARS);
+      try {
+        return new Demand.Wait(Durations.parseMillis(text));
+      } catch (IllegalArgumentException e) {
+        throw new ExpressionException("\"wait\": " + e.getMessage());
+      }
+    }
+  }
+
+  record Approval(Template message, long timeoutMillis) implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      return new Demand.Approval(
+          Rendering.text("message", message.render(bindings), Limits.MAX_MESSAGE_CHARS),
+          timeoutMillis);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.forkline.runbook;
+
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.json.Usage;
+import java.net.URI;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a tool's calls go, what they look like, and how its replies are read.
+ *
+ * @param path added to the path of {@code url}
+ * @param query gives an object
+ * @param secrets the names of those that the templates read
+ * @param args what the templates read of the arguments, or null if they read nothing
+ */
+public record Endpoint(
+    URI url,
+    Tool.@Nullable Tls tls,
+    @Nullable String mcpTool,
+    String method,
+    Template.@Nullable Text path,
+    @Nullable Template query,
+    Map<String, Template> headers,
+    Body body,
+    Set<String> secrets,
+    @Nullable Usage args,
+    @Nullable OnReply output,
+    @Nullable OnReply outcome) {
+
+  /** What a request's body holds. */
+  public sealed interface Body {
+    record None() implements Body {}
+
+    /** The arguments' own bytes. */
+    record Args() implements Body {}
+
+    record AsJson(Template value) implements Body {}
+
+    record AsForm(Template fields) implements Body {}
+  }
+
+  /** An expression over a reply, and what it reads of the body. */
+  public record OnReply(Template value, @Nullable Usage body) {}
+}

@@ -1,0 +1,226 @@
+package dev.forkline.runbook;
+
+import dev.forkline.runbook.Endpoint.Body;
+import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the fields of a tool that make up its {@link Endpoint}. */
+final class EndpointReader {
+  private static final URI NOWHERE = URI.create("http://invalid");
+  private static final int MAX_PORT = 65_535;
+  private static final List<String> METHODS =
+      List.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE");
+  private static final Set<String> METHODS_WITH_BODY = Set.of("POST", "PUT", "PATCH");
+  private static final Set<String> METHODS_THAT_CHANGE = Set.of("PUT", "PATCH", "DELETE");
+  private static final Pattern PATH_TEXT =
+      Pattern.compile("(?:[\\w\\-.~!$&'()*+,;=:@/]|%\\p{XDigit}{2})*+");
+  private static final Pattern HEADER_NAME = Pattern.compile("[\\w!#$%&'*+.^`|~-]+");
+  private static final Pattern OUR_HEADERS =
+      Pattern.compile(
+          "host|content-length|transfer-encoding|connection|upgrade|expect|te|idempotency-key|forkline-.*",
+          Pattern.CASE_INSENSITIVE);
+
+  private final Field tool;
+  private final Set<String> secrets = new TreeSet<>();
+  private final TemplateReader templates;
+
+  private EndpointReader(Field tool, @Nullable ToolEffect effect) {
+    this.tool = tool;
+    var allowed = new ArrayList<>(List.of(Variable.SECRETS));
+    // One MCP session serves many calls, so its headers cannot depend on any one of them.
+    if (!tool.get("mcp").present()) {
+      allowed.addFirst(Variable.ARGS);
+      if (effect == null || effect == ToolEffect.WRITE) {
+        allowed.add(Variable.IDEMPOTENCY_KEY);
+      }
+    }
+    templates = new TemplateReader(allowed, this::checkSecret);
+  }
+
+  /** {@code effect} is null if the tool's own is missing or wrong. */
+  static Endpoint read(Field tool, @Nullable ToolEffect effect) {
+    var reader = new EndpointReader(tool, effect);
+    URI url = reader.url();
+    String method = reader.method(effect);
+    return new Endpoint(
+        url,
+        reader.tls(url),
+        reader.mcpTool(),
+        method,
+        reader.path(),
+        tool.get("query").present() ? reader.templates.object(tool.get("query")) : null,
+        reader.headers(),
+        reader.body(method),
+        Collections.unmodifiableSet(reader.secrets),
+        reader.templates.usage(Variable.ARGS),
+        onReply(tool.get("output")),
+        onReply(tool.get("outcome")));
+  }
+
+  private void checkSecret(Access access, Field field) {
+    if (access.variable() != Variable.SECRETS) {
+      return;
+    }
+    String name = access.member();
+    if (name == null || !Names.SECRET.matcher(name).matches()) {
+      field.reject(
+          "a secret must be named in full.", "Write secrets.NAME, with letters, digits and _.");
+    } else if (field.at().matchesProperty("path")) {
+      field.reject("a path cannot hold a secret.", "Move it to headers, query or body.");
+    } else {
+      secrets.add(name);
+    }
+  }
+
+  private URI url() {
+    Field field =
+        tool.required("url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs.");
+    String text = field.text();
+    if (text == null) {
+      return NOWHERE;
+    }
+    try {
+      var url = new URI(text);
+      // These messages do not quote the URL, which may hold a password.
+      if (!"http".equals(url.getScheme()) && !"https".equals(url.getScheme())) {
+        field.reject("\"url\" is not an HTTP address.", "Start it with http:// or https://.");
+      } else if (url.getHost() == null || url.getPort() == 0 || url.getPort() > MAX_PORT) {
+        field.reject(
+            "\"url\" has no valid host and port.",
+            "A host has only letters, digits, dots and dashes.");
+      } else if (url.getRawUserInfo() != null) {
+        field.reject("\"url\" holds a user or password.", "Send them in a header, from a secret.");
+      } else if (url.getRawFragment() != null) {
+        field.reject(
+            "\"url\" has a #fragment, which is never sent.", "Remove it, or write # as %23.");
+      }
+      return URI.create(url.toASCIIString());
+    } catch (URISyntaxException e) {
+      field.reject(
+          "\"url\" is not a URL: " + e.getReason() + ".",
+          "Escape it. Expressions go in path or query.");
+      return NOWHERE;
+    }
+  }
+
+  private String method(@Nullable ToolEffect effect) {
+    Field field = tool.get("method");
+    String method = Objects.toString(field.oneOf(METHODS), "POST");
+    if (effect != null && effect != ToolEffect.WRITE && METHODS_THAT_CHANGE.contains(method)) {
+      field.reject(
+          "a read is repeated freely, but " + method + " changes things.",
+          "Declare effect: write.");
+    }
+    return method;
+  }
+
+  private Tool.@Nullable Tls tls(URI url) {
+    Field field = tool.get("tls");
+    if (!field.object(List.of("ca", "cert", "key"))) {
+      return null;
+    }
+    if (!url.equals(NOWHERE) && "http".equals(url.getScheme())) {
+      field.reject("\"tls\" has no effect on an http:// url.", "Change the url to https://.");
+    }
+    if (field.get("cert").present() != field.get("key").present()) {
+      field.reject("a client certificate needs both \"cert\" and \"key\".", "Add the other.");
+    }
+    return new Tool.Tls(
+        secretName(field.get("ca")), secretName(field.get("cert")), secretName(field.get("key")));
+  }
+
+  /** Does not quote the value, in case someone has pasted the key itself. */
+  private static @Nullable String secretName(Field field) {
+    String name = field.text();
+    if (name != null && !Names.SECRET.matcher(name).matches()) {
+      field.reject(
+          field.label() + " must be the name of a secret.",
+          "Write a name such as KUBE_CA, not a path or PEM text.");
+    }
+    return name;
+  }
+
+  private @Nullable String mcpTool() {
+    Field field = tool.get("mcp");
+    if (!field.object(List.of("tool"))) {
+      return null;
+    }
+    tool.forbid("does not apply to an MCP tool", "method", "path", "query", "body", "form");
+    return field.required("tool", "Give the tool's name on the MCP server.").text();
+  }
+
+  private Template.@Nullable Text path() {
+    Field field = tool.get("path");
+    String text = field.text();
+    if (text == null || !field.expect(text.startsWith("/"), "a path", "Start it with /.")) {
+      return null;
+    }
+    Template.Text path = templates.value(field) instanceof Template.Text parts ? parts : null;
+    List<String> pieces = path == null ? List.of(text) : path.pieces();
+    if (path != null || !text.contains("${{")) {
+      boolean escaped = pieces.stream().allMatch(piece -> PATH_TEXT.matcher(piece).matches());
+      field.expect(
+          escaped, "a path", "Percent-encode its special characters, and put parameters in query.");
+    }
+    return path == null ? new Template.Text(pieces, List.of()) : path;
+  }
+
+  private Map<String, Template> headers() {
+    var headers = new TreeMap<String, Template>(String.CASE_INSENSITIVE_ORDER);
+    tool.get("headers")
+        .members()
+        .forEach(
+            (name, field) -> {
+              if (!HEADER_NAME.matcher(name).matches()) {
+                field.reject(
+                    field.label() + " is not a header's name.", "Use letters, digits and dashes.");
+              } else if (OUR_HEADERS.matcher(name).matches()) {
+                field.reject(
+                    "Forkline sets the header " + field.label() + " itself.", "Remove it.");
+              } else if (headers.put(name, templates.value(field)) != null) {
+                field.reject("the header " + field.label() + " is given twice.", "Remove one.");
+              }
+              field.expect(field.node().isValueNode(), "a string", "Join its values with commas.");
+            });
+    return Collections.unmodifiableMap(headers);
+  }
+
+  private Body body(String method) {
+    if (method.equals("GET") || method.equals("HEAD")) {
+      tool.forbid("cannot go with " + method, "body", "form");
+    }
+    if (tool.get("form").present()) {
+      tool.forbid("cannot go with \"form\"", "body");
+      return new Body.AsForm(templates.object(tool.get("form")));
+    }
+    Field body = tool.get("body");
+    if (body.present()) {
+      return body.node().isNull() ? new Body.None() : new Body.AsJson(templates.value(body));
+    }
+    return METHODS_WITH_BODY.contains(method) ? new Body.Args() : new Body.None();
+  }
+
+  /** A string is a bare expression. An object or a list may hold placeholders. */
+  private static Endpoint.@Nullable OnReply onReply(Field field) {
+    if (!field.present()) {
+      return null;
+    }
+    var reader = new TemplateReader(List.of(Variable.STATUS, Variable.BODY), (_, _) -> {});
+    Template value =
+        field.at().matchesProperty("output") ? reader.expressionOrValue(field) : reader.bare(field);
+    return new Endpoint.OnReply(value, reader.usage(Variable.BODY));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.forkline.runbook;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.expression.Expression;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs that a runbook declares. If it declares none, any input will do. */
+final class Inputs {
+  private static final Map<String, Predicate<JsonNode>> TYPES =
+      new TreeMap<>(
+          Map.of(
+              "string", JsonNode::isTextual,
+              "integer", value -> value.isIntegralNumber() && value.canConvertToLong(),
+              "number", JsonNode::isNumber,
+              "boolean", JsonNode::isBoolean,
+              "list", JsonNode::isArray,
+              "object", JsonNode::isObject,
+              "any", _ -> true));
+
+  /** {@code fallback} is a missing node if the input is required. No choices means any value. */
+  private record Input(String type, JsonNode fallback, List<JsonNode> choices) {
+    /** What the value should have been, or null if it fits. */
+    @Nullable String unmet(JsonNode value) {
+      if (value.isNull() && fallback.isNull()) {
+        return null;
+      }
+      if (!requireNonNull(TYPES.get(type)).test(value)) {
+        return "of type " + type;
+      }
+      return choices.isEmpty() || choices.contains(value) ? null : "one of " + choices;
+    }
+  }
+
+  private final SortedMap<String, Input> inputs = new TreeMap<>();
+
+  Inputs(Field field) {
+    field.members().forEach((name, input) -> inputs.put(name, read(input)));
+  }
+
+  private static Input read(Field input) {
+    Field type = input;
+    if (input.node().isObject()) {
+      input.object(List.of("type", "default", "enum", "description"));
+      input.get("description").text();
+      type = input.required("type", "Add one of " + String.join(", ", TYPES.keySet()) + ".");
+    }
+    List<Field> choices = input.get("enum").items();
+    var read =
+        new Input(
+            Objects.toString(type.oneOf(List.copyOf(TYPES.keySet())), "any"),
+            input.get("default").node(),
+            choices.stream().map(Field::node).toList());
+    Stream.concat(choices.stream(), Stream.of(input.get("default")))
+        .forEach(
+            value -> {
+              String unmet = read.unmet(value.node());
+              value.expect(unmet == null, String.valueOf(unmet), "Change one or the other.");
+            });
+    return read;
+  }
+
+  Set<String> names() {
+    return Collections.unmodifiableSet(inputs.keySet());
+  }
+
+  Json apply(Json given) {
+    if (given.size() > Limits.MAX_INPUT_BYTES) {
+      throw new InvalidInputException(
+          "the input is larger than the limit of " + Limits.MAX_INPUT_BYTES + " bytes.");
+    }
+    if (inputs.isEmpty()) {
+      return given;
+    }
+    JsonNode tree = given.equals(Json.NULL) ? JsonNodeFactory.instance.objectNode() : given.tree();
+    if (!(tree instanceof ObjectNode object)) {
+      throw new InvalidInputException(
+          "the input must be an object, but is " + Expression.kindOf(tree) + ".");
+    }
+    var complaints = new ArrayList<String>();
+    inputs.forEach(
+        (name, input) -> {
+          JsonNode value = object.has(name) ? object.get(name) : input.fallback();
+          String unmet = input.unmet(value);
+          if (value.isMissingNode()) {
+            complaints.add("input " + Wording.quote(name) + " is required, and has no default.");
+          } else if (unmet != null) {
+            complaints.add(
+                "input "
+                    + Wording.quote(name)
+                    + " must be "
+                    + unmet
+                    + ", but is "
+                    + Wording.show(value)
+                    + ".");
+          }
+          object.set(name, value);
+        });
+    // A misspelt name must not quietly leave the default in force.
+    object
+        .propertyStream()
+        .map(Map.Entry::getKey)
+        .filter(name -> !inputs.containsKey(name))
+        .limit(Limits.MAX_PROBLEMS)
+        .forEach(
+            name ->
+                complaints.add("there is no input " + Wording.quote(name) + ". " + fixFor(name)));
+    if (!complaints.isEmpty()) {
+      throw new InvalidInputException(String.join(" ", complaints));
+    }
+    return Json.of(object);
+  }
+
+  String fixFor(String unknown) {
+    return Wording.fix(unknown, names(), "The inputs are " + String.join(", ", names()) + ".");
+  }
+}

@@ -1,0 +1,67 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.json.JsonText;
+import java.util.function.Supplier;
+
+/**
+ * Evaluates a runbook's fields to the types that they must have. Each failure is an {@link
+ * ExpressionException}.
+ */
+final class Rendering {
+  private Rendering() {}
+
+  static boolean truth(Expression condition, Bindings bindings) {
+    JsonNode value = condition.evaluate(bindings);
+    if (!value.isBoolean()) {
+      throw condition.failure("it gives " + Expression.kindOf(value) + ", not true or false");
+    }
+    return value.booleanValue();
+  }
+
+  static Json args(Template args, Bindings bindings) {
+    JsonNode value = args.render(bindings);
+    if (!value.isObject()) {
+      throw wrongKind("args", "an object", value);
+    }
+    return json("args", value, Limits.MAX_ARGS_BYTES);
+  }
+
+  static Json json(String field, JsonNode value, int maxBytes) {
+    try {
+      return Json.of(value, maxBytes);
+    } catch (IllegalArgumentException e) {
+      throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
+    }
+  }
+
+  /** A string, or a number or boolean as text. */
+  static String text(String field, JsonNode value, int maxChars) {
+    if (!value.isValueNode() || value.isNull()) {
+      throw wrongKind(field, "a string", value);
+    }
+    String text = JsonText.plain(value);
+    if (text.isEmpty() || text.length() > maxChars) {
+      throw new ExpressionException(
+          "\"" + field + "\" must have 1 to " + maxChars + " characters, but has " + text.length());
+    }
+    return text;
+  }
+
+  static ExpressionException wrongKind(String field, String wanted, JsonNode value) {
+    return new ExpressionException(
+        "\"" + field + "\" must be " + wanted + ", but is " + Expression.kindOf(value));
+  }
+
+  static Evaluated attempt(Supplier<Json> evaluation) {
+    try {
+      return Evaluated.of(evaluation.get());
+    } catch (ExpressionException e) {
+      return Evaluated.failed(e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Variable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A scope as an expression sees it from one place in the runbook.
+ *
+ * @param position how many steps stand before that place
+ * @param unknownIsNull whether a step with no output yet reads as null, or is an error
+ * @param local the value of {@code item}, {@code output} or {@code failure}, whichever that place
+ *     has
+ */
+record ScopeBindings(
+    Scope scope, Outline outline, int position, boolean unknownIsNull, JsonNode local)
+    implements Bindings {
+  ScopeBindings(Scope scope, Outline outline, int position) {
+    this(scope, outline, position, false, NullNode.getInstance());
+  }
+
+  ScopeBindings with(JsonNode value) {
+    return new ScopeBindings(scope, outline, position, unknownIsNull, value);
+  }
+
+  @Override
+  public JsonNode get(Variable variable) {
+    return switch (variable) {
+      case INPUT -> scope.input();
+      case WORKFLOW -> scope.workflow();
+      case STEPS -> {
+        ObjectNode steps = JsonNodeFactory.instance.objectNode();
+        for (int step = 0; step < position; step++) {
+          steps.set(outline.ids().get(step), view(step));
+        }
+        yield steps;
+      }
+      default -> local;
+    };
+  }
+
+  @Override
+  public @Nullable JsonNode member(Variable variable, String key) {
+    return variable == Variable.STEPS ? view(outline.indexOf(key)) : null;
+  }
+
+  private JsonNode view(int step) {
+    JsonNode view = scope.view(step);
+    if (view == null && !unknownIsNull) {
+      throw new ExpressionException("step \"" + outline.ids().get(step) + "\" has no output yet");
+    }
+    return view == null ? NullNode.getInstance() : view;
+  }
+}

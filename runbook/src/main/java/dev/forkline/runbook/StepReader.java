@@ -1,0 +1,147 @@
+package dev.forkline.runbook;
+
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one step of a runbook, and checks that its fields fit together. */
+final class StepReader {
+  private static final List<String> FIELDS =
+      List.of(
+          "id",
+          "description",
+          "if",
+          "tool",
+          "args",
+          "for_each",
+          "until",
+          "every",
+          "for",
+          "idempotency_key",
+          "idempotency_window",
+          "wait",
+          "approval",
+          "on_error",
+          "on_doubt");
+
+  private final Field step;
+  private final int index;
+  private final Outline outline;
+  private final BitSet reads = new BitSet();
+
+  StepReader(Field step, int index, Outline outline) {
+    this.step = step;
+    this.index = index;
+    this.outline = outline;
+  }
+
+  Step read() {
+    step.object(FIELDS);
+    step.get("description").text();
+    Expression condition = outline.reader(index, reads).expression(step.get("if"));
+    int[] conditionReads = reads.stream().toArray();
+    Action action = action();
+    Poll poll = poll();
+    var rules =
+        new Step.Rules(
+            "continue".equals(step.get("on_error").oneOf(List.of("fail", "continue"))),
+            "continue".equals(step.get("on_doubt").oneOf(List.of("wait", "continue"))),
+            step.get("idempotency_window").positiveMillis(0),
+            poll);
+    return new Step(
+        index, outline, condition, conditionReads, action, reads.stream().toArray(), rules);
+  }
+
+  private Action action() {
+    List<String> kinds = Stream.of("tool", "wait", "approval").filter(step.node()::has).toList();
+    if (kinds.size() != 1 && step.node().isObject()) {
+      step.reject(
+          kinds.isEmpty() ? "\"tool\" is missing." : "it has " + String.join(" and ", kinds) + ".",
+          "Give each step exactly one of tool, wait and approval.");
+    }
+    if (kinds.isEmpty() || kinds.contains("tool")) {
+      return call();
+    }
+    step.forbid(
+        "is only for a step that calls a tool",
+        "args",
+        "for_each",
+        "until",
+        "idempotency_key",
+        "idempotency_window",
+        "on_doubt");
+    return kinds.contains("wait") ? pause(step.get("wait")) : approval(step.get("approval"));
+  }
+
+  private Action call() {
+    String tool = outline.tool(step.get("tool"));
+    ToolEffect effect = outline.effectOf(tool);
+    if (effect == ToolEffect.WRITE) {
+      step.forbid(
+          "would repeat the write " + Wording.quote(tool) + ", and is for reads only", "until");
+    } else if (effect != null) {
+      step.forbid(
+          "is for writes only, and " + Wording.quote(tool) + " is a read",
+          "idempotency_key",
+          "idempotency_window",
+          "on_doubt");
+    }
+    Field list = step.get("for_each");
+    Template forEach = list.present() ? outline.reader(index, reads).expressionOrValue(list) : null;
+    list.expect(
+        !list.node().isObject(), "a list, or an expression that gives one", "Put it in [ ].");
+    TemplateReader reader =
+        list.present() ? outline.reader(index, reads, Variable.ITEM) : outline.reader(index, reads);
+    return new Action.Call(tool, forEach, reader.object(step.get("args")), sharedKey(reader));
+  }
+
+  private @Nullable Template sharedKey(TemplateReader reader) {
+    Field key = step.get("idempotency_key");
+    if (!key.present()) {
+      step.forbid("means nothing without \"idempotency_key\"", "idempotency_window");
+      return null;
+    }
+    if (!step.get("idempotency_window").present()) {
+      key.reject(
+          "a shared key needs an \"idempotency_window\".",
+          "Say how long it holds, such as idempotency_window: 30m.");
+    }
+    return text(key, reader);
+  }
+
+  private Action pause(Field wait) {
+    if (!wait.node().asText().contains(Placeholders.OPEN)) {
+      wait.millis(0);
+    }
+    return new Action.Wait(outline.reader(index, reads).value(wait));
+  }
+
+  private Action approval(Field approval) {
+    approval.object(List.of("message", "timeout"));
+    Field message = approval.required("message", "Say what is to be approved.");
+    return new Action.Approval(
+        text(message, outline.reader(index, reads)), approval.get("timeout").positiveMillis(0));
+  }
+
+  private static Template text(Field field, TemplateReader reader) {
+    String text = field.text();
+    if (text != null && text.isEmpty()) {
+      field.reject(field.label() + " is empty.", "Fill it in.");
+    }
+    return reader.value(field);
+  }
+
+  private @Nullable Poll poll() {
+    if (!step.get("until").present()) {
+      step.forbid("means nothing without \"until\"", "every", "for");
+      return null;
+    }
+    step.forbid("cannot go with \"until\"", "for_each");
+    return new Poll(step, index, outline, reads);
+  }
+}

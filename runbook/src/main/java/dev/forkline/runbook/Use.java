@@ -1,0 +1,128 @@
+package dev.forkline.runbook;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Questions;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that a step asks of one earlier step's output: a test of it, or a value in it. */
+public final class Use {
+  private final Outline outline;
+  private final int step;
+  private final Expression question;
+  private final boolean inCondition;
+  private final @Nullable String argument;
+
+  private Use(
+      Outline outline,
+      int step,
+      Expression question,
+      boolean inCondition,
+      @Nullable String argument) {
+    this.outline = outline;
+    this.step = step;
+    this.question = question;
+    this.inCondition = inCondition;
+    this.argument = argument;
+  }
+
+  /** Those of the step at {@code position}. Its shared key and its {@code until} are left out. */
+  static List<Use> all(
+      Outline outline, int position, @Nullable Expression condition, Action action) {
+    var uses = new ArrayList<Use>();
+    if (condition != null) {
+      uses.addAll(in(new Template.Value(condition), outline, position, true, null));
+    }
+    if (action instanceof Action.Call call) {
+      if (call.forEach() != null) {
+        uses.addAll(in(call.forEach(), outline, position, false, null));
+      }
+      if (call.args() instanceof Template.Members(var members)) {
+        members.forEach((name, value) -> uses.addAll(in(value, outline, position, false, name)));
+      } else {
+        uses.addAll(in(call.args(), outline, position, false, null));
+      }
+    }
+    return List.copyOf(uses);
+  }
+
+  private static List<Use> in(
+      Template template,
+      Outline outline,
+      int position,
+      boolean inCondition,
+      @Nullable String argument) {
+    var uses = new ArrayList<Use>();
+    for (Expression question :
+        template.expressions().stream().flatMap(each -> Questions.in(each).stream()).toList()) {
+      String id = stepAccesses(question).findFirst().orElseThrow().member();
+      if (id != null) {
+        uses.add(new Use(outline, outline.indexOf(id), question, inCondition, argument));
+        continue;
+      }
+      // The id is computed, so it may be any earlier step.
+      for (int step = 0; step < position; step++) {
+        Expression whole = Expression.compile("steps['" + outline.ids().get(step) + "']");
+        uses.add(new Use(outline, step, whole, inCondition, argument));
+      }
+    }
+    return uses;
+  }
+
+  private static Stream<Access> stepAccesses(Expression question) {
+    return question.accesses().stream().filter(access -> access.variable() == Variable.STEPS);
+  }
+
+  /** The earlier step that is asked. */
+  public int step() {
+    return step;
+  }
+
+  /** The same text is the same question, in any step or version of the runbook. */
+  public String text() {
+    return question.source();
+  }
+
+  public boolean inCondition() {
+    return inCondition;
+  }
+
+  /**
+   * The argument that it stands in. Null in a condition, a list, or arguments that are one
+   * expression.
+   */
+  public @Nullable String argument() {
+    return argument;
+  }
+
+  /** What it reads of the output. */
+  public Usage usage() {
+    Usage ofSteps = stepAccesses(question).map(Access::usage).reduce(Usage::and).orElseThrow();
+    return requireNonNull(ofSteps.part(outline.ids().get(step)));
+  }
+
+  /** Its answer, or a missing node if it has none. The scope needs only that one step's view. */
+  public JsonNode answer(Scope scope) {
+    try {
+      return question.evaluate(new ScopeBindings(scope, outline, step + 1));
+    } catch (ExpressionException e) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return text();
+  }
+}

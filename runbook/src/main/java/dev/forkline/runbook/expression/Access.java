@@ -1,0 +1,97 @@
+package dev.forkline.runbook.expression;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.runbook.json.Usage;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A variable followed by constant keys and indexes, such as {@code steps.q.result[0].metric}.
+ *
+ * <p>These are the only way in which an expression reaches a value. So they give its dependencies
+ * and its {@link Usage} exactly, and each is followed on the JSON tree, with only its end
+ * converted.
+ */
+public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
+  /** One selection. If it is optional ({@code .?key}), a miss here or later is no error. */
+  public record Hop(String key, boolean isIndex, boolean optional) {
+    @Nullable JsonNode from(JsonNode node) {
+      return isIndex ? node.get(Integer.parseInt(key)) : node.get(key);
+    }
+  }
+
+  /** What the expression wants to know about the end of the path. */
+  public enum Purpose {
+    VALUE,
+    /** Whether it is null. */
+    NULLNESS,
+    /** Whether it is there. */
+    PRESENCE
+  }
+
+  Access then(Hop hop) {
+    return new Access(variable, Stream.concat(hops.stream(), Stream.of(hop)).toList(), purpose);
+  }
+
+  Access forPurpose(Purpose wanted) {
+    return new Access(variable, hops, wanted);
+  }
+
+  /** The first key, such as a step's id, or null if the variable is read as a whole. */
+  public @Nullable String member() {
+    return hops.isEmpty() ? null : hops.getFirst().key();
+  }
+
+  /** What this reads of its variable. */
+  public Usage usage() {
+    Usage usage = purpose == Purpose.VALUE ? Usage.whole() : Usage.kind();
+    for (Hop hop : hops.reversed()) {
+      usage = usage.under(hop.key());
+    }
+    return usage;
+  }
+
+  boolean isOptional() {
+    return hops.stream().anyMatch(Hop::optional);
+  }
+
+  /** The value at the end, or a missing node where a miss is allowed. */
+  JsonNode follow(Bindings bindings) {
+    JsonNode member = hops.isEmpty() ? null : bindings.member(variable, hops.getFirst().key());
+    JsonNode node = member == null ? bindings.get(variable) : member;
+    boolean optional = member != null && hops.getFirst().optional();
+    for (int i = member == null ? 0 : 1; i < hops.size(); i++) {
+      optional |= hops.get(i).optional();
+      JsonNode next = hops.get(i).from(node);
+      if (next == null) {
+        if (optional || (purpose == Purpose.PRESENCE && i == hops.size() - 1)) {
+          return MissingNode.getInstance();
+        }
+        throw miss(i, node);
+      }
+      node = next;
+    }
+    return node;
+  }
+
+  /** Says nothing of the node but its kind, since a view and a whole output agree on no more. */
+  private ExpressionException miss(int failed, JsonNode node) {
+    var path = new Access(variable, hops.subList(0, failed), purpose);
+    Hop hop = hops.get(failed);
+    String wanted = hop.isIndex() ? "item " + hop.key() : "key \"" + hop.key() + "\"";
+    boolean rightKind = hop.isIndex() ? node.isArray() : node.isObject();
+    String why = rightKind ? "" : " is " + Expression.kindOf(node) + ", so it";
+    return new ExpressionException(path + why + " has no " + wanted);
+  }
+
+  @Override
+  public String toString() {
+    var path = new StringBuilder(variable.word());
+    for (Hop hop : hops) {
+      path.append(hop.isIndex() ? "[" + hop.key() + "]" : "." + hop.key());
+    }
+    return path.toString();
+  }
+}

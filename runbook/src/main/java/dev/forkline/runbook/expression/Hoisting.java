@@ -1,0 +1,181 @@
+package dev.forkline.runbook.expression;
+
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.ast.CelMutableExpr;
+import dev.cel.common.ast.CelMutableExpr.CelMutableCall;
+import dev.cel.common.ast.CelMutableExpr.CelMutableComprehension;
+import dev.cel.common.ast.CelMutableExpr.CelMutableIdent;
+import dev.cel.common.ast.CelMutableExpr.CelMutableMap;
+import dev.cel.common.ast.CelMutableExpr.CelMutableSelect;
+import dev.cel.common.ast.CelMutableExprConverter;
+import dev.cel.common.ast.CelReference;
+import dev.forkline.runbook.expression.Access.Hop;
+import dev.forkline.runbook.expression.Access.Purpose;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds each {@link Access} in a checked expression, and puts a numbered slot in its place.
+ *
+ * <p>The library walks the whole of a value at every selection on it. With slots it only ever sees
+ * the ends of paths. It also cannot reach anything that is not listed here, so a form that this
+ * class does not know can make a view larger, but never wrong.
+ */
+final class Hoisting {
+  private static final String SLOT_PREFIX = "@";
+
+  private final List<Access> accesses = new ArrayList<>();
+  private final Map<Long, Access> places = new HashMap<>();
+  private final Map<Long, CelReference> references;
+  private final CelAbstractSyntaxTree rewritten;
+
+  Hoisting(CelAbstractSyntaxTree checked) {
+    references = new HashMap<>(checked.getReferenceMap());
+    CelMutableExpr root = CelMutableExprConverter.fromCelExpr(checked.getExpr());
+    visit(root, Set.of(), Purpose.VALUE);
+    rewritten =
+        CelAbstractSyntaxTree.newCheckedAst(
+            CelMutableExprConverter.fromMutableExpr(root),
+            checked.getSource(),
+            references,
+            checked.getTypeMap());
+  }
+
+  /** By slot. */
+  List<Access> accesses() {
+    return List.copyOf(accesses);
+  }
+
+  /** The access that a node of the original expression is, if it is one. */
+  @Nullable Access at(long node) {
+    return places.get(node);
+  }
+
+  CelAbstractSyntaxTree rewritten() {
+    return rewritten;
+  }
+
+  /** Whether the expression is one path and nothing else. */
+  boolean isOnePath() {
+    return rewritten.getExpr().getKind() == Kind.IDENT
+        && accesses.size() == 1
+        && accesses.getFirst().purpose() == Purpose.VALUE;
+  }
+
+  /** The slot that a name stands for, or -1. */
+  static int slot(String name) {
+    return name.startsWith(SLOT_PREFIX) ? Integer.parseInt(name, 1, name.length(), 10) : -1;
+  }
+
+  private void visit(CelMutableExpr node, Set<String> locals, Purpose purpose) {
+    Access access = access(node, locals);
+    if (access != null) {
+      hoist(node, access.purpose() == Purpose.VALUE ? access.forPurpose(purpose) : access);
+      return;
+    }
+    switch (node.getKind()) {
+      case SELECT -> visit(node.select().operand(), locals, Purpose.VALUE);
+      case CALL -> visitCall(node.call(), locals);
+      case LIST -> node.list().elements().forEach(item -> visit(item, locals, Purpose.VALUE));
+      case MAP -> {
+        for (CelMutableMap.Entry entry : node.map().entries()) {
+          visit(entry.key(), locals, Purpose.VALUE);
+          visit(entry.value(), locals, Purpose.VALUE);
+        }
+      }
+      case COMPREHENSION -> visitLoop(node.comprehension(), locals);
+      case STRUCT -> throw new ExpressionException("protocol buffer messages are not JSON");
+      case CONSTANT, IDENT, NOT_SET -> {}
+    }
+  }
+
+  private void visitCall(CelMutableCall call, Set<String> locals) {
+    boolean equality = call.function().equals("_==_") || call.function().equals("_!=_");
+    boolean nullTest =
+        equality && call.args().stream().anyMatch(arg -> is(arg, CelConstant.Kind.NULL_VALUE));
+    call.target().ifPresent(target -> visit(target, locals, Purpose.VALUE));
+    call.args().forEach(arg -> visit(arg, locals, nullTest ? Purpose.NULLNESS : Purpose.VALUE));
+  }
+
+  private void visitLoop(CelMutableComprehension loop, Set<String> locals) {
+    visit(loop.iterRange(), locals, Purpose.VALUE);
+    visit(loop.accuInit(), locals, Purpose.VALUE);
+    var inner = new HashSet<>(locals);
+    inner.add(loop.accuVar());
+    visit(loop.result(), inner, Purpose.VALUE);
+    inner.add(loop.iterVar());
+    visit(loop.loopCondition(), inner, Purpose.VALUE);
+    visit(loop.loopStep(), inner, Purpose.VALUE);
+  }
+
+  private void hoist(CelMutableExpr node, Access access) {
+    if (!accesses.contains(access)) {
+      accesses.add(access);
+    }
+    places.put(node.id(), access);
+    String slot = SLOT_PREFIX + accesses.indexOf(access);
+    node.setIdent(CelMutableIdent.create(slot));
+    references.put(node.id(), CelReference.newBuilder().setName(slot).build());
+  }
+
+  private static @Nullable Access access(CelMutableExpr node, Set<String> locals) {
+    return switch (node.getKind()) {
+      case IDENT -> {
+        // A leading dot reaches past a loop variable of the same name.
+        String name = node.ident().name();
+        Variable variable = locals.contains(name) ? null : Variable.named(name.replace(".", ""));
+        yield variable == null ? null : new Access(variable, List.of(), Purpose.VALUE);
+      }
+      case SELECT -> {
+        CelMutableSelect select = node.select();
+        Access path = extend(select.operand(), new Hop(select.field(), false, false), locals);
+        yield path != null && select.testOnly() ? path.forPurpose(Purpose.PRESENCE) : path;
+      }
+      case CALL -> {
+        if (isDyn(node)) {
+          yield access(node.call().args().getFirst(), locals);
+        }
+        Hop hop = hop(node.call());
+        yield hop == null ? null : extend(node.call().args().getFirst(), hop, locals);
+      }
+      default -> null;
+    };
+  }
+
+  private static @Nullable Access extend(CelMutableExpr operand, Hop hop, Set<String> locals) {
+    Access path = access(operand, locals);
+    return path == null || path.purpose() != Purpose.VALUE ? null : path.then(hop);
+  }
+
+  private static @Nullable Hop hop(CelMutableCall call) {
+    boolean optional = call.function().equals("_?._") || call.function().equals("_[?_]");
+    if (!optional && !call.function().equals("_[_]")) {
+      return null;
+    }
+    CelMutableExpr key = call.args().getLast();
+    if (is(key, CelConstant.Kind.STRING_VALUE)) {
+      return new Hop(key.constant().stringValue(), false, optional);
+    }
+    long index = is(key, CelConstant.Kind.INT64_VALUE) ? key.constant().int64Value() : -1;
+    return index >= 0 && index <= Integer.MAX_VALUE
+        ? new Hop(Long.toString(index), true, optional)
+        : null;
+  }
+
+  private static boolean is(CelMutableExpr node, CelConstant.Kind kind) {
+    return isDyn(node)
+        ? is(node.call().args().getFirst(), kind)
+        : node.getKind() == Kind.CONSTANT && node.constant().getKind() == kind;
+  }
+
+  private static boolean isDyn(CelMutableExpr node) {
+    return node.getKind() == Kind.CALL && node.call().function().equals("dyn");
+  }
+}

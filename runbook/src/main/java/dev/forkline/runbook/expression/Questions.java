@@ -1,0 +1,66 @@
+package dev.forkline.runbook.expression;
+
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.navigation.CelNavigableExpr;
+import dev.cel.common.types.SimpleType;
+import dev.cel.parser.CelUnparserFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Splits an expression into what it asks of earlier steps.
+ *
+ * <p>A question is a largest test that reads one step, such as {@code steps.a.hits > 100}, or else
+ * a path. A count that never repeats is hard to guess, but its side of a threshold is not.
+ */
+public final class Questions {
+  private final CelAbstractSyntaxTree ast;
+  private final Hoisting hoisting;
+  private final List<Expression> found = new ArrayList<>();
+
+  private Questions(Expression expression) {
+    ast = Language.check(expression.source());
+    hoisting = new Hoisting(ast);
+  }
+
+  /** Each reads {@code steps}, and beside it at most {@code input}. */
+  public static List<Expression> in(Expression expression) {
+    var questions = new Questions(expression);
+    questions.visit(CelNavigableAst.fromAst(questions.ast).getRoot(), false);
+    return questions.found;
+  }
+
+  private void visit(CelNavigableExpr node, boolean inLoop) {
+    Access path = hoisting.at(node.id());
+    if (!inLoop && isTestOfOneStep(node)) {
+      String text =
+          CelUnparserFactory.newUnparser()
+              .unparse(CelAbstractSyntaxTree.newParsedAst(node.expr(), ast.getSource()));
+      found.add(Expression.compile(text));
+    } else if (path == null) {
+      node.children()
+          .forEach(child -> visit(child, inLoop || node.getKind() == Kind.COMPREHENSION));
+    } else if (path.variable() == Variable.STEPS) {
+      found.add(new Expression(path));
+    }
+  }
+
+  private boolean isTestOfOneStep(CelNavigableExpr node) {
+    if (!ast.getType(node.id()).equals(Optional.of(SimpleType.BOOL))) {
+      return false;
+    }
+    List<Access> reads =
+        node.allNodes()
+            .map(each -> hoisting.at(each.id()))
+            .filter(Objects::nonNull)
+            .filter(each -> each.variable() != Variable.INPUT)
+            .toList();
+    return reads.stream()
+            .allMatch(each -> each.variable() == Variable.STEPS && each.member() != null)
+        && reads.stream().map(Access::member).distinct().count() == 1;
+  }
+}

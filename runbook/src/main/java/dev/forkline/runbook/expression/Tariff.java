@@ -1,0 +1,149 @@
+package dev.forkline.runbook.expression;
+
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.navigation.CelNavigableAst;
+import dev.cel.common.values.CelByteString;
+import dev.cel.runtime.CelEvaluationListener;
+import dev.forkline.runbook.Limits;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Bounds the work of one expression, which runs on a shard's only thread.
+ *
+ * <p>Each intermediate value is charged by its size, and a function that can cost the product of
+ * its operands is charged before it runs. Cost is counted and not timed, so every node gets one
+ * answer.
+ */
+final class Tariff {
+  /** What one element costs, beside one for each character. */
+  private static final int ELEMENT = 16;
+
+  private static final Set<String> PRODUCTS =
+      Set.of(
+          "replace",
+          "join",
+          "split",
+          "contains",
+          "indexOf",
+          "lastIndexOf",
+          "matches",
+          "regex.extract",
+          "regex.extractAll");
+
+  /** Nodes that hand on a loop's growing list. Charging it at each turn would count it n times. */
+  private final Set<Long> accumulators = new HashSet<>();
+
+  /** The call that each operand of one of the {@link #PRODUCTS} belongs to. */
+  private final Map<Long, Product> products = new HashMap<>();
+
+  private record Product(String function, List<Long> operands) {}
+
+  Tariff(CelAbstractSyntaxTree ast) {
+    CelNavigableAst.fromAst(ast)
+        .getRoot()
+        .allNodes()
+        .map(node -> node.expr())
+        .forEach(this::classify);
+  }
+
+  private void classify(CelExpr node) {
+    if (node.getKind() == Kind.COMPREHENSION) {
+      isAccumulator(node.comprehension().loopStep(), node.comprehension().accuVar());
+    } else if (node.getKind() == Kind.CALL && PRODUCTS.contains(node.call().function())) {
+      List<Long> operands =
+          Stream.concat(node.call().target().stream(), node.call().args().stream())
+              .map(CelExpr::id)
+              .toList();
+      if (operands.size() > 1) {
+        operands.forEach(id -> products.put(id, new Product(node.call().function(), operands)));
+      }
+    }
+  }
+
+  private boolean isAccumulator(CelExpr node, String name) {
+    boolean found = node.getKind() == Kind.IDENT && node.ident().name().equals(name);
+    if (node.getKind() == Kind.CALL) {
+      for (CelExpr arg : node.call().args()) {
+        found |= isAccumulator(arg, name);
+      }
+    }
+    if (found) {
+      accumulators.add(node.id());
+    }
+    return found;
+  }
+
+  /** The account of one evaluation. */
+  final class Meter implements CelEvaluationListener {
+    private final Map<Long, Long> lengths = new HashMap<>();
+    private long left = Limits.MAX_EXPRESSION_COST;
+
+    @Override
+    public void callback(CelExpr node, Object value) {
+      if (accumulators.contains(node.id())) {
+        return;
+      }
+      charge(value);
+      Product product = products.get(node.id());
+      if (product != null) {
+        lengths.put(node.id(), length(value));
+        if (product.operands().getLast() == node.id()) {
+          spend(cost(product));
+        }
+      }
+    }
+
+    private long cost(Product call) {
+      long[] sizes =
+          call.operands().stream().mapToLong(id -> lengths.getOrDefault(id, 0L)).toArray();
+      return switch (call.function()) {
+        case "join" -> sizes[0] * sizes[1];
+        case "replace" ->
+            sizes[0] * sizes[1] / ELEMENT + (sizes[0] / Math.max(1, sizes[1]) + 1) * sizes[2];
+        default -> sizes[0] * sizes[1] / ELEMENT;
+      };
+    }
+
+    private static long length(Object value) {
+      return switch (value) {
+        case String text -> text.length();
+        case CelByteString bytes -> bytes.size();
+        case Collection<?> items -> items.size();
+        default -> 0;
+      };
+    }
+
+    private void charge(Object value) {
+      spend(ELEMENT + length(value));
+      switch (value) {
+        case Collection<?> items -> items.forEach(this::charge);
+        case Map<?, ?> map -> {
+          map.keySet().forEach(this::charge);
+          map.values().forEach(this::charge);
+        }
+        case Optional<?> optional -> optional.ifPresent(this::charge);
+        default -> {}
+      }
+    }
+
+    private void spend(long cost) {
+      left -= cost;
+      checkSolvent();
+    }
+
+    void checkSolvent() {
+      if (left < 0) {
+        throw new ExpressionException("it needs more work than one expression may do");
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.forkline.runbook.expression;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.UnsignedLong;
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
+import dev.forkline.runbook.json.TimeNode;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Converts between JSON and CEL's values, losing no integer's digits. */
+final class Values {
+  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+  /** Past 64 bits an integer can be handed on, but not calculated with. */
+  private record HugeInteger(BigInteger value) {}
+
+  private Values() {}
+
+  static Object toCel(JsonNode node) {
+    return switch (node.getNodeType()) {
+      case OBJECT -> {
+        // Sorted, so that a loop over a map does not depend on the order in which a tool wrote it.
+        var fields = new ArrayList<>(node.properties());
+        fields.sort(Map.Entry.comparingByKey());
+        Map<String, Object> map = LinkedHashMap.newLinkedHashMap(fields.size());
+        fields.forEach(field -> map.put(field.getKey(), toCel(field.getValue())));
+        yield map;
+      }
+      case ARRAY -> {
+        var list = new ArrayList<Object>(node.size());
+        node.forEach(item -> list.add(toCel(item)));
+        yield list;
+      }
+      case STRING -> node instanceof TimeNode time ? time.instant() : node.textValue();
+      case NUMBER -> number(node);
+      case BOOLEAN -> node.booleanValue();
+      case NULL, MISSING, BINARY, POJO -> NullValue.NULL_VALUE;
+    };
+  }
+
+  private static Object number(JsonNode node) {
+    if (!node.isIntegralNumber()) {
+      return node.doubleValue();
+    }
+    if (node.canConvertToLong()) {
+      return node.longValue();
+    }
+    BigInteger big = node.bigIntegerValue();
+    if (big.signum() > 0 && big.bitLength() <= Long.SIZE) {
+      return UnsignedLong.valueOf(big);
+    }
+    return new HugeInteger(big);
+  }
+
+  /** An empty optional becomes a missing node. */
+  static JsonNode toJson(Object value) {
+    return switch (value) {
+      case String text -> NODES.textNode(text);
+      case Boolean truth -> NODES.booleanNode(truth);
+      case Long integer -> NODES.numberNode(integer.longValue());
+      case UnsignedLong integer -> NODES.numberNode(integer.bigIntegerValue());
+      case HugeInteger(var integer) -> NODES.numberNode(integer);
+      case Double fraction when Double.isFinite(fraction) ->
+          NODES.numberNode(fraction.doubleValue());
+      case Double fraction -> throw new ExpressionException("JSON has no number " + fraction);
+      case NullValue _ -> NODES.nullNode();
+      case Instant instant -> new TimeNode(instant);
+      case Duration duration -> NODES.textNode(seconds(duration) + "s");
+      case CelByteString bytes ->
+          NODES.textNode(Base64.getEncoder().encodeToString(bytes.toByteArray()));
+      case Optional<?> optional ->
+          optional.isPresent() ? toJson(optional.get()) : NODES.missingNode();
+      case Collection<?> items -> {
+        ArrayNode array = NODES.arrayNode(items.size());
+        items.forEach(item -> array.add(toJson(item)));
+        yield array;
+      }
+      case Map<?, ?> map -> object(map);
+      default -> throw new ExpressionException("its value has no JSON form");
+    };
+  }
+
+  private static JsonNode object(Map<?, ?> map) {
+    ObjectNode object = NODES.objectNode();
+    map.forEach(
+        (key, value) -> {
+          if (!(key instanceof String name)) {
+            throw new ExpressionException("a JSON object's keys must be strings");
+          }
+          JsonNode member = toJson(value);
+          if (!member.isMissingNode()) {
+            object.set(name, member);
+          }
+        });
+    return object;
+  }
+
+  private static String seconds(Duration duration) {
+    return BigDecimal.valueOf(duration.toSeconds())
+        .add(BigDecimal.valueOf(duration.toNanosPart(), 9))
+        .stripTrailingZeros()
+        .toPlainString();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.forkline.runbook.file;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Mistake;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One document of a file, before it is known to be sound. */
+record Draft(String file, Tree tree) {
+  Document.@Nullable Kind kind() {
+    return Stream.of(Document.Kind.values())
+        .filter(kind -> kind.word().equals(text("kind")))
+        .findAny()
+        .orElse(null);
+  }
+
+  String text(String field) {
+    return tree.root().path(field).asText();
+  }
+
+  /** What was wrong in how it was written. */
+  List<Problem> slips() {
+    return tree.slips().stream()
+        .map(slip -> problem(slip.at(), slip.line(), slip.cause(), slip.fix()))
+        .toList();
+  }
+
+  Problem problem(Mistake mistake) {
+    return problem(mistake.at(), tree.lineOf(mistake.at()), mistake.cause(), mistake.fix());
+  }
+
+  Problem problem(String pointer, String cause, String fix) {
+    return problem(new Mistake(JsonPointer.compile(pointer), cause, fix));
+  }
+
+  private Problem problem(JsonPointer at, int line, String cause, String fix) {
+    JsonNode id =
+        at.matchesProperty("steps")
+            ? tree.root().path("steps").path(at.tail().getMatchingIndex()).path("id")
+            : MissingNode.getInstance();
+    return new Problem(
+        file, line, at.toString(), id.isTextual() ? id.textValue() : null, cause, fix);
+  }
+
+  /** Its canonical text, or null with one more problem if it is too large or deep. */
+  @Nullable Json source(int maxBytes, List<Problem> problems) {
+    try {
+      return Json.of(tree.root(), maxBytes);
+    } catch (IllegalArgumentException e) {
+      problems.add(problem("", "this document is " + e.getMessage() + ".", "Make it smaller."));
+      return null;
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.forkline.runbook.file;
+
+import dev.forkline.runbook.Limits;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
+
+/**
+ * The values in one file.
+ *
+ * @param stop why the rest of the file could not be read, if it could not
+ */
+record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
+  /**
+   * Reads JSON or YAML. JSON has a parser of its own because YAML's refuses its tabs, and because
+   * {@code 1.10} is not ambiguous there.
+   *
+   * @param jsonExpected whether text that starts like JSON must be JSON, and not YAML's flow style
+   */
+  static Parsed from(SourceFile file, boolean jsonExpected) {
+    String text;
+    try {
+      text = decode(file.bytes());
+    } catch (UnreadableException e) {
+      return new Parsed(file.name(), List.of(), e.in(file.name()));
+    }
+    String start = text.stripLeading();
+    if (start.startsWith("{") || start.startsWith("[") || start.startsWith("/")) {
+      Parsed json = parse(file.name(), text, JsonSyntax::read);
+      if (json.stop() == null || jsonExpected) {
+        return json;
+      }
+    }
+    return parse(file.name(), text, YamlSyntax::read);
+  }
+
+  static Parsed from(SourceFile file) {
+    return from(file, file.name().toLowerCase(Locale.ROOT).endsWith(".json"));
+  }
+
+  private static Parsed parse(String file, String text, BiConsumer<String, TreeBuilder> syntax) {
+    var builder = new TreeBuilder();
+    try {
+      syntax.accept(text, builder);
+      return new Parsed(file, builder.trees(), null);
+    } catch (UnreadableException e) {
+      return new Parsed(file, builder.trees(), e.in(file));
+    }
+  }
+
+  private static String decode(byte[] bytes) {
+    if (bytes.length > Limits.MAX_FILE_BYTES) {
+      throw new UnreadableException(
+          1,
+          "the file is larger than the limit of " + Limits.MAX_FILE_BYTES + " bytes.",
+          "Split it.");
+    }
+    try (var reader = new YamlUnicodeReader(new ByteArrayInputStream(bytes))) {
+      return reader.readAllAsString();
+    } catch (IOException e) {
+      throw new UnreadableException(
+          1,
+          "the file's encoding is not UTF-8, nor UTF-16 with a byte order mark.",
+          "Save it as UTF-8.");
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.forkline.runbook;
+
+import static dev.forkline.runbook.Fixtures.json;
+import static dev.forkline.runbook.Fixtures.runbook;
+import static dev.forkline.runbook.Fixtures.scope;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ExpressionsTest {
+  private static final String OUTPUT =
+      "{'n':7,'s':'7','f':7.0,'big':9007199254740993,'max':18446744073709551615,'huge':123456789012345678901234567890,"
+          + "'none':null,'m':{'b':2,'a':1},'list':[{'v':3},{'v':1.5}],'t':1700000000.5}";
+
+  private static String evaluate(String template, String output) {
+    Runbook runbook =
+        runbook("steps: [{id: a, tool: logs}]\noutput: " + TextNode.valueOf(template));
+    Evaluated result = runbook.output(scope(runbook, "{'key':'n'}", output));
+    return result.value() == null ? "error: " + result.error() : result.value().toString();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      ${{ steps.a.n }} -> 7
+      ${{ steps.a.s }} -> "7"
+      ${{ steps.a.n }}${{ steps.a.s }} -> "77"
+      ${{ steps.a.n == steps.a.s }} -> false
+      ${{ 7 == '7' }} -> false
+      ${{ steps.a.n == steps.a.f && steps.a.n < 7.5 && steps.a.f >= 7 && steps.a.f in [7] }} -> true
+      ${{ size(steps.a.list) == 2.0 }} -> true
+      ${{ steps.a.big + 1 }} -> 9007199254740994
+      ${{ steps.a.big == 9007199254740992 }} -> false
+      ${{ [steps.a.max] }} -> [18446744073709551615]
+      ${{ steps.a.huge }} -> 123456789012345678901234567890
+      ${{ [steps.a.n * 0.5, steps.a.f * 2, steps.a.n / 2, steps.a.n + 1, 1 - 0.5] }} -> [3.5,14.0,3,8,0.5]
+      ${{ steps.a != null ? 'there' : null }} -> "there"
+      ${{ [steps.a.none == null, null == steps.a.m, steps.a.n != null] }} -> [true,false,true]
+      ${{ [has(steps.a.none), has(steps.a.gone), has(steps.a.none.x), 'a' in steps.a.m] }} -> [true,false,false,true]
+      ${{ steps.a.?gone.deeper.orValue('x') + steps.a.?s.orValue('y') }} -> "x7"
+      ${{ {'kept': 1, 'dropped': steps.a.list[?5]} }} -> {"kept":1}
+      ${{ steps.a.gone || true }} -> true
+      ${{ steps.a[input.key] }} -> 7
+      ${{ steps['a'].list[0].v }} -> 3
+      ${{ steps.a.list.filter(x, x.v > 2).map(input, input.v) }} -> [3]
+      ${{ steps.a.m.map(k, k) }} -> ["a","b"]
+      ${{ steps.a.list.exists(x, x.v == 1.5) && steps.a.list.all(x, has(x.v)) }} -> true
+      ${{ type(steps.a.n) == int }} -> true
+      ${{ {'a': {'b': '}}'}} }} -> {"a":{"b":"}}"}}
+      ${{ {'a': {'b': 1}}}} -> {"a":{"b":1}}
+      ${{ '${{' }} x }} ${{ "it's \\"}}" + r'\\d' }} -> "${{ x }} it's \\"}}\\\\d"
+      at ${{ steps.a.t }}: ${{ steps.a.m }} ${{ steps.a.none }} -> "at 1700000000.5: {\\"a\\":1,\\"b\\":2} null"
+      ${{ 'A,b'.lowerAscii().split(',').join('-').replace('-', '+') }} -> "a+b"
+      ${{ math.greatest(steps.a.n, 2) + math.abs(-1) }} -> 8
+      ${{ cel.bind(x, steps.a.n, x + x) }} -> 14
+      ${{ [3, 1, 2].sort().slice(0, 2) }} -> [1,2]
+      ${{ regex.extract('pod-42', 'pod-([0-9]+)').orValue('') }} -> "42"
+      ${{ base64.encode(bytes('a:b')) }} -> "YTpi"
+      ${{ workflow.id }} ${{ workflow.started_at }} -> "inc-1 2027-01-15T08:00:00Z"
+      ${{ workflow.started_at - duration('15m') }} -> "2027-01-15T07:45:00Z"
+      ${{ int(workflow.started_at) }} -> 1800000000
+      ${{ workflow.started_at - timestamp('2027-01-15T07:58:30Z') }} -> "90s"
+      """)
+  void givesTheValue(String template, String expected) {
+    assertThat(evaluate(template, OUTPUT)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      steps.a.gone -> steps.a has no key "gone"
+      steps.a.none.x + 1 -> steps.a.none is null, so it has no key "x"
+      steps.a.list[2] -> steps.a.list has no item 2
+      steps.a.n / 0 -> by zero
+      steps.a.n + 9223372036854775807 -> overflow
+      steps.a.n + steps.a.s -> '+' does not apply
+      steps.a.s > 1 -> '>' does not apply
+      steps.a.huge + 1 -> '+' does not apply
+      steps.a.f / 0.0 -> JSON has no number
+      """)
+  void anErrorNamesTheExpressionAndTheCause(String expression, String cause) {
+    assertThat(evaluate("${{ " + expression + " }}", OUTPUT))
+        .startsWith("error: cannot evaluate `" + expression + "`")
+        .contains(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "steps.a.l.map(x, steps.a.l.map(y, steps.a.l.map(z, 1)))",
+        "steps.a.l.exists(x, steps.a.l.exists(y, steps.a.l.exists(z, false)))",
+        "steps.a.s.replace('', steps.a.s)",
+        "steps.a.l.map(x, 'x').join(steps.a.s)",
+        "steps.a.l.map(x, steps.a.s + steps.a.s)",
+        "steps.a.s.contains(steps.a.s + 'b') || true",
+        "cel.bind(a, [steps.a.l, steps.a.l], cel.bind(b, steps.a.l.map(x, a), steps.a.l.map(x, b)))"
+      })
+  void aRunawayExpressionFailsAndDoesNotHangTheShard(String expression) {
+    String output = "{'s':'" + "a".repeat(500_000) + "','l':" + Collections.nCopies(2_000, 1) + "}";
+    assertThat(evaluate("${{ " + expression + " }}", output))
+        .startsWith("error:")
+        .containsAnyOf("more work", "Iteration budget");
+  }
+
+  @Test
+  void aLoopOverAFullPageOfLogLinesIsWithinTheBudget() {
+    String output =
+        "{'min':1,'lines':"
+            + Collections.nCopies(10_000, "{'n':2,'text':'" + "x".repeat(200) + " timeout'}")
+            + "}";
+    String count =
+        "${{ size(steps.a.lines.filter(l, l.n > steps.a.min && l.text.contains('timeout')).map(l, l.n)) }}";
+    assertThat(evaluate(count, output)).isEqualTo("10000");
+  }
+
+  @Test
+  void equalValuesGiveEqualArguments() {
+    assertThat(evaluate("${{ steps.a }}", "{'b': 1.50, 'a': '\\u0041'}"))
+        .isEqualTo(evaluate("${{ {'a': 'A', 'b': 15e-1} }}", "1"))
+        .isEqualTo(json("{'a':'A','b':1.5}").toString());
+  }
+}
