@@ -2,13 +2,17 @@ package dev.forkline.coordinator.peers;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.coordinator.process.Threads;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 
 /** Joins futures so that giving up on the outer one also stops the work behind it. */
 public final class Futures {
+  /** Not the common pool, which on two cores is one thread that anyone may block. */
+  static final ScheduledExecutorService TIMER = Threads.pool("timer", 1);
+
   private Futures() {}
 
   /** Cancels {@code inner} once {@code outer} has ended, in whatever way. */
@@ -28,11 +32,10 @@ public final class Futures {
       CompletableFuture<T> future, long afterMillis, Supplier<String> reason) {
     if (!future.isDone()) {
       var timer =
-          ForkJoinPool.commonPool()
-              .schedule(
-                  () -> future.completeExceptionally(new UnavailableException(reason.get())),
-                  afterMillis,
-                  MILLISECONDS);
+          TIMER.schedule(
+              () -> future.completeExceptionally(new UnavailableException(reason.get())),
+              afterMillis,
+              MILLISECONDS);
       future.whenComplete((_, _) -> timer.cancel(false));
     }
     return future;

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Topology;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +90,7 @@ final class LeaderCall<A> {
   private void retryLater(int number, String why) {
     if (tries.get() == number) {
       trouble = why;
-      ForkJoinPool.commonPool().schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
+      Futures.TIMER.schedule(() -> retry(number), RETRY_MILLIS, MILLISECONDS);
     }
   }
 
