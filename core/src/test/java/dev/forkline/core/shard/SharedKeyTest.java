@@ -1,0 +1,110 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SharedKeyTest {
+  private static Story twoPagers(String extra) {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: wake, tool: page, args: {by: "${{ workflow.id }}"}, idempotency_key: cart,
+                 idempotency_window: 10s%s}
+            """
+                .formatted(extra));
+    story.submit("a");
+    story.submit("b");
+    return story;
+  }
+
+  @Test
+  void oneSendsAndTheOthersCommitItsReplyUntilTheWindowEnds() {
+    Story story = twoPagers("");
+    story.endWrite(Story.success("{'incident':1}"));
+    story.failOver();
+    story.pass(9000);
+    story.submit("c");
+
+    for (String id : List.of("b", "c")) {
+      StepRecord step = story.get(id).steps().getFirst();
+      assertThat(step.sharedFrom()).isEqualTo("a");
+      assertThat(step.args()).isEqualTo(Story.json("{'by':'a'}"));
+      assertThat(step.output()).isEqualTo(Story.json("{'incident':1}"));
+    }
+    assertThat(story.census()).isEqualTo(new Census(0, 0, 0, 0, 0, 0));
+
+    story.pass(1000);
+    story.submit("d");
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'d'}");
+  }
+
+  @Test
+  void failedWriteFreesTheKeyForTheNextUnderANewHeader() {
+    Story story = twoPagers("");
+    story.endWrite(new Outcome.Rejected("400", false));
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'b'}");
+    assertThat(story.writes.get(1).call().idempotencyKey())
+        .isNotEqualTo(story.writes.get(0).call().idempotencyKey());
+  }
+
+  @Test
+  void doubtIsSharedNeverExpiresAndIsResolvedThroughAnySharer() {
+    Story story = twoPagers("");
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.pass(20_000);
+    story.failOver();
+    assertThat(story.doubt("b")).isEqualTo(story.doubt("a"));
+
+    story.resolve("b", "wake", 1, "{}", false);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.get("b").steps().getFirst().resolved()).isNotNull();
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void keyGrantedToACancelledWorkflowGoesToTheNext() {
+    Story story = twoPagers("");
+    story.deliveringKeyMail = false;
+    story.ask(new Request.Cancel(Story.key("b"), "test"));
+    story.submit("c");
+    story.endWrite(new Outcome.Rejected("400", false));
+    story.deliveringKeyMail = true;
+    story.pass(1);
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
+  }
+
+  @Test
+  void receiptThatWasLostIsSentAgainByTheNextLeader() {
+    Story story = twoPagers("");
+    story.deliveringKeyMail = false;
+    story.endWrite(Story.success("{}"));
+    story.keyMail.clear();
+    story.deliveringKeyMail = true;
+    story.failOver();
+    story.pass(1000);
+    assertThat(story.status("b")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void stepThatCarriesOnKeepsItsKeyInDoubtUntilSomeoneResolvesIt() {
+    Story story = twoPagers(", on_doubt: continue");
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.submit("c");
+    assertThat(story.get("c").steps().getFirst().result()).isEqualTo(StepRecord.Result.IN_DOUBT);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+
+    story.resolve("a", "wake", 1, null, false);
+    assertThat(story.writes).hasSize(1);
+    story.submit("d");
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'d'}");
+  }
+}

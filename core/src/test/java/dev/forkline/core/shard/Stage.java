@@ -1,0 +1,119 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.file.Document;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The node around a story's leader: its definitions, one worker, and a planner that obeys. */
+final class Stage implements Catalog, Workers, Planner {
+  private record Guess(WorkflowKey workflow, String step, Json args) {}
+
+  boolean holding;
+  boolean workerStopped;
+  @Nullable String refusal;
+
+  private final Map<String, Json> tools = new HashMap<>();
+  private final List<Guess> guesses = new ArrayList<>();
+  private final Json runbook;
+  private final LongSupplier clock;
+
+  Stage(List<Document> documents, LongSupplier clock) {
+    this.clock = clock;
+    runbook = documents.getLast().source();
+    documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
+  }
+
+  void guess(WorkflowKey workflow, String step, Json args) {
+    guesses.add(new Guess(workflow, step, args));
+  }
+
+  @Override
+  public Lookahead open(Outlook outlook) {
+    return new Lookahead() {
+      @Override
+      public Plan plan(long now) {
+        var wants = new ArrayList<Want>();
+        for (Step step : outlook.runbook().steps()) {
+          for (Guess guess : List.copyOf(guesses)) {
+            if (guess.step().equals(step.id())
+                && guess.workflow().equals(outlook.submission().key())) {
+              guesses.remove(guess);
+              var bid = new Gate.Bid(1, 1, step.index() == outlook.turn());
+              wants.add(new Want(outlook.version(step, guess.args()), false, bid));
+            }
+          }
+        }
+        return new Plan(wants, now + 1);
+      }
+
+      @Override
+      public void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now) {}
+
+      @Override
+      public void close(long now) {}
+    };
+  }
+
+  @Override
+  public @Nullable Program program(String namespace, String name) {
+    return name.equals("story") ? Program.of(runbook, tools) : null;
+  }
+
+  @Override
+  public Tool tool(String namespace, String name) {
+    return Tool.of(requireNonNull(tools.get(name)));
+  }
+
+  @Override
+  public boolean holds(String namespace, String name, String tool) {
+    return holding;
+  }
+
+  @Override
+  public Guessing guessing(String namespace, String name, String tool) {
+    return Guessing.DEFAULT;
+  }
+
+  @Override
+  public WorkerId pick() {
+    return Story.WORKER;
+  }
+
+  @Override
+  public List<WorkerId> all() {
+    return List.of(Story.WORKER);
+  }
+
+  @Override
+  public boolean takesCalls(WorkerId worker) {
+    return true;
+  }
+
+  @Override
+  public long clockMillis(WorkerId worker) {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public boolean hasStopped(WorkerId worker) {
+    return workerStopped;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.MemoryStore;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Reading;
+import dev.forkline.runbook.file.SourceFile;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard whose log, workers and planner are played by the test. Everything that would cross a
+ * wire or reach a disk goes through the codec.
+ */
+final class Story {
+  static final WorkerId WORKER = new WorkerId("w0", "first");
+  private static final String TOOLS =
+      """
+      {kind: tool, name: logs, effect: read, url: "http://127.0.0.1/logs", retry_for: 5s}
+      ---
+      {kind: tool, name: owners, effect: read, url: "http://127.0.0.1/owners", fresh_for: 10s}
+      ---
+      {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/health"}
+      ---
+      {kind: tool, name: page, effect: write, url: "http://127.0.0.1/page", retry_for: 5s}
+      ---
+      {kind: tool, name: chat, effect: write, url: "http://127.0.0.1/chat", affects: []}
+      ---
+      {kind: tool, name: ticket, effect: write, url: "http://127.0.0.1/ticket", deduplicates: 1m}
+      ---
+      kind: runbook
+      name: story
+      """;
+
+  final List<ToWorker.Read> reads = new ArrayList<>();
+  final List<ToWorker.Release> writes = new ArrayList<>();
+  final List<ToWorker> otherOrders = new ArrayList<>();
+  final Map<Long, Reply> answers = new HashMap<>();
+  final Stage stage;
+
+  /** While false, no batch commits. */
+  boolean replicating = true;
+
+  /** While false, messages about shared keys wait in {@link #keyMail}. */
+  boolean deliveringKeyMail = true;
+
+  final Deque<KeyMessage> keyMail = new ArrayDeque<>();
+  private final Store store = new MemoryStore();
+  private Leader leader;
+  private long term;
+  private long now = 1_000_000;
+  private long requests;
+
+  Story(String runbook) {
+    byte[] text = (TOOLS + runbook).getBytes(StandardCharsets.UTF_8);
+    Reading reading = Documents.read(List.of(new SourceFile("story.yaml", text)), Map.of());
+    assertThat(reading.problems()).isEmpty();
+    stage = new Stage(reading.documents(), () -> now);
+    leader = elect();
+    pass(1);
+  }
+
+  private Leader elect() {
+    var node =
+        new Surroundings(stage, stage, (_, _, _) -> stage.refusal, new OpenGate(), stage, _ -> {});
+    return new Leader(new Seat(0, 1, ++term), store, node, now);
+  }
+
+  /** A new leader takes over what is committed, and the worker hands it these reads. */
+  void failOver(FromWorker.HeldRead... held) {
+    leader.resign(now);
+    leader = elect();
+    replicating = true;
+    on(new Event.TimePassed());
+    report(new FromWorker.Holding(0, term, List.of(held)));
+  }
+
+  static WorkflowKey key(String id) {
+    return new WorkflowKey("default", id);
+  }
+
+  static Json json(String text) {
+    return Json.of(Json.parse(text.replace('\'', '"')).tree());
+  }
+
+  static Request.Submit submission(String id, String input) {
+    return new Request.Submit(key(id), "story", json(input), Mode.SPECULATIVE, false, "test", null);
+  }
+
+  void submit(String id) {
+    ask(submission(id, "{}"));
+  }
+
+  /** Returns the number under which {@link #answers} will hold the reply. */
+  long send(Request request) {
+    long id = ++requests;
+    on(new Event.Asked(id, wire(request, Request.class)));
+    return id;
+  }
+
+  Reply ask(Request request) {
+    Reply reply = requireNonNull(answers.get(send(request)), "no answer");
+    if (reply instanceof Reply.Elsewhere(var next, var then)) {
+      Reply first = ask(next);
+      return then == null || first instanceof Reply.Refused ? first : ask(then);
+    }
+    return reply;
+  }
+
+  Reply resolve(String id, String step, int attempt, @Nullable String output, boolean force) {
+    Json applied = output == null ? null : json(output);
+    return ask(new Request.Resolve(key(id), step, attempt, applied, force, "test"));
+  }
+
+  Reply.Found get(String id) {
+    return (Reply.Found) ask(Request.Get.now(key(id)));
+  }
+
+  Status status(String id) {
+    return get(id).progress().status();
+  }
+
+  Doubt doubt(String id) {
+    return ((Phase.Doubting) get(id).progress().phase()).doubt();
+  }
+
+  /** The planner asks for a read on a guess. */
+  void guess(String id, String step, String args) {
+    stage.guess(key(id), step, json(args));
+    pass(1);
+  }
+
+  List<ToWorker.Read> readsOf(String step) {
+    return reads.stream().filter(read -> read.call().step().equals(step)).toList();
+  }
+
+  List<String> writtenArgs() {
+    return writes.stream().map(w -> w.call().args().toString().replace('"', '\'')).toList();
+  }
+
+  /** The tool answers the step's latest read. */
+  void reply(String step, String output) {
+    end(readsOf(step).getLast(), success(output));
+  }
+
+  void end(ToWorker.Read read, Outcome outcome) {
+    report(new FromWorker.ReadEnded(read.call().id(), outcome, 1));
+  }
+
+  void end(ToWorker.Release write, Outcome outcome) {
+    report(new FromWorker.WriteEnded(write.call().id(), write.write(), outcome, 1));
+  }
+
+  void endWrite(Outcome outcome) {
+    end(writes.getLast(), outcome);
+  }
+
+  static Outcome success(String output) {
+    return new Outcome.Succeeded(json(output), null);
+  }
+
+  void report(FromWorker message) {
+    on(new Event.Reported(WORKER, wire(message, FromWorker.class)));
+  }
+
+  void pass(long millis) {
+    long until = now + millis;
+    while (now < until) {
+      now = Math.clamp(leader.nextWakeAt(), now + 1, until);
+      on(new Event.TimePassed());
+    }
+  }
+
+  Census census() {
+    return leader.census();
+  }
+
+  void on(Event event) {
+    for (Effect effect : leader.on(event, now)) {
+      switch (effect) {
+        case Effect.Answer(long id, var reply) ->
+            assertThat(answers.put(id, wire(reply, Reply.class))).isNull();
+        case Effect.Send(_, var message) -> take(wire(message, ToWorker.class));
+        case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
+        case Effect.Observe _, Effect.NoticeLost _ -> {}
+      }
+    }
+    if (replicating && leader.urgency() != Urgency.NONE) {
+      store.apply(wire(leader.cut(), Batch.class));
+      on(new Event.Committed());
+    }
+    if (deliveringKeyMail && !keyMail.isEmpty()) {
+      on(new Event.Told(keyMail.remove()));
+    }
+  }
+
+  private void take(ToWorker message) {
+    switch (message) {
+      case ToWorker.Read read -> reads.add(read);
+      case ToWorker.Release write -> writes.add(write);
+      default -> otherOrders.add(message);
+    }
+  }
+
+  private static <T> T wire(Object value, Class<T> type) {
+    return Codec.decode(Codec.encode(value), type);
+  }
+}
