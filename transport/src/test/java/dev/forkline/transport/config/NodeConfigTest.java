@@ -1,0 +1,65 @@
+package dev.forkline.transport.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.transport.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeConfigTest {
+  @TempDir Path directory;
+
+  @Test
+  void aCoordinatorListensOnLoopbackByDefault() throws IOException {
+    var config =
+        read("{\"id\": \"c0\", \"role\": \"coordinator\", \"token\": \"t0ken\", \"data\": \"d\"}");
+
+    var duties = (NodeConfig.Coordinator) config.duties();
+    assertThat(duties.api()).hasToString("127.0.0.1:7400");
+    assertThat(duties.advertise()).hasToString("127.0.0.1:7401");
+    assertThat(duties.replication()).hasToString("127.0.0.1:7402");
+    assertThat(duties.data()).isEqualTo(directory.resolve("d"));
+    assertThat(config.toString()).doesNotContain("t0ken");
+  }
+
+  @Test
+  void filesSavedOnWindowsReadLikeCleanOnes() throws IOException {
+    Files.writeString(directory.resolve("token"), "\uFEFFt0ken\r\n");
+
+    var config =
+        read(
+            "\uFEFFid: w0\r\nrole: worker\r\ntoken_file: token\r\ncoordinators: [\"[::1]:7401\"]\r\n");
+
+    assertThat(config.token()).isEqualTo("t0ken");
+    assertThat(config.coordinators()).containsExactly(new Address("::1", 7401));
+  }
+
+  @Test
+  void everyMistakeIsNamedAtOnce() {
+    assertThatThrownBy(
+            () ->
+                read(
+                    """
+                    role: coordinator
+                    listen: 0.0.0.0:7401
+                    api: http://127.0.0.1:7400
+                    coordinator: []
+                    """))
+        .hasMessageContainingAll(
+            "node.yaml: \"id\" must be a name",
+            "\"token\" or \"token_file\" must be given",
+            "\"advertise\" must say where",
+            "\"data\" must name",
+            "\"api\" is wrong",
+            "\"tls\" is required, because 0.0.0.0:7401 is not on loopback",
+            "\"coordinator\" is not a field");
+  }
+
+  private NodeConfig read(String text) throws IOException {
+    return NodeConfig.read(Files.writeString(directory.resolve("node.yaml"), text));
+  }
+}
