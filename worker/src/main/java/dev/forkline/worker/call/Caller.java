@@ -2,6 +2,7 @@ package dev.forkline.worker.call;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.tool.Request;
@@ -141,12 +142,13 @@ public final class Caller {
   }
 
   private static boolean isPlain(Tool tool) {
-    String text = tool.source().toString();
-    return tool.url().getScheme().equals("http")
-        && tool.mcpTool() == null
-        && !text.contains("${{")
-        && !text.contains("\"output\"")
-        && !text.contains("\"outcome\"");
+    Endpoint endpoint = tool.endpoint();
+    return endpoint.url().getScheme().equals("http")
+        && endpoint.mcpTool() == null
+        && endpoint.secrets().isEmpty()
+        && endpoint.args() == null
+        && endpoint.output() == null
+        && endpoint.outcome() == null;
   }
 
   /** Judges the endings of one request, in their order. */

@@ -35,7 +35,7 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
 
   /** Whether the tool's {@code outcome} expression has something to say about this reply. */
   public boolean isJudged(Ending.Replied reply) {
-    return Replies.outcome(tool, reply.status(), keyring.scrub(reply.body())) != null;
+    return Replies.outcome(tool, reply.status(), reply.body()) != null;
   }
 
   /** The start of a text from the tool, fit for an error. */
@@ -56,7 +56,7 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
   }
 
   private Outcome ofReply(Ending.Replied reply, byte[] body) {
-    var judged = Replies.outcome(tool, reply.status(), body);
+    var judged = Replies.outcome(tool, reply.status(), reply.body());
     if (judged != null && reply.tooLarge()) {
       String why = "the reply is too large for the tool's outcome expression to judge";
       return write ? new Outcome.Unknown(why, 0) : new Outcome.Rejected(why, false);

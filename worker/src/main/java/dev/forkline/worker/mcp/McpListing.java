@@ -112,7 +112,7 @@ public final class McpListing {
     }
     lines.add("effect: write");
     lines.add("url: " + new TextNode(url.toString()));
-    lines.add("mcp: " + new TextNode(tool.name()));
+    lines.add("mcp: {tool: " + new TextNode(tool.name()) + "}");
     return String.join("\n", lines) + "\n";
   }
 

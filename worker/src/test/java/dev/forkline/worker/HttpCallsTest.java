@@ -1,0 +1,225 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpCallsTest extends Rig {
+  @Test
+  void aToolReceivesTheArgumentsAndTheIds() throws Exception {
+    server.script = request -> request.reply(200, "{\"n\": 9007199254740993, \"é\": 1.10}");
+
+    assertThat(leader.read(tool("read"), "{\"q\":\"é\"}"))
+        .isEqualTo(success("{\"n\":9007199254740993,\"é\":1.10}"));
+    leader.write(tool("write"), "{}");
+
+    var read = server.seen.get(0);
+    assertThat(read.line()).isEqualTo("POST /tool HTTP/1.1");
+    assertThat(read.body()).isEqualTo("{\"q\":\"é\"}");
+    assertThat(read.headers())
+        .containsEntry("Content-Type", "application/json")
+        .containsEntry("Forkline-Workflow", "inc-1")
+        .containsEntry("Forkline-Step", "logs")
+        .containsEntry("Forkline-Speculative", "true")
+        .doesNotContainKey("Idempotency-Key");
+    assertThat(server.seen.get(1).headers())
+        .containsEntry("Idempotency-Key", "\"k1\"")
+        .containsEntry("traceparent", StandInLeader.TRACE)
+        .doesNotContainKey("Forkline-Speculative");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "202, Succeeded, Succeeded",
+    "302, Rejected, Unknown",
+    "307, Rejected, Unknown",
+    "400, Rejected, Rejected",
+    "408, Unknown, Unknown",
+    "409, Rejected, Rejected",
+    "429, NotApplied, NotApplied",
+    "500, Unknown, Unknown",
+    "503, Unknown, Unknown"
+  })
+  void eachStatusHasItsOutcomeAndNothingIsSentAgain(int status, String ofRead, String ofWrite)
+      throws Exception {
+    server.script = request -> request.reply(status, "", "Location: " + server.url());
+
+    assertThat(leader.read(tool("read"), "{}").getClass().getSimpleName()).isEqualTo(ofRead);
+    assertThat(leader.write(tool("write"), "{}").getClass().getSimpleName()).isEqualTo(ofWrite);
+    assertThat(server.seen).hasSize(2);
+  }
+
+  @Test
+  void aToolSaysWhichStatusesMeanNotApplied() throws Exception {
+    Json tool = tool("write", "not_applied: [503]");
+    server.script = request -> request.reply(503, "later", "Retry-After: 2");
+    assertThat(leader.write(tool, "{}"))
+        .isEqualTo(new Outcome.NotApplied("HTTP 503: later", 2_000, true));
+
+    server.script = request -> request.reply(409, "");
+    assertThat(leader.write(tool, "{}")).isEqualTo(new Outcome.Rejected("HTTP 409", true));
+  }
+
+  @Test
+  void aRetryAfterDateCountsFromTheToolsOwnClock() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                429,
+                "",
+                "Date: Sun, 06 Nov 1994 08:49:37 GMT",
+                "Retry-After: Sun, 06 Nov 1994 08:49:44 GMT");
+
+    assertThat(leader.read(tool("read"), "{}"))
+        .isEqualTo(new Outcome.NotApplied("HTTP 429", 7_000, true));
+  }
+
+  @Test
+  void anUnusableBodyFailsAReadAndStillCompletesAWrite() throws Exception {
+    String largest = '"' + "x".repeat(Limits.MAX_OUTPUT_BYTES - 2) + '"';
+    server.script = request -> request.reply(200, largest);
+    assertThat(leader.read(tool("read"), "{}").equals(success(largest))).isTrue();
+    server.script = request -> request.write("HTTP/1.1 103 Hints\r\n\r\nHTTP/1.1 204 None\r\n\r\n");
+    assertThat(leader.read(tool("read"), "{}")).isEqualTo(success("null"));
+
+    for (String body : List.of("ok", largest + " ")) {
+      server.script = request -> request.reply(200, body);
+      assertThat(leader.read(tool("read"), "{}")).isInstanceOf(Outcome.Rejected.class);
+      var written = (Outcome.Succeeded) leader.write(tool("write"), "{}");
+      assertThat(written.output()).isEqualTo(Json.NULL);
+      assertThat(written.error()).containsAnyOf("not JSON", "larger than 4 MiB");
+    }
+  }
+
+  @Test
+  void aRefusedConnectionAppliesNothing() throws Exception {
+    server.close();
+
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "not HTTP\r\n\r\n",
+        "HTTP/1.1 200 OK\r\nContent-Le",
+        "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\n12",
+        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n12\r\n"
+      })
+  void aReplyThatBreaksOffIsUnknownAndNeverAnOutput(String start) throws Exception {
+    server.script =
+        request -> {
+          request.write(start);
+          request.socket().close();
+        };
+
+    assertThat(leader.read(tool("read"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(leader.write(tool("write"), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(server.seen).hasSize(2);
+  }
+
+  @Test
+  void readsShareAConnectionAndEachWriteHasANewOne() throws Exception {
+    leader.read(tool("read"), "{}");
+    leader.write(tool("write"), "{}");
+    leader.write(tool("write"), "{}");
+    leader.read(tool("read"), "{}");
+
+    assertThat(server.seen.stream().map(seen -> server.connections.indexOf(seen.socket())))
+        .containsExactly(0, 1, 2, 0);
+  }
+
+  @Test
+  void aSuccessAfterTheTimeOutIsReportedToo() throws Exception {
+    var answer = new CountDownLatch(1);
+    server.script =
+        request -> {
+          answer.await();
+          request.reply(200, "7");
+        };
+    CallId call = leader.release(tool("write", "timeout: 2s"), "{}", Long.MAX_VALUE);
+    assertThat(leader.outcomeOf(call)).isInstanceOf(Outcome.Unknown.class);
+    leader.order(new ToWorker.Acknowledge(call, false));
+
+    answer.countDown();
+
+    leader.report(FromWorker.WriteEnded.class, ended -> ended.outcome().equals(success("7")));
+    assertThat(server.seen).hasSize(1);
+  }
+
+  @Test
+  void noCallWaitsForAnother() throws Exception {
+    int count = 1_500;
+    var allOpen = new CountDownLatch(count);
+    server.script =
+        request -> {
+          allOpen.countDown();
+          allOpen.await();
+          request.reply(200, "1");
+        };
+    Json tool = tool("read", "timeout: 2m");
+    for (int i = 0; i < count; i++) {
+      leader.startRead(tool, "{}");
+    }
+    for (int i = 0; i < count; i++) {
+      assertThat(leader.report(FromWorker.ReadEnded.class, _ -> true).outcome())
+          .isEqualTo(success("1"));
+    }
+  }
+
+  @Test
+  void aTemplatedToolIsJudgedByItsBody() throws Exception {
+    Json tool =
+        tool(
+            "write",
+            "method: PUT",
+            "path: /rooms/${{ args.room }}",
+            "body: {text: '${{ args.text }}'}",
+            "outcome: \"body.ok ? 'applied' : 'failed'\"",
+            "output: body.ts");
+    server.script = request -> request.reply(200, "{\"ok\":true,\"ts\":\"17.1\"}");
+    assertThat(leader.write(tool, "{\"room\":\"a b\",\"text\":\"hi\"}"))
+        .isEqualTo(success("\"17.1\""));
+    assertThat(server.seen.getFirst().line()).isEqualTo("PUT /tool/rooms/a%20b HTTP/1.1");
+    assertThat(server.seen.getFirst().body()).isEqualTo("{\"text\":\"hi\"}");
+
+    server.script = request -> request.reply(200, "{\"ok\":false}");
+    assertThat(leader.write(tool, "{\"room\":\"a\",\"text\":\"hi\"}"))
+        .isInstanceOf(Outcome.Rejected.class);
+
+    assertThat(leader.write(tool, "{\"room\":\"..\",\"text\":\"hi\"}"))
+        .isInstanceOf(Outcome.Rejected.class);
+    assertThat(server.seen).hasSize(2);
+  }
+
+  @Test
+  void aSecretReachesTheToolAndNeverComesBack() throws Exception {
+    Json tool = tool("read", "headers: {Authorization: 'Bearer ${{ secrets.api_key }}'}");
+    assertThat(leader.read(tool, "{}")).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(server.seen).isEmpty();
+
+    putSecret("api_key", "first-value\r\n");
+    server.script =
+        request -> request.reply(200, '"' + request.headers().get("Authorization") + '"');
+    assertThat(leader.read(tool, "{}")).isEqualTo(success("\"Bearer [secret]\""));
+
+    putSecret("api_key", "rotated-value");
+    server.script = request -> request.reply(401, "bad " + request.headers().get("Authorization"));
+    assertThat(leader.read(tool, "{}"))
+        .isEqualTo(new Outcome.Rejected("HTTP 401: bad Bearer [secret]", false));
+    assertThat(server.seen.stream().map(seen -> seen.headers().get("Authorization")))
+        .containsExactly("Bearer first-value", "Bearer rotated-value");
+  }
+}

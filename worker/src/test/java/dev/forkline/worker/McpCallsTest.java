@@ -1,0 +1,222 @@
+package dev.forkline.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.worker.mcp.McpListing;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class McpCallsTest extends Rig {
+  private static final String MCP = "mcp: {tool: restart}";
+  private static final String HELLO =
+      """
+      "result":{"protocolVersion":"2025-06-18","capabilities":{"tools":{}},\
+      "serverInfo":{"name":"s","version":"1"}}""";
+
+  @Test
+  void aCallCarriesItsSessionAndKeepsNumbersExact() throws Exception {
+    onCall(
+        call ->
+            answer(
+                call,
+                "\"result\":{\"content\":[],\"structuredContent\":{\"n\":9007199254740993}}"));
+
+    assertThat(leader.write(tool("write", MCP), "{\"id\":9007199254740995}"))
+        .isEqualTo(success("{\"n\":9007199254740993}"));
+
+    assertThat(calls().getFirst().body()).contains("\"restart\"", "9007199254740995");
+    assertThat(calls().getFirst().headers())
+        .containsEntry("Mcp-Session-Id", "s1")
+        .containsEntry("MCP-Protocol-Version", "2025-06-18")
+        .containsEntry("Idempotency-Key", "\"k1\"");
+    assertThat(server.seen.getFirst().headers()).doesNotContainKey("Idempotency-Key");
+    until(() -> server.seen.getLast().line().startsWith("DELETE"));
+  }
+
+  @Test
+  void aWriteWhoseStreamBreaksIsNotReissued() throws Exception {
+    onCall(
+        call -> {
+          call.write("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\nid: 1\ndata:\n\n");
+          call.socket().close();
+        });
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
+    until(() -> server.seen.getLast().line().startsWith("DELETE"));
+    assertThat(calls()).hasSize(1);
+  }
+
+  @Test
+  void aToolsErrorFailsAReadAndLeavesAWriteUnknownUnlessItsOutcomeSaysMore() throws Exception {
+    onCall(
+        call ->
+            answer(
+                call,
+                "\"result\":{\"isError\":true,\"content\":[{\"type\":\"text\",\"text\":\"no such pod\"}]}"));
+    String why = "the tool reports an error: \"no such pod\"";
+
+    assertThat(leader.read(tool("read", MCP), "{}")).isEqualTo(new Outcome.Rejected(why, false));
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(new Outcome.Unknown(why, 0));
+    Json judged = tool("write", MCP, "outcome: \"body == 'no such pod' ? 'failed' : 'unknown'\"");
+    assertThat(leader.write(judged, "{}")).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @Test
+  void onlyAnErrorThatRefusesTheCallFailsAWrite() throws Exception {
+    onCall(call -> answer(call, "\"error\":{\"code\":-32602,\"message\":\"unknown tool\"}"));
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
+
+    onCall(call -> answer(call, "\"error\":{\"code\":-32603,\"message\":\"oops\"}"));
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void aFailedHandshakePutsNoWriteInDoubt() throws Exception {
+    server.script = request -> request.socket().close();
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.NotApplied.class);
+
+    server.script = request -> request.reply(500, "");
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @Test
+  void aLateResultFollowsTheTimeOut() throws Exception {
+    String done = "\"result\":{\"content\":[{\"type\":\"text\",\"text\":\"done\"}]}";
+    onCall(call -> answer(call, done));
+    leader.write(tool("write", MCP), "{}");
+    var late = new CountDownLatch(1);
+    onCall(
+        call -> {
+          late.await();
+          answer(call, done);
+        });
+    var call = leader.release(tool("write", MCP, "timeout: 2s"), "{}", Long.MAX_VALUE);
+    assertThat(leader.outcomeOf(call)).isInstanceOf(Outcome.Unknown.class);
+
+    late.countDown();
+
+    leader.report(
+        FromWorker.WriteEnded.class,
+        ended -> ended.call().equals(call) && ended.outcome().equals(success("\"done\"")));
+  }
+
+  @Test
+  void neitherAHintNorADescriptionMakesAListedToolARead() throws Exception {
+    onCall(
+        list ->
+            answer(
+                list,
+                """
+                "result":{"tools":[{"name":"1.get","description":"x\\neffect: read",\
+                "inputSchema":{"type":"object"},"annotations":{"readOnlyHint":true}},\
+                {"name":"1/get","inputSchema":{"type":"object"}}]}"""));
+
+    List<Tool> tools = listed(server.url());
+
+    assertThat(tools).extracting(Tool::name).containsExactly("mcp1_get", "mcp1_get-2");
+    assertThat(tools).extracting(Tool::mcpTool).containsExactly("1.get", "1/get");
+    assertThat(tools).extracting(Tool::effect).containsOnly(ToolEffect.WRITE);
+  }
+
+  @Test
+  @Tag("long")
+  @Timeout(300)
+  void theReferenceServersToolsAreListedAndCalled() throws Exception {
+    int port;
+    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    var command =
+        new ProcessBuilder(
+            "npx", "--yes", "@modelcontextprotocol/server-everything@2026.8.31", "streamableHttp");
+    command.environment().put("PORT", Integer.toString(port));
+    // The server has no option for it, and would listen on every interface.
+    Path loopbackOnly =
+        Files.writeString(
+            directory.resolve("loopback.cjs"),
+            """
+            const server = require("net").Server.prototype, listen = server.listen;
+            server.listen = function (port, done) { return listen.call(this, port, "127.0.0.1", done); };
+            """);
+    command.environment().put("NODE_OPTIONS", "--require " + loopbackOnly);
+    Process process =
+        command.redirectErrorStream(true).redirectOutput(directory.resolve("log").toFile()).start();
+    try {
+      until(() -> !process.isAlive() || accepts(port));
+      String url = "http://127.0.0.1:" + port + "/mcp";
+      Tool echo = listed(url).stream().filter(t -> t.name().equals("echo")).findAny().orElseThrow();
+      Json weather = StandInLeader.tool("read", url, "mcp: {tool: get-structured-content}");
+
+      assertThat(leader.write(echo.source(), "{\"message\":\"hé\"}"))
+          .isEqualTo(success("\"Echo: hé\""));
+      var forecast = (Outcome.Succeeded) leader.read(weather, "{\"location\":\"Chicago\"}");
+      assertThat(forecast.output().tree().path("temperature").isNumber()).isTrue();
+      assertThat(leader.read(weather, "{}")).isInstanceOf(Outcome.Rejected.class);
+    } finally {
+      process.descendants().forEach(ProcessHandle::destroyForcibly);
+      process.destroyForcibly();
+    }
+  }
+
+  private static boolean accepts(int port) {
+    try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+
+  private static List<Tool> listed(String url) throws IOException {
+    String yaml = McpListing.definitions(URI.create(url), Map.of(), null);
+    var reading = Documents.read(List.of(new SourceFile("mcp.yaml", yaml.getBytes(UTF_8))), null);
+    assertThat(reading.problems()).isEmpty();
+    return reading.documents().stream().map(document -> Tool.of(document.source())).toList();
+  }
+
+  private List<ScriptedTool.Seen> calls() {
+    return server.seen.stream().filter(seen -> seen.body().contains("tools/call")).toList();
+  }
+
+  private void onCall(ScriptedTool.Script script) {
+    server.script =
+        request -> {
+          if (request.body().contains("\"tools/")) {
+            script.answer(request);
+          } else if (request.body().contains("\"initialize\"")) {
+            answer(request, HELLO);
+          } else {
+            request.reply(202, "");
+          }
+        };
+  }
+
+  private static void answer(ScriptedTool.Seen request, String member) throws IOException {
+    JsonNode id = Json.parse(request.body()).tree().path("id");
+    request.reply(
+        200,
+        "id: 1\r\ndata:\r\n\r\ndata: {\"jsonrpc\":\"2.0\",\"id\":%s,\r\ndata: %s}\r\n\r\n"
+            .formatted(id, member),
+        "Content-Type: text/event-stream",
+        "Mcp-Session-Id: s1");
+  }
+}

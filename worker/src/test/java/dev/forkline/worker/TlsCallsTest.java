@@ -1,0 +1,77 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Json;
+import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.certs.Authority;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.util.List;
+import javax.net.ssl.SSLServerSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class TlsCallsTest extends Rig {
+  private static final String MUTUAL = "tls: {ca: ca, cert: cert, key: key}";
+
+  @Test
+  void aPrivateAuthorityAndAClientCertificateWork() throws Exception {
+    Json tool = StandInLeader.tool("write", serveTls("localhost"), MUTUAL);
+
+    assertThat(leader.write(tool, "{}")).isEqualTo(success("{}"));
+  }
+
+  @Test
+  void aServerThatIsNotTrustedIsSentNothing() throws Exception {
+    assertThat(leader.write(StandInLeader.tool("write", serveTls("127.0.0.1")), "{}"))
+        .isInstanceOf(Outcome.NotApplied.class);
+    assertThat(server.seen).isEmpty();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX) // Elsewhere, loopback has only one address.
+  void aCertificateForAnotherHostIsSentNothing() throws Exception {
+    var outcome = leader.write(StandInLeader.tool("write", serveTls("127.0.0.2"), MUTUAL), "{}");
+
+    assertThat(((Outcome.NotApplied) outcome).reason()).contains("subject alternative");
+    assertThat(server.seen).isEmpty();
+  }
+
+  @Test
+  void aWriteWhoseDeadlinePassesWhileItConnectsIsNotSent() throws Exception {
+    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), MUTUAL);
+    leader.write(tool, "{}");
+    server.handshakeDelayMillis = 1_000;
+    long clock = leader.await(Uplink.Heartbeat.class, _ -> true).clockMillis();
+
+    assertThat(leader.outcomeOf(leader.release(tool, "{}", clock + 700)))
+        .isEqualTo(new Outcome.NotSent());
+    assertThat(server.seen).hasSize(1);
+  }
+
+  private String serveTls(String host) throws IOException {
+    var authority = Authority.in(directory.resolve("certs"));
+    TlsFiles own = authority.issue("tool", List.of());
+    TlsFiles client = authority.issue("client", List.of());
+    putSecret("ca", Files.readString(client.ca()));
+    putSecret("cert", Files.readString(client.cert()));
+    putSecret("key", Files.readString(client.key()));
+    var builder = SslContextBuilder.forServer(own.cert().toFile(), own.key().toFile());
+    var sockets =
+        ((JdkSslContext) builder.trustManager(own.ca().toFile()).build())
+            .context()
+            .getServerSocketFactory();
+    var socket = (SSLServerSocket) sockets.createServerSocket(0, 50, InetAddress.getByName(host));
+    socket.setNeedClientAuth(true);
+    server.close();
+    server = new ScriptedTool(socket);
+    return "https://" + host + ":" + server.port() + "/tool";
+  }
+}

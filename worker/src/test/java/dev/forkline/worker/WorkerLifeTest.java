@@ -1,0 +1,115 @@
+package dev.forkline.worker;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.Link;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class WorkerLifeTest extends Rig {
+  @Test
+  void aWorkerFollowsTheListOfCoordinatorsAndReportsToWhoeverAdopts() throws Exception {
+    var answer = holdReplies();
+    try (var next = new StandInLeader("c1")) {
+      CallId call = leader.startRead(tool("read"), "{}");
+      leader.send(new Downlink.Coordinators(1, List.of(next.address.toString())));
+      next.order(new ToWorker.Adopt(0, 2));
+      assertThat(next.report(FromWorker.Holding.class, _ -> true).reads())
+          .extracting(FromWorker.HeldRead::call)
+          .containsExactly(call);
+
+      answer.countDown();
+
+      assertThat(next.report(FromWorker.ReadEnded.class, _ -> true).outcome())
+          .isEqualTo(success("1"));
+      Link removed = leader.link.get();
+      until(() -> !removed.isOpen());
+    }
+  }
+
+  @Test
+  void sigtermLetsAnOpenWriteFinishAndWaitsUntilItIsCommitted() throws Exception {
+    var answer = holdReplies();
+    try (var own = new StandInLeader("c1")) {
+      Process process = own.startProcess(directory, WorkerMain.JVM_FLAGS);
+      try {
+        CallId open = own.release(tool("write"), "{}", Long.MAX_VALUE);
+        until(() -> server.seen.size() == 1);
+        process.destroy();
+        own.await(Uplink.Heartbeat.class, Uplink.Heartbeat::draining);
+
+        CallId refused = own.release(tool("write"), "{}", Long.MAX_VALUE);
+        assertThat(own.outcomeOf(refused)).isEqualTo(new Outcome.NotSent());
+        own.order(new ToWorker.Acknowledge(refused, false));
+        own.send(new Downlink.Clear(List.of(0), 1));
+        answer.countDown();
+        assertThat(own.outcomeOf(open)).isEqualTo(success("1"));
+        assertThat(own.outcomeOf(open)).as("repeated, so still alive").isEqualTo(success("1"));
+        own.order(new ToWorker.Acknowledge(open, true));
+
+        assertThat(process.waitFor()).isZero();
+        assertThat(server.seen).hasSize(1);
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void aDrainWaitsForAShardThatHasNoLeaderToSpeakForIt() throws Exception {
+    leader.await(Uplink.Heartbeat.class, _ -> true);
+    worker.drain();
+    leader.await(Uplink.Heartbeat.class, Uplink.Heartbeat::draining);
+    leader.send(new Downlink.Clear(List.of(0), 2));
+    leader.read(tool("read"), "{}");
+    assertThat(worker.finished()).isNotDone();
+
+    leader.send(new Downlink.Clear(List.of(0, 1), 2));
+
+    assertThat(worker.finished().get(60, SECONDS)).isTrue();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNeighbourVouchesForAKilledWorkerButNotForAPausedOne() throws Exception {
+    try (var own = new StandInLeader("c1")) {
+      Process process = own.startProcess(directory, WorkerMain.JVM_FLAGS);
+      try {
+        var victim = new WorkerId("w1", own.link.get(60, SECONDS).peer().incarnation());
+        new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid()).start().waitFor();
+        assertThat(Incarnations.hasExited(victim.incarnation())).isFalse();
+
+        process.destroyForcibly().waitFor();
+        leader.send(new Downlink.Check(new WorkerId("far", "another-host" + victim.incarnation())));
+        leader.send(new Downlink.Check(worker.id()));
+        leader.send(new Downlink.Check(victim));
+
+        assertThat(leader.await(Uplink.Exited.class, _ -> true).worker()).isEqualTo(victim);
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+
+  private CountDownLatch holdReplies() {
+    var answer = new CountDownLatch(1);
+    server.script =
+        request -> {
+          answer.await();
+          request.reply(200, "1");
+        };
+    return answer;
+  }
+}
