@@ -39,9 +39,23 @@ final class JsonCodec {
       }
       var text = new ByteArrayOutputStream();
       try (JsonGenerator to = JsonText.generator(text)) {
-        to.copyCurrentStructure(from);
+        copy(from, to);
       }
       return Json.parse(text.toByteArray());
+    }
+
+    /** Jackson's own copy would rewrite each fraction through a double. */
+    private static void copy(JsonParser from, JsonGenerator to) throws IOException {
+      int depth = 0;
+      do {
+        JsonToken token = from.currentToken();
+        if (token == JsonToken.VALUE_NUMBER_FLOAT) {
+          to.writeNumber(from.getText());
+        } else {
+          to.copyCurrentEvent(from);
+        }
+        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      } while (depth > 0 && from.nextToken() != null);
     }
   }
 }

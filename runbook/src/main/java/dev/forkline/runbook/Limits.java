@@ -43,7 +43,7 @@ public final class Limits {
   /** Turns of all the loops ({@code map}, {@code filter}, ...) in one evaluation. */
   public static final int MAX_EXPRESSION_ITERATIONS = 100_000;
 
-  /** Characters and elements that the functions of one evaluation may read and make. */
+  /** Characters and elements that one evaluation of a step's expressions may handle. */
   public static final long MAX_EXPRESSION_COST = 64L * MIB;
 
   /** Ten years, so that no sum of a time and a duration overflows. */

@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.util.BitSet;
@@ -41,7 +42,8 @@ public final class Notice {
   public Evaluated args(Scope scope, String step, String reason) {
     JsonNode failure =
         JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
-    var bindings = new ScopeBindings(scope, outline, outline.ids().size(), true, failure);
+    var bindings =
+        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, new Budget());
     return Rendering.attempt(() -> Rendering.args(args, bindings));
   }
 }

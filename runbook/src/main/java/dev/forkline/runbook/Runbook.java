@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a runbook: an ordered list of steps. Two are equal when their sources are. */
 public final class Runbook {
-  private static final List<String> FIELDS =
+  static final List<String> FIELDS =
       List.of(
           "kind",
           "name",

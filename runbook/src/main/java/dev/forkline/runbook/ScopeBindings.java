@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  *     has
  */
 record ScopeBindings(
-    Scope scope, Outline outline, int position, boolean unknownIsNull, JsonNode local)
+    Scope scope,
+    Outline outline,
+    int position,
+    boolean unknownIsNull,
+    JsonNode local,
+    Budget budget)
     implements Bindings {
   ScopeBindings(Scope scope, Outline outline, int position) {
-    this(scope, outline, position, false, NullNode.getInstance());
+    this(scope, outline, position, false, NullNode.getInstance(), new Budget());
   }
 
   ScopeBindings with(JsonNode value) {
-    return new ScopeBindings(scope, outline, position, unknownIsNull, value);
+    return new ScopeBindings(scope, outline, position, unknownIsNull, value, budget);
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one step of a runbook, and checks that its fields fit together. */
 final class StepReader {
-  private static final List<String> FIELDS =
+  static final List<String> FIELDS =
       List.of(
           "id",
           "description",

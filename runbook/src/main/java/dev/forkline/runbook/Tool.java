@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a tool's definition. Two are equal when their sources are. */
 public final class Tool {
-  private static final List<String> FIELDS =
+  static final List<String> FIELDS =
       List.of(
           "kind",
           "name",

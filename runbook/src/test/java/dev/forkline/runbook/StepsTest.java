@@ -151,6 +151,15 @@ class StepsTest {
   }
 
   @Test
+  void theItemsOfAForEachShareOneBudget() {
+    String step = "- {id: b, tool: logs, for_each: steps.a.l, args: {n: '${{ size(steps.a.s) }}'}}";
+    String text = "'s':'" + "x".repeat(1 << 20) + "'";
+    assertThat(last(step, "{" + text + ",'l':[1,2]}")).isInstanceOf(Demand.Calls.class);
+    assertThat(last(step, "{" + text + ",'l':" + Collections.nCopies(1_000, 1) + "}").toString())
+        .contains("more work than one step may do");
+  }
+
+  @Test
   void waitsAndApprovalsCanUseEarlierOutputs() {
     assertThat(last("- {id: b, wait: '${{ steps.a }}s'}", "1.5")).isEqualTo(new Demand.Wait(1_500));
     assertThat(last("- {id: b, wait: '${{ steps.a }}'}", "5").toString())

@@ -3,7 +3,7 @@ package dev.forkline.runbook.expression;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 
-/** The variables' values for one evaluation. Both methods may throw {@link ExpressionException}. */
+/** The variables' values for one evaluation. A lookup may throw {@link ExpressionException}. */
 @FunctionalInterface
 public interface Bindings {
   JsonNode get(Variable variable);
@@ -13,5 +13,10 @@ public interface Bindings {
    */
   default @Nullable JsonNode member(Variable variable, String key) {
     return null;
+  }
+
+  /** Unless it is overridden, each expression has a budget of its own. */
+  default Budget budget() {
+    return new Budget();
   }
 }

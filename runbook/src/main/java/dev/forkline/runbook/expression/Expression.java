@@ -77,14 +77,15 @@ public final class Expression {
 
   private JsonNode run(Program program, Bindings bindings) {
     Object[] slots = new Object[accesses.size()];
-    Tariff.Meter meter = program.tariff().new Meter();
+    Budget budget = bindings.budget();
+    Tariff.Meter meter = program.tariff().new Meter(budget);
     try {
       Object value =
           program.cel().trace(name -> resolve(Hoisting.slot(name), slots, bindings), meter);
-      meter.checkSolvent(); // An || can swallow the meter's error.
+      budget.checkSolvent(); // An || can swallow the meter's error.
       return Values.toJson(value);
     } catch (CelEvaluationException e) {
-      meter.checkSolvent();
+      budget.checkSolvent();
       throw new ExpressionException(cause(e));
     }
   }

@@ -6,7 +6,6 @@ import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.values.CelByteString;
 import dev.cel.runtime.CelEvaluationListener;
-import dev.forkline.runbook.Limits;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,11 +16,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Bounds the work of one expression, which runs on a shard's only thread.
+ * What the work of one expression costs its {@link Budget}.
  *
  * <p>Each intermediate value is charged by its size, and a function that can cost the product of
- * its operands is charged before it runs. Cost is counted and not timed, so every node gets one
- * answer.
+ * its operands is charged before it runs.
  */
 final class Tariff {
   /** What one element costs, beside one for each character. */
@@ -85,7 +83,11 @@ final class Tariff {
   /** The account of one evaluation. */
   final class Meter implements CelEvaluationListener {
     private final Map<Long, Long> lengths = new HashMap<>();
-    private long left = Limits.MAX_EXPRESSION_COST;
+    private final Budget budget;
+
+    Meter(Budget budget) {
+      this.budget = budget;
+    }
 
     @Override
     public void callback(CelExpr node, Object value) {
@@ -97,7 +99,7 @@ final class Tariff {
       if (product != null) {
         lengths.put(node.id(), length(value));
         if (product.operands().getLast() == node.id()) {
-          spend(cost(product));
+          budget.spend(cost(product));
         }
       }
     }
@@ -123,7 +125,7 @@ final class Tariff {
     }
 
     private void charge(Object value) {
-      spend(ELEMENT + length(value));
+      budget.spend(ELEMENT + length(value));
       switch (value) {
         case Collection<?> items -> items.forEach(this::charge);
         case Map<?, ?> map -> {
@@ -132,17 +134,6 @@ final class Tariff {
         }
         case Optional<?> optional -> optional.ifPresent(this::charge);
         default -> {}
-      }
-    }
-
-    private void spend(long cost) {
-      left -= cost;
-      checkSolvent();
-    }
-
-    void checkSolvent() {
-      if (left < 0) {
-        throw new ExpressionException("it needs more work than one expression may do");
       }
     }
   }

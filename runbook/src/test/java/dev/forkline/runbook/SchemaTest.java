@@ -1,0 +1,105 @@
+package dev.forkline.runbook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.networknt.schema.InputFormat;
+import com.networknt.schema.Schema;
+import com.networknt.schema.SchemaRegistry;
+import com.networknt.schema.SpecificationVersion;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Reading;
+import dev.forkline.runbook.file.SourceFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Holds the editors' schema and the reference pages to what the reader accepts. */
+class SchemaTest {
+  private static final String SCHEMA_TEXT = read("schema/forkline.schema.json");
+  private static final Schema SCHEMA =
+      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12)
+          .getSchema(SCHEMA_TEXT, InputFormat.JSON);
+
+  private static String read(String path) {
+    try {
+      return Files.readString(Path.of("..", path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void theReferencePagesExamplesPassBothTheReaderAndTheSchema() {
+    List<SourceFile> examples =
+        Pattern.compile("(?s)```yaml\n(.*?)```")
+            .matcher(read("docs/runbooks.md") + read("docs/tools.md"))
+            .results()
+            .map(block -> new SourceFile("example", block.group(1).getBytes(UTF_8)))
+            .toList();
+    Reading reading = Documents.read(examples, Map.of("page", ToolEffect.WRITE));
+    assertThat(reading.problems()).isEmpty();
+    assertThat(reading.documents())
+        .hasSizeGreaterThan(4)
+        .allSatisfy(
+            document ->
+                assertThat(SCHEMA.validate(document.source().toString(), InputFormat.JSON))
+                    .isEmpty());
+  }
+
+  @Test
+  void everyFieldIsInTheSchemaAndThePages() {
+    JsonNode definitions = Json.parse(SCHEMA_TEXT).tree().path("$defs");
+    String pages = read("docs/runbooks.md") + read("docs/tools.md");
+    Map.of("tool", Tool.FIELDS, "runbook", Runbook.FIELDS, "step", StepReader.FIELDS)
+        .forEach(
+            (name, fields) -> {
+              assertThat(definitions.path(name).path("properties").propertyStream())
+                  .map(Map.Entry::getKey)
+                  .containsExactlyInAnyOrderElementsOf(fields);
+              fields.forEach(field -> assertThat(pages).contains("`" + field + "`"));
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{kind: job, name: t}",
+        "{kind: tool, name: t, url: 'http://h'}",
+        "{kind: tool, name: 9t, effect: read, url: 'http://h'}",
+        "{kind: tool, name: t, effect: read, url: 'ftp://h'}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', timeout: 30}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', retries: 3}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', deduplicates: 1h}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', max_burst: 3}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', max_concurrency: 0}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', mcp: {tool: x}, path: /x}",
+        "{kind: tool, name: t, effect: read, url: 'https://h', tls: {cert: C}}",
+        "{kind: tool, name: t, effect: write, url: 'http://h', fresh_for: 1s}",
+        "{kind: tool, name: t, effect: write, url: 'http://h', not_applied: [200]}",
+        "{kind: runbook, name: r, steps: []}",
+        "{kind: runbook, name: r, steps: [7]}",
+        "{kind: runbook, name: r, steps: [{id: a}]}",
+        "{kind: runbook, name: r, steps: [{id: a-b, tool: logs}]}",
+        "{kind: runbook, name: r, steps: [{id: a, tool: logs, wait: 1s}]}",
+        "{kind: runbook, name: r, steps: [{id: a, tool: logs, args: [1]}]}",
+        "{kind: runbook, name: r, steps: [{id: a, tool: logs, every: 1s}]}",
+        "{kind: runbook, name: r, steps: [{id: a, tool: page, idempotency_key: k}]}",
+        "{kind: runbook, name: r, steps: [{id: a, wait: soon}]}",
+        "{kind: runbook, name: r, steps: [{id: a, approval: {}}]}",
+        "{kind: runbook, name: r, inputs: {x: text}, steps: [{id: a, wait: 1s}]}"
+      })
+  void bothRefuse(String yaml) {
+    assertThat(Fixtures.problems(yaml)).isNotEmpty();
+    Json document = Documents.readValue(new SourceFile("f.yaml", yaml.getBytes(UTF_8)));
+    assertThat(SCHEMA.validate(document.toString(), InputFormat.JSON)).isNotEmpty();
+  }
+}
