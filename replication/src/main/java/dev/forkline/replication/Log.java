@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One group's log, as this node's replica sees it. No method blocks. */
 public interface Log {
-  int MAX_ENTRY_BYTES = 32 << 20;
+  int MAX_ENTRY_BYTES = 64 << 20;
 
   int group();
 

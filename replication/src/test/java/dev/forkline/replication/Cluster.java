@@ -113,6 +113,15 @@ final class Cluster implements AutoCloseable {
     return requireNonNull(ledgers.get(node));
   }
 
+  List<Ledger> ledgers() {
+    return List.copyOf(ledgers.values());
+  }
+
+  boolean isReady(String node) {
+    Ledger ledger = ledgers.get(node);
+    return ledger != null && ledger.log.status().ready();
+  }
+
   GroupStatus status(String node) throws Exception {
     return ledger(node).log.status();
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class LogTest extends ClusterStory {
@@ -53,7 +54,15 @@ class LogTest extends ClusterStory {
   @Test
   void aLargeEntryArrivesWhole() throws Exception {
     cluster.found("a", "b", "c");
-    cluster.commit("0123456789ab".repeat(2 << 20));
+    cluster.commit("0123456789ab".repeat(200_000));
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  @Tag("long")
+  void theLargestEntryArrivesWhole() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.commit("x".repeat(Log.MAX_ENTRY_BYTES));
     cluster.assertNothingLost("a", "b", "c");
   }
 

@@ -44,14 +44,14 @@ final class Parts {
     if (record.byteAt(0) != FORMAT) {
       throw new IllegalStateException("the log has a newer format: run a newer Forkline");
     }
-    int part = record.byteAt(HEADER_BYTES - 2);
+    int part = Byte.toUnsignedInt(record.byteAt(HEADER_BYTES - 2));
     if (part != collected.size()) {
       collected.clear();
     }
     if (part == collected.size()) {
       collected.add(record.substring(HEADER_BYTES));
     }
-    if (collected.size() < record.byteAt(HEADER_BYTES - 1)) {
+    if (collected.size() < Byte.toUnsignedInt(record.byteAt(HEADER_BYTES - 1))) {
       return null;
     }
     byte[] entry = ByteString.copyFrom(collected).toByteArray();

@@ -55,6 +55,9 @@ final class Settings {
     Log.setSegmentCacheSizeMax(properties, segment);
     Log.Appender.setBufferByteLimit(properties, LogFiles.MAX_RECORD);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(LogFiles.MAX_RECORD.getSize() + 8));
+    // Room for all the parts of the largest entry, each of which Ratis rounds up to a megabyte.
+    RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
+    Log.setQueueByteLimit(properties, SizeInBytes.valueOf("128MB"));
     Log.setPurgeGap(properties, 1);
     Log.setLogMetadataEnabled(properties, false); // It would log each commit, in a second round.
     Log.setAppendEntriesComposeEnabled(properties, false); // Intake takes one request at a time.

@@ -1,0 +1,131 @@
+package dev.forkline.replication;
+
+import static dev.forkline.replication.Cluster.GROUP;
+import static dev.forkline.replication.Cluster.succeeds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.wire.Message;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest extends ClusterStory {
+
+  @Test
+  void aDeadMemberIsReplacedFromASnapshot() throws Exception {
+    cluster.snapshotEvery = 10;
+    cluster.found("a", "b", "c");
+    cluster.kill("c");
+    cluster.commitMany("x".repeat(300), 30);
+    cluster.start("d");
+    cluster.changeMembers("a", "b", "d");
+    cluster.awaitReady("d");
+    cluster.kill("a");
+    cluster.assertNothingLost("b", "d");
+    assertThat(cluster.status("d").members()).isEqualTo(cluster.members("a", "b", "d"));
+  }
+
+  @Test
+  void aSoleReplicaGrowsToThreeAndLeaves() throws Exception {
+    cluster.found("a");
+    cluster.commit("alone");
+    cluster.start("b", "c", "d");
+    cluster.changeMembers("b", "c", "d");
+    cluster.host("a").remove(GROUP, cluster.members("b", "c", "d"));
+    cluster.assertNothingLost("b", "c", "d");
+    assertThat(cluster.host("a").logs()).isEmpty();
+    assertThat(cluster.files("a", "group-.*")).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLeftCanJoinAgain() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.changeMembers("a", "b");
+    cluster.host("c").remove(GROUP, cluster.members("a", "b"));
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void twoOfFourCommitNothing() throws Exception {
+    cluster.found("a", "b", "c", "d");
+    cluster.wires.drop(call -> call.touches("c") || call.touches("d"));
+    assertThat(succeeds(cluster.append(cluster.ledger("a"), "on two copies"))).isFalse();
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c", "d");
+  }
+
+  @Test
+  void aRemovalThatOnlyACutOffLeaderLoggedOverwritesNothing() throws Exception {
+    cluster.found("a", "b", "c", "d");
+    var cut = cluster.wires.isolate("a");
+    assertThat(succeeds(cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c"))))
+        .isFalse();
+    cluster.commit("without a");
+    cluster.wires.drop(call -> !call.between("a", "c"));
+    cluster.wires.remove(cut);
+    cluster.assertStays("a does not lead", () -> !cluster.leaders().contains("a"));
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c", "d");
+  }
+
+  @Test
+  void aNewcomerThatHasNotJoinedYetCountsForNothing() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.start("d");
+    cluster.wires.drop(call -> call.request() instanceof Message.Append && !call.touches("d"));
+    var entry = cluster.append(cluster.ledger("a"), "on a and d");
+    cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c", "d"));
+    assertThat(succeeds(entry)).isFalse();
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  /**
+   * Ratis by itself would let a and d commit as two of {a, b, d}, and b and c as two of the old.
+   */
+  @Test
+  void aLeaderElectedInMidChangeCannotSplitTheGroup() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.start("d");
+    cluster.wires.drop(call -> call.carriesEntries() && !call.between("a", "d"));
+    cluster.wires.drop(call -> call.request() instanceof Message.Vote && !call.from().equals("a"));
+    Ledger a = cluster.ledger("a");
+    cluster.await(
+        "the joint entry to reach d",
+        () -> {
+          a.log.changeMembers(cluster.members("a", "b", "d"));
+          return cluster.status("d").members().size() == 4;
+        });
+    long term = cluster.status("a").term();
+    a.log.resign(term);
+    cluster.await(
+        "a to be elected again",
+        () -> cluster.status("a").term() > term && cluster.status("a").role() == Role.LEADER);
+    cluster.assertStays("a commits nothing with d alone", () -> a.term <= term);
+
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void anOldDiskThatNamesMembersLongGoneFindsTheRealOnes() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.kill("c");
+    Path old = cluster.copyDisk("c");
+    cluster.start("c", "d", "e");
+    cluster.changeMembers("c", "d", "e");
+    cluster.host("a").remove(GROUP, cluster.members("c", "d", "e"));
+    cluster.host("b").remove(GROUP, cluster.members("c", "d", "e"));
+    cluster.commit("step");
+    cluster.kill("c", "d", "e");
+    cluster.rollBack("c", old);
+
+    cluster.start("c");
+    cluster.assertStays("no second group", () -> cluster.host("a").logs().isEmpty());
+    assertThat(cluster.status("c").role()).isEqualTo(Role.RECOVERING);
+
+    cluster.start("d", "e");
+    cluster.assertNothingLost("c", "d", "e");
+  }
+}
