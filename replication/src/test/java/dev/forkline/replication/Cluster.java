@@ -30,7 +30,7 @@ import org.apache.ratis.util.FileUtils;
 
 /** One real group on loopback. Closing it fails the test if replicas ever disagreed. */
 final class Cluster implements AutoCloseable {
-  static final int GROUP = 7;
+  static final int GROUP = 0;
   static final long ELECTION_MILLIS = 150;
   private static final long PATIENCE_SECONDS = 60;
 

@@ -135,7 +135,7 @@ class DamagedDiskTest extends ClusterStory {
     var unfinished = cluster.wires.drop(call -> call.request() instanceof Message.Install);
     cluster.start("c");
     cluster.await(
-        "a piece to arrive", () -> Files.exists(cluster.dir("c").resolve("group-7/incoming")));
+        "a piece to arrive", () -> Files.exists(cluster.dir("c").resolve("group-0/incoming")));
     cluster.restart("c");
     cluster.wires.remove(unfinished);
     cluster.assertNothingLost("a", "b", "c");

@@ -78,7 +78,7 @@ public final class GroupDir {
   }
 
   public UUID uuid() {
-    return new UUID(0, group);
+    return new UUID(1, group); // Ratis reserves the UUID that is all zeros.
   }
 
   public Path logRoot() {
