@@ -1,0 +1,104 @@
+package dev.forkline.e2e;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.forkline");
+
+  /** Each module, and the only modules that it may use. */
+  private static final Map<String, List<String>> MAY_USE =
+      Map.ofEntries(
+          Map.entry("runbook", List.of()),
+          Map.entry("replication", List.of()),
+          Map.entry("client", List.of()),
+          Map.entry("bench", List.of()),
+          Map.entry("faults", List.of()),
+          Map.entry("core", List.of("runbook")),
+          Map.entry("store", List.of("core", "runbook")),
+          Map.entry("transport", List.of("core", "runbook")),
+          Map.entry("worker", List.of("core", "runbook", "transport")),
+          Map.entry("coordinator", List.of("core", "runbook", "replication", "store", "transport")),
+          Map.entry(
+              "api",
+              List.of("coordinator", "core", "replication", "runbook", "store", "transport")),
+          Map.entry("sim", List.of("bench", "core", "runbook")));
+
+  @Test
+  void modulesUseOnlyWhatLiesBelowThem() {
+    var rule = layeredArchitecture().consideringOnlyDependenciesInLayers().withOptionalLayers(true);
+    rule = rule.layer("cli").definedBy("dev.forkline.cli..");
+    for (String module : MAY_USE.keySet()) {
+      rule = rule.layer(module).definedBy("dev.forkline." + module + "..");
+    }
+    for (var module : MAY_USE.entrySet()) {
+      var layer = rule.whereLayer(module.getKey());
+      rule =
+          module.getValue().isEmpty()
+              ? layer.mayNotAccessAnyLayer()
+              : layer.mayOnlyAccessLayers(module.getValue().toArray(String[]::new));
+    }
+    rule.check(PRODUCT);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.forkline.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void coreHasNoClockThreadChanceSocketOrDisk() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.forkline.core..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..", "org.slf4j..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(
+            Thread.class, Executor.class, Clock.class, ThreadLocalRandom.class, UUID.class)
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .callMethod(Math.class, "random")
+        .orShould()
+        .callConstructor(Random.class)
+        .check(PRODUCT);
+  }
+
+  @Test
+  void raftAndTheStoreStayBehindTheirModules() {
+    Map.of("replication", "org.apache.ratis..", "store", "org.rocksdb..")
+        .forEach(
+            (module, library) ->
+                noClasses()
+                    .that()
+                    .resideOutsideOfPackage("dev.forkline." + module + "..")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAPackage(library)
+                    .check(PRODUCT));
+  }
+}
