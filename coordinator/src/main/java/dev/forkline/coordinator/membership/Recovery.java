@@ -1,5 +1,9 @@
 package dev.forkline.coordinator.membership;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -8,13 +12,15 @@ import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import java.util.ArrayList;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Carries an operator's word to the groups that wait for a replica which is not coming back. */
 public final class Recovery {
-  record GoOn() {}
+  record GoOn(Set<Integer> except) {}
 
   record Outcomes(Map<Integer, String> byGroup) {}
 
@@ -23,46 +29,71 @@ public final class Recovery {
   private static final long TIMEOUT_MILLIS = 15_000;
   private static final String RESUMED = "resumed";
 
+  /** Forcing a group again calls off the election that the first time began. */
+  private static final long ELECTION_MILLIS = 10_000;
+
   private final Peers peers;
+  private final Host host;
+  private final Map<Integer, CompletableFuture<String>> recent = new ConcurrentHashMap<>();
 
   public Recovery(Peers peers, Host host) {
     this.peers = peers;
-    peers.answer(GO_ON, _ -> resumeHere(host));
+    this.host = host;
+    peers.answer(GO_ON, this::resumeHere);
   }
 
-  /** Asks the nodes directly, since the metadata group may be among those that wait. */
+  /**
+   * Asks the nodes directly, since the metadata group may be among those that wait, and one after
+   * another, so that each group is forced only once.
+   */
   public CompletableFuture<Map<Integer, String>> resume() {
+    CompletableFuture<Map<Integer, String>> all = completedFuture(new TreeMap<>());
+    for (String node : peers.live()) {
+      all = all.thenCompose(outcomes -> resumeAt(node, outcomes));
+    }
+    return all;
+  }
+
+  private CompletableFuture<Map<Integer, String>> resumeAt(String node, Map<Integer, String> all) {
+    var resumed = new TreeSet<>(all.keySet());
+    resumed.removeIf(group -> !RESUMED.equals(all.get(group)));
     return peers
-        .askAll(GO_ON, new GoOn(), TIMEOUT_MILLIS)
+        .ask(node, GO_ON, new GoOn(resumed), TIMEOUT_MILLIS)
         .thenApply(
-            answers -> {
-              var all = new TreeMap<Integer, String>();
-              for (Outcomes outcomes : answers.values()) {
-                outcomes
-                    .byGroup()
-                    .forEach(
-                        (group, outcome) ->
-                            all.merge(group, outcome, (a, b) -> a.equals(RESUMED) ? a : b));
-              }
+            outcomes -> {
+              all.putAll(outcomes.byGroup());
               return all;
             });
   }
 
-  private CompletableFuture<Outcomes> resumeHere(Host host) {
+  private CompletableFuture<Outcomes> resumeHere(GoOn order) {
     var outcomes = new ConcurrentHashMap<Integer, String>();
-    var asked = new ArrayList<CompletableFuture<?>>();
+    var asked = new ArrayList<CompletableFuture<Void>>();
     for (Log log : host.logs()) {
-      GroupStatus status = log.status();
-      if (status.role() == GroupStatus.Role.RECOVERING && peers.leader(log.group()) == null) {
-        asked.add(
-            log.forceResume()
-                .handle(
-                    (_, failure) ->
-                        failure == null ? RESUMED : UnavailableException.reason(failure))
-                .thenAccept(outcome -> outcomes.put(log.group(), outcome)));
+      int group = log.group();
+      boolean waits =
+          log.status().role() == GroupStatus.Role.RECOVERING && peers.leader(group) == null;
+      if (!order.except().contains(group) && (waits || recent.containsKey(group))) {
+        asked.add(force(log).thenAccept(outcome -> outcomes.put(group, outcome)));
       }
     }
-    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> new Outcomes(outcomes));
+    return Futures.all(asked).thenApply(_ -> new Outcomes(outcomes));
+  }
+
+  private CompletableFuture<String> force(Log log) {
+    CompletableFuture<String> outcome =
+        recent.computeIfAbsent(
+            log.group(),
+            _ ->
+                log.forceResume()
+                    .handle(
+                        (_, failure) ->
+                            failure == null ? RESUMED : UnavailableException.reason(failure)));
+    outcome.thenAccept(
+        words ->
+            CompletableFuture.delayedExecutor(
+                    words.equals(RESUMED) ? ELECTION_MILLIS : 0, MILLISECONDS)
+                .execute(() -> recent.remove(log.group(), outcome)));
+    return outcome;
   }
 }
