@@ -3,6 +3,7 @@ package dev.forkline.core.guard;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Admits calls to tools. One serves all the shards of a node, from their several threads. */
@@ -18,6 +19,23 @@ public interface Gate {
 
   /** Counts a call that an earlier leader started, and that is still open. */
   Permit adopted(Target target, long now);
+
+  /** This node has begun to lead a shard. */
+  default void seated(int shard, long term, long now) {}
+
+  /**
+   * Every call that the shard's earlier leaders left open is now {@link #adopted}, and no worker
+   * takes another from them. What those leaders held of any limit can be given to others.
+   */
+  default void tookOver(int shard, long now) {}
+
+  /** This node no longer leads a shard, and has ended all the permits of that shard. */
+  default void resigned(int shard, long now) {}
+
+  /** Why a new workflow that calls these tools must be refused for now, or null. */
+  default @Nullable String refusal(String namespace, Set<String> tools, long now) {
+    return null;
+  }
 
   /** The call that is asked for. */
   record Target(String namespace, String runbook, Tool tool, Json args) {}
