@@ -88,7 +88,9 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
   }
 
   @Nullable String text() {
-    return expect(node.isTextual(), "a string", "Put it in quotes.") ? node.textValue() : null;
+    return expect(node.isTextual(), "a string", node.isNull() ? "Fill it in." : "Put it in quotes.")
+        ? node.textValue()
+        : null;
   }
 
   @Nullable String matching(Pattern form) {

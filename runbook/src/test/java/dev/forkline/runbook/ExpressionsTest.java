@@ -63,6 +63,7 @@ class ExpressionsTest {
       ${{ cel.bind(x, steps.a.n, x + x) }} -> 14
       ${{ [3, 1, 2].sort().slice(0, 2) }} -> [1,2]
       ${{ regex.extract('pod-42', 'pod-([0-9]+)').orValue('') }} -> "42"
+      ${{ '10.0.0.1'.matches('^([0-9]{1,3}[.]){3}[0-9]{1,3}$') }} -> true
       ${{ base64.encode(bytes('a:b')) }} -> "YTpi"
       ${{ workflow.id }} ${{ workflow.started_at }} -> "inc-1 2027-01-15T08:00:00Z"
       ${{ workflow.started_at - duration('15m') }} -> "2027-01-15T07:45:00Z"
@@ -101,6 +102,8 @@ class ExpressionsTest {
         "steps.a.l.map(x, steps.a.l.map(y, steps.a.l.map(z, 1)))",
         "steps.a.l.exists(x, steps.a.l.exists(y, steps.a.l.exists(z, false)))",
         "steps.a.s.replace('', steps.a.s)",
+        "steps.a.s.matches('(a|b|.*){100}c')",
+        "'a'.matches('((a{1000}){1000})' + '{1000}')",
         "steps.a.l.map(x, 'x').join(steps.a.s)",
         "steps.a.l.map(x, steps.a.s + steps.a.s)",
         "steps.a.s.contains(steps.a.s + 'b') || true",

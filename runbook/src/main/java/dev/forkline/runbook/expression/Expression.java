@@ -17,7 +17,8 @@ public final class Expression {
   /** Null for a bare path, which is the commonest expression and needs no interpreter. */
   private final @Nullable Program program;
 
-  private record Program(CelRuntime.Program cel, Tariff tariff) {}
+  /** The tariff is made first, because it refuses what would be too costly to plan. */
+  private record Program(Tariff tariff, CelRuntime.Program cel) {}
 
   private Expression(String source, Hoisting hoisting) {
     this.source = source;
@@ -25,7 +26,7 @@ public final class Expression {
     this.program =
         hoisting.isOnePath()
             ? null
-            : new Program(Language.plan(hoisting.rewritten()), new Tariff(hoisting.rewritten()));
+            : new Program(new Tariff(hoisting.rewritten()), Language.plan(hoisting.rewritten()));
   }
 
   /** The expression that is just this path. */

@@ -33,7 +33,7 @@ import java.util.Set;
 
 /** Forkline's dialect of CEL: its options, libraries and variables. Set up on first use. */
 final class Language {
-  private static final int MAX_REGEX_INSTRUCTIONS = 2_000;
+  static final int MAX_REGEX_INSTRUCTIONS = 2_000;
 
   private static final CelOptions OPTIONS =
       CelOptions.current()

@@ -6,6 +6,7 @@ import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.values.CelByteString;
 import dev.cel.runtime.CelEvaluationListener;
+import dev.forkline.runbook.Limits;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the work of one expression costs its {@link Budget}.
@@ -25,25 +29,24 @@ final class Tariff {
   /** What one element costs, beside one for each character. */
   private static final int ELEMENT = 16;
 
+  private static final Set<String> REGEXES = Set.of("matches", "regex.extract", "regex.extractAll");
   private static final Set<String> PRODUCTS =
-      Set.of(
-          "replace",
-          "join",
-          "split",
-          "contains",
-          "indexOf",
-          "lastIndexOf",
-          "matches",
-          "regex.extract",
-          "regex.extractAll");
+      Set.of("replace", "join", "split", "contains", "indexOf", "lastIndexOf");
+
+  /** A counted repetition, and whether it may repeat a group. */
+  private static final Pattern REPETITION = Pattern.compile("([)E])?\\{(?:\\d*+,)?(\\d{1,9}+),?}");
 
   /** Nodes that hand on a loop's growing list. Charging it at each turn would count it n times. */
   private final Set<Long> accumulators = new HashSet<>();
 
-  /** The call that each operand of one of the {@link #PRODUCTS} belongs to. */
+  /** The call that each operand of one of the {@link #PRODUCTS} or {@link #REGEXES} belongs to. */
   private final Map<Long, Product> products = new HashMap<>();
 
-  private record Product(String function, List<Long> operands) {}
+  /**
+   * {@code regex} is a constant pattern, which the library compiles with the expression and never
+   * evaluates.
+   */
+  private record Product(String function, List<Long> operands, @Nullable String regex) {}
 
   Tariff(CelAbstractSyntaxTree ast) {
     CelNavigableAst.fromAst(ast)
@@ -56,15 +59,33 @@ final class Tariff {
   private void classify(CelExpr node) {
     if (node.getKind() == Kind.COMPREHENSION) {
       isAccumulator(node.comprehension().loopStep(), node.comprehension().accuVar());
-    } else if (node.getKind() == Kind.CALL && PRODUCTS.contains(node.call().function())) {
+    } else if (node.getKind() == Kind.CALL
+        && (PRODUCTS.contains(node.call().function())
+            || REGEXES.contains(node.call().function()))) {
       List<Long> operands =
           Stream.concat(node.call().target().stream(), node.call().args().stream())
               .map(CelExpr::id)
               .toList();
       if (operands.size() > 1) {
-        operands.forEach(id -> products.put(id, new Product(node.call().function(), operands)));
+        String regex = constantRegex(node.call());
+        var product =
+            new Product(
+                node.call().function(), regex == null ? operands : operands.subList(0, 1), regex);
+        product.operands().forEach(id -> products.put(id, product));
       }
     }
+  }
+
+  private static @Nullable String constantRegex(CelExpr.CelCall call) {
+    CelExpr last = call.args().getLast();
+    if (!REGEXES.contains(call.function()) || last.getKind() != Kind.CONSTANT) {
+      return null;
+    }
+    String regex = last.constant().stringValue();
+    if (ELEMENT * instructions(regex) > Limits.MAX_EXPRESSION_COST) {
+      throw new ExpressionException("its regular expression repeats too much");
+    }
+    return regex;
   }
 
   private boolean isAccumulator(CelExpr node, String name) {
@@ -78,6 +99,25 @@ final class Tariff {
       accumulators.add(node.id());
     }
     return found;
+  }
+
+  /**
+   * At least the size of a regular expression's program. The library checks that size only once it
+   * has built the program, and nested repetitions fill the heap before then.
+   */
+  private static long instructions(String regex) {
+    double ofGroups = 1;
+    double ofSingles = 1;
+    for (Matcher repetition = REPETITION.matcher(regex); repetition.find(); ) {
+      int count = Math.max(1, Integer.parseInt(repetition.group(2)));
+      if (repetition.group(1) == null) {
+        ofSingles = Math.max(ofSingles, count);
+      } else {
+        ofGroups *= count;
+      }
+    }
+    return (long)
+        Math.min(regex.length() * ofGroups * ofSingles, (double) Limits.MAX_EXPRESSION_COST);
   }
 
   /** The account of one evaluation. */
@@ -99,14 +139,20 @@ final class Tariff {
       if (product != null) {
         lengths.put(node.id(), length(value));
         if (product.operands().getLast() == node.id()) {
-          budget.spend(cost(product));
+          budget.spend(cost(product, value));
         }
       }
     }
 
-    private long cost(Product call) {
+    private long cost(Product call, Object lastOperand) {
       long[] sizes =
           call.operands().stream().mapToLong(id -> lengths.getOrDefault(id, 0L)).toArray();
+      Object pattern = call.regex() == null ? lastOperand : call.regex();
+      if (REGEXES.contains(call.function()) && pattern instanceof String regex) {
+        long instructions = instructions(regex);
+        return (call.regex() == null ? ELEMENT * instructions : 0)
+            + sizes[0] * Math.min(instructions, Language.MAX_REGEX_INSTRUCTIONS) / 8;
+      }
       return switch (call.function()) {
         case "join" -> sizes[0] * sizes[1];
         case "replace" ->

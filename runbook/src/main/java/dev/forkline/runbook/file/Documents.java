@@ -104,8 +104,8 @@ public final class Documents {
               line,
               "",
               null,
-              "there are " + trees.size() + " documents here.",
-              "Give exactly one."));
+              trees.isEmpty() ? "it is empty." : "there are " + trees.size() + " documents here.",
+              "Give exactly one document."));
     } else {
       return new Draft(file.file(), trees.getFirst());
     }
@@ -165,7 +165,9 @@ public final class Documents {
       found.add(
           draft.problem(
               "/kind",
-              "this document has no \"kind\" of tool or runbook.",
+              draft.text("kind").isEmpty()
+                  ? "\"kind\" is missing."
+                  : "unknown kind " + TextNode.valueOf(draft.text("kind")) + ".",
               "Start it with kind: tool or kind: runbook."));
     } else if (source != null) {
       JsonNode root = draft.tree().root();

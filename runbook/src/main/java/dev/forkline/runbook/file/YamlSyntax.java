@@ -186,18 +186,22 @@ final class YamlSyntax {
             .map(YamlSyntax::line)
             .orElse(1);
     String written = line <= lines.size() ? lines.get(line - 1) : "";
+    String before = line > 1 && line - 1 <= lines.size() ? lines.get(line - 2) : "";
     String context =
         e.getContext() == null || e.getContext().isEmpty() ? "" : e.getContext() + ", ";
     return new UnreadableException(
-        line, "not valid YAML: " + context + e.getProblem() + ".", fix(written));
+        line, "not valid YAML: " + context + e.getProblem() + ".", fix(written, before));
   }
 
-  private static String fix(String line) {
-    if (line.matches(" *+\t.*")) {
+  /** A key with no space after its colon is noticed only on the next line. */
+  private static String fix(String line, String before) {
+    if (line.startsWith("```")) {
+      return "Remove the Markdown fence.";
+    } else if (line.matches(" *+\t.*")) {
       return "Indent with spaces, not tabs.";
     } else if (line.matches(".*[‘’“”„].*")) {
       return "Change the curly quotes to straight ones.";
-    } else if (line.contains("\u00a0")) {
+    } else if ((before + line).contains("\u00a0")) {
       return "Change the non-breaking spaces to plain ones.";
     } else if (line.contains("${{") || line.contains(" ? ") || line.contains(": !")) {
       return "Put the whole value in quotes, and use the other kind of quote inside it.";

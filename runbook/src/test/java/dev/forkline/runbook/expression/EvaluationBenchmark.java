@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EvaluationBenchmark {
   private static final String CONDITION = "steps.a.hits > 100 && steps.a.series[0].service != 'db'";
-  private static final int ROUNDS = 9;
+  private static final int ROUNDS = 15;
   private static final long ROUND_NANOS = 200_000_000;
 
   /** Written so that the compiler cannot drop the work. */

@@ -101,6 +101,7 @@ class DocumentsTest {
           """
       {id: a, tool: logs, idempotency_key: k, idempotency_window: 1m} -> is for writes only
       {id: a, tool: logs, if: 'steps.a.ok'} -> this step itself
+      {id: a, tool: logs, if: 'input.service.matches("((a{1000}){1000}){1000}")'} -> repeats too much
       {id: a, tool: logs, if: 'hits > 1'} -> undeclared reference to 'hits'
       {id: a, tool: logs, if: 'secrets.TOKEN == ""'} -> does not exist here
       {id: a, tool: logs, if: 'input.servce == ""'} -> Change it to "service"
@@ -178,6 +179,8 @@ class DocumentsTest {
         .hasMessageContainingAll("f.json:2:", "curly");
     assertThatThrownBy(() -> value("f.json", "{\"a\": 1,\n\"a\": 2}".getBytes(UTF_8)))
         .hasMessageContainingAll("f.json:2:", "duplicate key");
+    assertThatThrownBy(() -> value("a:\u00a01\nb: 2")).hasMessageContaining("non-breaking");
+    assertThatThrownBy(() -> value("```yaml\na: 1\n```")).hasMessageContaining("Markdown fence");
     assertThat(problems("# nothing\n")).singleElement().asString().contains("empty");
   }
 
