@@ -44,7 +44,7 @@ final class Gate {
   }
 
   Trust trust() {
-    return recovery.trust(engine::last);
+    return recovery.trust(engine);
   }
 
   /** Whether the files have changed under the engine, which must start again to take them up. */

@@ -1,8 +1,8 @@
 package dev.forkline.replication.host;
 
 import dev.forkline.replication.Member;
+import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Poll;
-import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
@@ -32,9 +32,11 @@ final class Recovery {
     return incarnation;
   }
 
-  Trust trust(Supplier<Position> last) {
+  Trust trust(Engine engine) {
     Trust now = trust.get();
-    return now instanceof Trust.Bound ? trust.updateAndGet(t -> t.holding(last.get())) : now;
+    return now instanceof Trust.Bound
+        ? trust.updateAndGet(t -> t.holding(engine.term(), engine.last()))
+        : now;
   }
 
   /** These nodes are worth asking. Which of them count is for the most complete log to say. */

@@ -4,7 +4,7 @@ package dev.forkline.replication.recovery;
  * How far a replica may take part in its group.
  *
  * <pre>
- * start --> Suspect --(a poll suffices)--> Bound --(its log reaches the bound)--> Whole
+ * start --> Suspect --(a poll suffices)--> Bound --(its disk reaches the bound)--> Whole
  * </pre>
  */
 public sealed interface Trust {
@@ -61,8 +61,9 @@ public sealed interface Trust {
     };
   }
 
-  default Trust holding(Position last) {
-    return this instanceof Bound bound && last.reaches(bound.owed())
+  /** The term must be on the disk too, or the next restart would forget it a second time. */
+  default Trust holding(long term, Position last) {
+    return this instanceof Bound bound && term >= bound.term() && last.reaches(bound.owed())
         ? new Whole(bound.term())
         : this;
   }
