@@ -1,0 +1,209 @@
+package dev.forkline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.forkline.cli.Shell.Result;
+import dev.forkline.cli.terminal.Exit;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's day, against one real coordinator and one real worker. */
+@Timeout(120)
+class ClientCommandsTest {
+  private static final String DEFINITIONS =
+      """
+      kind: runbook
+      name: triage
+      steps:
+        - {id: look, tool: echo, args: {got: "${{ input }}"}}
+        - {id: wake, tool: page, args: {who: "${{ steps.look.got.who }}"}}
+      output: "${{ steps.look.got }}"
+      ---
+      kind: runbook
+      name: careful
+      steps:
+        - {id: consent, approval: {message: "${{ input.question }}"}}
+      ---
+      {kind: tool, name: echo, effect: read, url: "URL"}
+      ---
+      {kind: tool, name: page, effect: write, url: "URL"}
+      """;
+
+  private static final List<String> pages = new CopyOnWriteArrayList<>();
+  @TempDir static Path directory;
+  private static HttpServer tools;
+
+  @BeforeAll
+  static void up() throws IOException {
+    tools = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    tools.createContext("/", ClientCommandsTest::answer);
+    tools.start();
+    client("up", "--coordinators", 1, "--workers", 1, "--shards", 2, "--port", Shell.freePorts(3))
+        .exits(0);
+    String url = "http://127.0.0.1:" + tools.getAddress().getPort() + "/";
+    Path file = Files.writeString(directory.resolve("all.yaml"), DEFINITIONS.replace("URL", url));
+    assertThat(client("apply", file).exits(0).out()).contains("runbook triage is at version 1");
+  }
+
+  @AfterAll
+  static void down() {
+    tools.stop(0);
+    client("down").exits(0);
+  }
+
+  /** Echoes. A page for "lost" gets a 500, and one for "nobody" a 404. */
+  private static void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      String who = Json.parse(body).tree().path("who").asText();
+      if (!who.isEmpty()) {
+        pages.add(who);
+      }
+      exchange.sendResponseHeaders(who.equals("lost") ? 500 : who.equals("nobody") ? 404 : 200, 0);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Test
+  void runTakesFieldsOverAFileAndTheSameIdRunsOnce() throws IOException {
+    Path input = Files.writeString(directory.resolve("input.yaml"), "who: nobody\nzone: eu\n");
+    Object[] run = {
+      "run",
+      "triage",
+      "who=@ann",
+      "n:=9007199254740993",
+      "s=7",
+      "-f",
+      input,
+      "--id",
+      "once",
+      "--json"
+    };
+
+    assertThat(client(run).exits(0).json().path("output"))
+        .isEqualTo(
+            Json.parse("{\"who\":\"@ann\",\"zone\":\"eu\",\"n\":9007199254740993,\"s\":\"7\"}")
+                .tree());
+    client(run).exits(0);
+
+    assertThat(pages).containsOnlyOnce("@ann");
+    assertThat(client("get", "once").exits(0).out()).contains("look", "wake", "completed after");
+    assertThat(client("get", "once", "--timeline").exits(0).out()).contains("TOOL_MS", "wake");
+    assertThat(client("list", "--status", "completed", "--since", "1h").exits(0).out())
+        .contains("once");
+    client("run", "triage", "who=bob", "--id", "once").exits(Exit.REFUSED);
+  }
+
+  @Test
+  void dryRunShowsTheWriteAndSendsNone() {
+    assertThat(client("run", "triage", "who=dry", "--dry-run").exits(0).out())
+        .contains("stopped before this write");
+    assertThat(pages).doesNotContain("dry");
+  }
+
+  @Test
+  void failedWorkflowHasItsOwnExitCodeAndResumesAtItsFailedStep() {
+    client("run", "triage", "who=nobody", "--id", "failing").exits(Exit.WORKFLOW_FAILED);
+    assertThat(
+            client("resume", "failing", "--json")
+                .exits(Exit.WORKFLOW_FAILED)
+                .json()
+                .path("resumed_from")
+                .asText())
+        .isEqualTo("failing");
+  }
+
+  @Test
+  void approvalIsAskedForWithoutLettingItsTextDriveTheTerminal() {
+    Result run =
+        client("run", "careful", "question=\033[2Jok?\ncompleted", "--id", "asking")
+            .exits(Exit.NEEDS_PERSON);
+
+    assertThat(run.out()).contains("forkline approve asking --step consent");
+    assertThat(run.out() + client("list").out()).doesNotContain("\033", "\ncompleted");
+    client("approve", "asking", "-m", "go").exits(0);
+    assertThat(client("watch", "asking").exits(0).out()).contains("\"comment\":\"go\"");
+  }
+
+  @Test
+  void doubtsAreResolvedAloneOrTogetherAfterAPreview() {
+    for (String id : List.of("doubt-1", "doubt-2", "doubt-3")) {
+      assertThat(client("run", "triage", "who=lost", "--id", id).exits(Exit.NEEDS_PERSON).out())
+          .contains("forkline resolve " + id + " --step wake --attempt 1");
+    }
+    client("resolve", "doubt-1", "--applied", "--attempt", 7).exits(Exit.REFUSED);
+    client("resolve", "doubt-1", "--applied", "--output", "{\"n\":1}").exits(0);
+    assertThat(client("watch", "doubt-1").exits(0).out()).contains("{\"n\":1} (resolved by");
+
+    assertThat(client("resolve", "--all", "--applied").exits(0).out())
+        .contains("2 would be resolved");
+    assertThat(client("resolve", "--all", "--applied", "--yes").exits(0).out())
+        .contains("2 resolved, 0 refused");
+    client("watch", "doubt-3").exits(0);
+  }
+
+  @Test
+  void heldWriteWaitsUntilItIsReleasedOrCancelled() {
+    assertThat(client("hold", "tool", "page", "--reason", "noisy").exits(0).out())
+        .contains("noisy");
+    client("run", "triage", "who=kept", "--id", "kept").exits(Exit.NEEDS_PERSON);
+    client("run", "triage", "who=dropped", "--id", "dropped").exits(Exit.NEEDS_PERSON);
+    client("cancel").exits(Exit.USAGE);
+    assertThat(client("cancel", "--all", "--status", "waiting").exits(0).out())
+        .contains("2 would be cancelled");
+    client("cancel", "dropped").exits(0);
+
+    assertThat(client("release", "tool", "page").exits(0).out()).contains("No writes are held");
+
+    client("watch", "kept").exits(0);
+    client("watch", "dropped").exits(Exit.WORKFLOW_FAILED);
+    assertThat(pages).contains("kept").doesNotContain("dropped");
+  }
+
+  @Test
+  void tokenWorksInItsNamespaceUntilItIsRevoked() {
+    client("namespace", "create", "ops").exits(0);
+    String token =
+        client("token", "create", "pat", "--role", "read", "-n", "ops").exits(0).out().strip();
+
+    client("list", "-n", "ops", "--token", token).exits(0);
+    client("list", "--token", token).exits(Exit.REFUSED);
+    assertThat(client("token", "list", "--cluster").exits(0).out())
+        .contains("pat")
+        .doesNotContain(token);
+    client("token", "revoke", "pat", "-n", "ops").exits(0);
+    client("list", "-n", "ops", "--token", token).exits(Exit.REFUSED);
+    assertThat(client("audit", "-n", "ops").exits(0).out()).contains("pat");
+    assertThat(client("namespace", "list").exits(0).out()).contains("ops", "default");
+  }
+
+  @Test
+  void operatorSeesTheClusterAndSetsGuessing() {
+    assertThat(client("status").exits(0).out()).contains("2 of 2 shards have a leader, 1 workers");
+    assertThat(client("guessing", "off", "tool", "echo").exits(0).out()).contains("echo", "false");
+    assertThat(client("guessing", "reset", "tool", "echo").exits(0).out()).doesNotContain("echo");
+    assertThat(client("stats").exits(0).out()).contains("Runbooks", "Tools");
+    assertThat(client("recover", "--accept-loss").exits(0).out()).contains("No shard was waiting");
+    client("members", "remove", "c0").exits(Exit.REFUSED);
+  }
+
+  private static Result client(Object... words) {
+    return Shell.forkline(
+        Stream.concat(Stream.of(words), Stream.of("--dir", directory.resolve("a cluster")))
+            .toArray());
+  }
+}

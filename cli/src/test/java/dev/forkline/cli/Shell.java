@@ -1,0 +1,60 @@
+package dev.forkline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Runs the command in this JVM. */
+final class Shell {
+  record Result(int exit, String out, String err) {
+    /** Fails, with all that was printed, on any other exit code. */
+    Result exits(int expected) {
+      assertThat(exit).as("exit code, after printing:%n%s%s", out, err).isEqualTo(expected);
+      return this;
+    }
+
+    JsonNode json() {
+      return Json.parse(out).tree();
+    }
+  }
+
+  private Shell() {}
+
+  static Result forkline(Object... words) {
+    String[] args = Stream.of(words).map(Object::toString).toArray(String[]::new);
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exit =
+        Forkline.commandLine(args)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(args);
+    return new Result(exit, out.toString(), err.toString());
+  }
+
+  /** The first of some free ports in a row, below those that the system hands to clients. */
+  static int freePorts(int count) {
+    return ThreadLocalRandom.current()
+        .ints(1000, 24_000, 32_000)
+        .filter(first -> IntStream.range(first, first + count).allMatch(Shell::isFree))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.forkline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ClusterTest {
+  /** Not a status: the node reads the request, and hangs up. */
+  private static final int HANG_UP = 0;
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final ObjectNode empty = JsonNodeFactory.instance.objectNode();
+
+  @AfterEach
+  void stop() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void submissionGoesRoundTheNodesThatFailAndTheNextRequestSkipsThem() throws Exception {
+    try (var cluster = cluster(node("a", HANG_UP), node("b", 503), node("c", 201))) {
+      assertThat(cluster.workflows("ops").submit("inc-1", "triage", empty).path("detail").asText())
+          .isEqualTo("from c");
+      cluster.workflows("ops").get("inc-1");
+    }
+    String path = " /v1/namespaces/ops/workflows/inc-1";
+    assertThat(seen)
+        .containsExactly("a PUT" + path, "b PUT" + path, "c PUT" + path, "c GET" + path);
+  }
+
+  @Test
+  void refusalIsFinal() throws Exception {
+    try (var cluster = cluster(node("a", 409), node("b", 200))) {
+      assertThatThrownBy(() -> cluster.workflows("ops").cancel("inc-1"))
+          .isInstanceOfSatisfying(
+              ForklineException.Refused.class, e -> assertThat(e.status()).isEqualTo(409))
+          .hasMessage("from a");
+    }
+    assertThat(seen).hasSize(1);
+  }
+
+  @Test
+  void postThatMayHaveArrivedIsNotRepeatedButOneThatCannotHaveIs() throws Exception {
+    URI stopped = node("stopped", 200);
+    servers.getFirst().stop(0);
+    try (var cluster = cluster(stopped, node("a", HANG_UP), node("b", 201))) {
+      assertThatThrownBy(() -> cluster.send(Request.to("tokens").post(empty)))
+          .isInstanceOf(ForklineException.Unavailable.class)
+          .hasMessageContaining("may have taken effect");
+    }
+    assertThat(seen).containsExactly("a POST /v1/tokens");
+  }
+
+  @Test
+  void busyClusterIsLeftAloneForAsLongAsItAsks() throws Exception {
+    try (var cluster = cluster(node("a", 429))) {
+      assertThatThrownBy(() -> cluster.workflows("ops").submit("inc-1", "triage", empty))
+          .isInstanceOf(ForklineException.Unavailable.class)
+          .hasMessageContaining("from a");
+    }
+    assertThat(seen).hasSize(1); // Its Retry-After is longer than the client's patience.
+  }
+
+  @Test
+  void nameCannotReachAnotherRoute() throws Exception {
+    try (var cluster = cluster(node("a", 200))) {
+      cluster.workflows("ops").get("x/cancel?y #");
+      assertThatThrownBy(() -> cluster.workflows("ops").get(".."))
+          .isInstanceOf(IllegalArgumentException.class);
+    }
+    assertThat(seen).containsExactly("a GET /v1/namespaces/ops/workflows/x%2Fcancel%3Fy%20%23");
+  }
+
+  private static Cluster cluster(URI... nodes) {
+    return new Cluster(List.of(nodes), "secret", Duration.ofSeconds(20), null);
+  }
+
+  private URI node(String name, int status) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            seen.add(name + " " + exchange.getRequestMethod() + " " + exchange.getRequestURI());
+            if (status != HANG_UP) {
+              exchange.getResponseHeaders().add("Retry-After", "60");
+              exchange.sendResponseHeaders(status, 0);
+              exchange
+                  .getResponseBody()
+                  .write(("{\"detail\":\"from " + name + "\"}").getBytes(UTF_8));
+            }
+          }
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+}
