@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "down", description = "Stop a cluster that `up` started. Its data stays.")
 public final class DownCommand implements Callable<Integer> {
-  private static final Duration COORDINATOR_GRACE = Duration.ofSeconds(5);
+  /** Short: a coordinator that is killed loses nothing, and none is left to hand its shards to. */
+  private static final Duration COORDINATOR_GRACE = Duration.ofSeconds(2);
 
   @Option(
       names = "--dir",
