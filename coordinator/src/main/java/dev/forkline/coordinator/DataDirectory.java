@@ -11,7 +11,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.coordinator.process.Trees;
-import dev.forkline.replication.Host;
+import dev.forkline.replication.host.Hosts;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -110,7 +110,7 @@ final class DataDirectory implements AutoCloseable {
       if (topology.group(group).isHeldBy(self)) {
         boolean empty = shards == null || group == Topology.METADATA;
         Path state = empty ? null : requireNonNull(shards).resolve(Integer.toString(group));
-        Host.found(replication(), group, topology.members(group), state);
+        Hosts.found(replication(), group, topology.members(group), state);
       }
     }
   }

@@ -40,6 +40,7 @@ import dev.forkline.core.speculation.Speculator;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.store.Query;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
@@ -144,7 +145,7 @@ final class Node implements Coordinator {
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
     host =
         own(
-            Host.start(
+            Hosts.start(
                 hostConfig(duties),
                 log ->
                     log.group() == Topology.METADATA

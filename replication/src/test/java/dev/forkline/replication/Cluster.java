@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.host.LocalHost;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -56,7 +57,7 @@ final class Cluster implements AutoCloseable {
   /** Founds the group, and returns once the first node leads and all are ready. */
   void found(String... nodes) throws Exception {
     for (String node : nodes) {
-      Host.found(dir(node), GROUP, members(nodes));
+      Hosts.found(dir(node), GROUP, members(nodes));
     }
     start(nodes);
     lead(nodes[0]);

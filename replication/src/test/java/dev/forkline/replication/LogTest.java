@@ -5,6 +5,7 @@ import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ class LogTest extends ClusterStory {
   void aGroupFoundedFromASnapshotGivesItToEveryMember() throws Exception {
     Path backup = Files.createDirectory(root.resolve("backup"));
     Files.writeString(backup.resolve("entries"), "ledger\nfrom the backup\n");
-    Host.found(cluster.dir("a"), GROUP, cluster.members("a", "b", "c"), backup);
+    Hosts.found(cluster.dir("a"), GROUP, cluster.members("a", "b", "c"), backup);
     cluster.acknowledged.add("from the backup");
     cluster.start("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -144,7 +145,7 @@ class RecoveryTest extends ClusterStory {
 
   @Test
   void aCopyFromJustAfterFoundingFoundsNothing() throws Exception {
-    Host.found(cluster.dir("a"), Cluster.GROUP, cluster.members("a", "b", "c"));
+    Hosts.found(cluster.dir("a"), Cluster.GROUP, cluster.members("a", "b", "c"));
     Path founded = cluster.copyDisk("a");
     cluster.found("a", "b", "c");
     cluster.commit("step");

@@ -69,10 +69,10 @@ final class Recovery {
     resume(new Message.Resume(incarnation, bound));
   }
 
-  /** An order that was meant for an earlier incarnation is ignored. */
+  /** Ignores an order for an earlier incarnation, and one that writes off nothing more. */
   void resume(Message.Resume order) {
     if (order.incarnation() == incarnation) {
-      trust.updateAndGet(now -> now instanceof Trust.Whole ? now : order.bound());
+      trust.updateAndGet(now -> now.polled(order.bound()));
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.forkline.replication.measure;
 
-import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
+import dev.forkline.replication.host.Hosts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -24,11 +24,11 @@ record HostNode(Log log, Load load) implements Machine {
             .mapToObj(n -> new Member("n" + n, "127.0.0.1:" + (port + n)))
             .toList();
     for (int group = 0; group < RoundCost.GROUPS; group++) {
-      Host.found(dir, group, members);
+      Hosts.found(dir, group, members);
     }
     var load = new Load();
     var bind = new InetSocketAddress("127.0.0.1", port + node);
-    Host.start(
+    Hosts.start(
         new HostConfig("n" + node, bind, dir, "token", null), log -> new HostNode(log, load));
     load.run(Integer.parseInt(args[3]));
   }
