@@ -121,6 +121,7 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(
             DELETE, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(Cluster::remove)),
         Route.of(PUT, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(Cluster::readmit)),
+        Route.of(GET, CLUSTER + "/backup", CLUSTER_ADMIN, blocking(Cluster::backUp)),
         Route.of(POST, CLUSTER + "/go-on", CLUSTER_ADMIN, blocking(Cluster::goOn)));
   }
 

@@ -5,11 +5,13 @@ import dev.forkline.api.http.Catalogs;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Shows the cluster, changes its members, and gets it out of a recovery. */
+/** Shows the cluster, changes its members, backs it up, and gets it out of a recovery. */
 public final class Cluster {
   private static final Answer OK = Answer.ok(Map.of("status", "ok"));
 
@@ -55,6 +57,18 @@ public final class Cluster {
     exchange.note(
         "let " + groups.size() + " recovering groups go on without their missing replicas");
     return Answer.ok(Map.of("groups", new TreeMap<>(groups)));
+  }
+
+  public static Answer backUp(Exchange exchange) {
+    OutputStream zip = exchange.download("application/zip");
+    exchange.note("asked for a backup");
+    try {
+      exchange.coordinator().backup(zip);
+      zip.flush();
+    } catch (IOException e) {
+      throw new ProblemException(503, "The backup failed: " + e.getMessage());
+    }
+    return Answer.NO_CONTENT;
   }
 
   private static ClusterView view(Exchange exchange) {

@@ -10,7 +10,7 @@ public sealed interface Answer {
   /** A 200 that is not JSON. */
   record Content(String type, byte[] bytes) implements Answer {}
 
-  /** A 204, or the end of a stream of events. */
+  /** A 204, or the end of an answer that was streamed. */
   record Empty() implements Answer {}
 
   static Answer ok(Object view) {

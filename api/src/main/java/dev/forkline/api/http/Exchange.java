@@ -9,7 +9,10 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.runbook.Names;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,8 @@ import org.slf4j.LoggerFactory;
 public final class Exchange {
   private static final Map<String, Pattern> PARAMETERS =
       Map.of("namespace", Names.NAME, "name", Names.NAME, "id", Names.WORKFLOW_ID);
+
+  private static final int DOWNLOAD_PART_BYTES = 256 << 10;
 
   private final Coordinator coordinator;
   private final RoutingContext routing;
@@ -128,6 +133,23 @@ public final class Exchange {
    * Starts a stream of server-sent events, or adds to it. Completes once the client has taken them.
    */
   public CompletableFuture<?> send(List<ServerEvent> events) {
-    return responder.send(events);
+    return responder.stream(ServerEvent.TYPE, ServerEvent.render(events));
+  }
+
+  /** The body of a 200 that is too large to hold. Writing blocks while the client is behind. */
+  public OutputStream download(String type) {
+    return new BufferedOutputStream(
+        new OutputStream() {
+          @Override
+          public void write(int one) {
+            write(new byte[] {(byte) one}, 0, 1);
+          }
+
+          @Override
+          public void write(byte[] bytes, int from, int length) {
+            responder.stream(type, Buffer.buffer(length).appendBytes(bytes, from, length)).join();
+          }
+        },
+        DOWNLOAD_PART_BYTES);
   }
 }

@@ -9,7 +9,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -62,18 +61,22 @@ final class Responder {
     }
   }
 
-  CompletableFuture<?> send(List<ServerEvent> events) {
+  /**
+   * Adds to an answer of unknown length. It is cancelled if the client does not take it in time.
+   */
+  CompletableFuture<?> stream(String type, Buffer part) {
     var taken = new CompletableFuture<Boolean>();
     context.runOnContext(
         _ -> {
-          if (!response.headWritten()) {
-            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, "text/event-stream");
+          if (gone) {
+            taken.cancel(false);
+            return;
           }
-          // A comment keeps proxies from closing a quiet stream.
-          Buffer text = Buffer.buffer(events.isEmpty() ? ":\n\n" : "");
-          events.forEach(event -> event.appendTo(text));
+          if (!response.headWritten()) {
+            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, type);
+          }
           response
-              .write(text)
+              .write(part)
               .timeout(idle.toMillis(), TimeUnit.MILLISECONDS)
               .onComplete(_ -> taken.complete(true), _ -> taken.cancel(false));
         });
@@ -93,7 +96,7 @@ final class Responder {
             return;
           }
           if (response.headWritten()) {
-            response.end(); // A stream has no way to refuse. Its client reconnects, and is told.
+            endStream(failure == null);
           } else if (failure != null) {
             refuse(response, failure);
           } else {
@@ -101,6 +104,15 @@ final class Responder {
           }
           done.accept(response.getStatusCode());
         });
+  }
+
+  private void endStream(boolean whole) {
+    // Events have a last one of their own. A file that is cut short must not look complete.
+    if (whole || ServerEvent.TYPE.equals(response.headers().get(HttpHeaders.CONTENT_TYPE))) {
+      response.end();
+    } else {
+      response.reset();
+    }
   }
 
   private void write(Answer answer) {

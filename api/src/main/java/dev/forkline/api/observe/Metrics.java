@@ -109,6 +109,7 @@ public final class Metrics implements Observer, Server.Listener {
   /** Adds the gauges, once there is a coordinator to read them from. */
   public void watch(Coordinator coordinator) {
     registry.register(new NodeGauges(coordinator));
+    DoubtGauge.register(coordinator, registry);
   }
 
   @Override

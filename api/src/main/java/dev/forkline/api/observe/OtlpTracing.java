@@ -26,11 +26,13 @@ import io.opentelemetry.sdk.OpenTelemetrySdk;
 import io.opentelemetry.sdk.autoconfigure.AutoConfiguredOpenTelemetrySdk;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.IdGenerator;
+import io.opentelemetry.sdk.trace.export.SpanExporter;
 import io.opentelemetry.sdk.trace.samplers.SamplingDecision;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,14 +55,14 @@ final class OtlpTracing implements Tracing {
   private final OpenTelemetrySdk sdk;
   private final Tracer tracer;
 
-  /** The environment overrides {@code settings}. */
-  OtlpTracing(String node, Map<String, String> settings) {
+  /** Configured by the environment. {@code exporter} is given the exporter that that names. */
+  OtlpTracing(String node, UnaryOperator<SpanExporter> exporter) {
     var instance =
         Resource.create(Attributes.of(AttributeKey.stringKey("service.instance.id"), node));
     sdk =
         AutoConfiguredOpenTelemetrySdk.builder()
             .addPropertiesSupplier(() -> DEFAULTS)
-            .addPropertiesSupplier(() -> settings)
+            .addSpanExporterCustomizer((configured, _) -> exporter.apply(configured))
             .addResourceCustomizer((resource, _) -> instance.merge(resource))
             .addTracerProviderCustomizer((provider, _) -> provider.setIdGenerator(new ChosenIds()))
             .disableShutdownHook()

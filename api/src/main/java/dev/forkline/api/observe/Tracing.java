@@ -4,8 +4,8 @@ import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public interface Tracing extends Observer, AutoCloseable {
     boolean wanted =
         Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
             .anyMatch(name -> !System.getenv().getOrDefault(name, "").isBlank());
-    return wanted ? new OtlpTracing(node, Map.of()) : RELAY;
+    return wanted ? new OtlpTracing(node, UnaryOperator.identity()) : RELAY;
   }
 
   /** The context for a new workflow, given the {@code traceparent} of its submission. */

@@ -176,10 +176,9 @@ final class Edit {
 
   private void release(Level level) {
     requireExists(level);
-    if (isHeld(level)) {
-      holds = Copies.replaced(holds, old -> old.level().equals(level), null);
-      logAt(level, "released the writes of " + level);
-    }
+    holds = Copies.replaced(holds, old -> old.level().equals(level), null);
+    // Logged even if nothing was held, so that a late retry cannot lift a later hold.
+    logAt(level, "released the writes of " + level);
   }
 
   private void setGuessing(Level level, Catalog.@Nullable Guessing setting) {

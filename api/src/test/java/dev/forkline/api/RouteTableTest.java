@@ -1,0 +1,148 @@
+package dev.forkline.api;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.api.http.Access;
+import dev.forkline.api.http.Route;
+import dev.forkline.api.http.Wire;
+import dev.forkline.coordinator.catalog.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Walks the table of routes, so that a new route is checked without anyone remembering to. */
+class RouteTableTest {
+  private static final Rig RIG = Rig.shared();
+  private static final String HOME = "/v1/namespaces/walked";
+
+  @BeforeAll
+  static void makeNamespaces() {
+    RIG.root.put(HOME, "{}").expect(201);
+    RIG.root.put("/v1/namespaces/elsewhere", "{}").expect(201);
+  }
+
+  @Test
+  void theDescriptionHasExactlyTheRoutesAndRolesOfTheTable() {
+    var described = new ArrayList<String>();
+    OpenApi.DOCUMENT
+        .get("paths")
+        .forEachEntry(
+            (path, item) ->
+                item.forEachEntry(
+                    (method, operation) -> {
+                      if (!method.equals("parameters")) {
+                        described.add(
+                            method.toUpperCase(Locale.ROOT)
+                                + " "
+                                + path
+                                + " "
+                                + operation.get("x-role").asText());
+                      }
+                    }));
+
+    assertThat(RIG.node.routes())
+        .map(route -> route + " " + Wire.word(route.access()).replace('_', ' '))
+        .containsExactlyInAnyOrderElementsOf(described);
+  }
+
+  @Test
+  void onlyProbesAndShippedFilesNeedNoToken() {
+    assertThat(RIG.node.routes())
+        .filteredOn(route -> route.access() == Access.NONE)
+        .map(Route::path)
+        .containsExactlyInAnyOrder("/healthz", "/readyz", "/openapi.yaml", "/", "/console/{file}");
+  }
+
+  @Test
+  void everyRouteRefusesAMissingWrongOrRevokedToken() {
+    Client revoked = RIG.root.under("/v1").as("soon-revoked", "admin");
+    revoked.get("/whoami").expect(200);
+    RIG.root.delete("/v1/tokens/soon-revoked").expect(204);
+
+    for (Route route : guarded()) {
+      for (String token : Arrays.asList(null, "guess", "fl_" + "0".repeat(64), revoked.token())) {
+        Client.Response response = call(route, token);
+        assertThat(response.status()).as("%s", route).isEqualTo(401);
+        assertThat(response.headers().firstValue("www-authenticate")).contains("Bearer");
+      }
+    }
+  }
+
+  @Test
+  void everyRouteTakesExactlyTheRolesFromItsOwnUpward() {
+    for (Role role : Role.values()) {
+      String token = RIG.root.under("/v1").as("cluster-" + role, Wire.word(role)).token();
+      for (Route route : guarded()) {
+        expect(route, token, role.includes(requireNonNull(route.access().role())));
+      }
+    }
+  }
+
+  @Test
+  void aNamespacesTokenOpensOnlyThatNamespace() {
+    String stranger = RIG.root.under("/v1/namespaces/elsewhere").as("stranger", "admin").token();
+    for (Route route : guarded()) {
+      expect(route, stranger, route.access() == Access.ANY);
+    }
+    for (Role role : Role.values()) {
+      String token = RIG.root.under(HOME).as("local-" + role, Wire.word(role)).token();
+      for (Route route : guarded()) {
+        Access access = route.access();
+        expect(
+            route,
+            token,
+            access == Access.ANY
+                || (access.isInNamespace() && role.includes(requireNonNull(access.role()))));
+      }
+    }
+    assertThat(RIG.root.with(stranger).get("/v1/namespaces").expect(200).findValuesAsText("name"))
+        .containsExactly("elsewhere");
+  }
+
+  @Test
+  void aRouteThatTakesANamespacesTokenHasTheNamespaceInItsPath() {
+    assertThat(guarded())
+        .filteredOn(route -> route.access().isInNamespace())
+        .allMatch(route -> route.path().startsWith("/v1/namespaces/{namespace}"));
+  }
+
+  @Test
+  void aNodeThatMayHaveMissedARevocationTrustsOnlyTheClusterToken() {
+    Client admin = RIG.root.under("/v1").as("maybe-revoked", "admin");
+    RIG.catalogIsBehind = true;
+    try {
+      assertThat(admin.get("/cluster").headers().firstValue("retry-after")).contains("1");
+      admin.get("/cluster").expect(503);
+      RIG.root.get("/v1/cluster").expect(200);
+      RIG.root.get("/v1/namespaces/just-made/workflows/w").expect(503);
+    } finally {
+      RIG.catalogIsBehind = false;
+    }
+  }
+
+  private static List<Route> guarded() {
+    return RIG.node.routes().stream().filter(route -> route.access() != Access.NONE).toList();
+  }
+
+  private static void expect(Route route, @Nullable String token, boolean admitted) {
+    int status = call(route, token).status();
+    if (admitted) {
+      assertThat(status).as("%s", route).isNotIn(401, 403, 500);
+    } else {
+      assertThat(status).as("%s", route).isEqualTo(403);
+    }
+  }
+
+  /** The body is wrong for every route, so that an admitted call changes nothing. */
+  private static Client.Response call(Route route, @Nullable String token) {
+    String path = route.path().replace("{namespace}", "walked").replaceAll("\\{\\w+}", "nothing");
+    return RIG.root
+        .with(token)
+        .send(route.method().name(), path, route.method().name().matches("PUT|POST") ? "[]" : "");
+  }
+}

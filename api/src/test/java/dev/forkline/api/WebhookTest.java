@@ -1,0 +1,148 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Reply;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WebhookTest {
+  private static final Rig RIG = Rig.shared();
+  private static final String MONDAY = "2024-01-01T09:00:00.123456789Z";
+
+  private final Client team = RIG.namespace();
+
+  @BeforeEach
+  void route() {
+    team.put(
+            "/runbooks/triage",
+            "inputs: {service: {type: string}, note: {type: string, default: none}}\nsteps: [{id: wake, tool: page}]")
+        .expect(201);
+    team.put("/runbooks/other", "steps: [{id: look, tool: echo}]").expect(201);
+    team.put(
+            "/alert-routes",
+            """
+        {'routes': [
+          {'match': {'alertname': 'Errors'}, 'runbook': 'triage', 'input': {'service': 'labels.service', 'note': 'annotations.summary'}},
+          {'match': {'severity': 'page'}, 'runbook': 'other'}]}
+        """)
+        .expect(200);
+  }
+
+  @AfterEach
+  void restoreTheLeader() {
+    RIG.leader = _ -> null;
+  }
+
+  @Test
+  void theFirstRouteThatFitsStartsItsRunbook() {
+    JsonNode answer =
+        deliver(
+                alert(
+                    "firing",
+                    "a1",
+                    MONDAY,
+                    "'alertname': 'Errors', 'service': 'cart', 'severity': 'page'",
+                    "5%"),
+                alert("firing", "a2", MONDAY, "'severity': 'page'", ""),
+                alert("firing", "a3", MONDAY, "'severity': 'info'", ""),
+                alert("resolved", "a4", MONDAY, "'severity': 'page'", ""))
+            .expect(200);
+
+    assertThat(answer.findValuesAsText("result"))
+        .containsExactly("started", "started", "no_route", "resolved");
+    List<String> ids = answer.findValuesAsText("workflow");
+    assertThat(team.settled(ids.get(0)).get("input"))
+        .hasToString("{\"note\":\"5%\",\"service\":\"cart\"}");
+    assertThat(team.settled(ids.get(1)).at("/input/labels/severity").asText()).isEqualTo("page");
+    assertThat(team.get("/alert-routes").expect(200).get("routes")).hasSize(2);
+    team.delete("/runbooks/triage").expect(409);
+  }
+
+  @Test
+  void oneFiringIsOneWorkflowWhateverItsAnnotationsSay() {
+    List<String> results =
+        IntStream.range(0, 8).parallel().mapToObj(i -> result(errors(MONDAY, i + "%"))).toList();
+
+    assertThat(results).containsOnlyOnce("started").contains("repeat");
+    assertThat(result(errors("2024-01-01T10:00:00.123+01:00", "the same time elsewhere")))
+        .isEqualTo("repeat");
+    assertThat(result(errors("2024-01-04T09:00:00Z", "a new firing"))).isEqualTo("started");
+    assertThat(team.get("/workflows").expect(200).get("workflows")).hasSize(2);
+  }
+
+  @Test
+  void anAlertThatOutlivesItsWorkflowsIdStartsNothing() {
+    String id = deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText();
+    String key = team.base().substring(team.base().lastIndexOf('/') + 1) + "/" + id;
+    Rig.until(() -> RIG.coordinator().catalog().state().alerts().containsKey(key));
+    var submitted = new AtomicBoolean();
+    RIG.leader =
+        _ -> {
+          submitted.set(true);
+          return null;
+        };
+
+    assertThat(result(errors(MONDAY, "days later"))).isEqualTo("repeat");
+    assertThat(submitted).isFalse();
+  }
+
+  @Test
+  void overloadIsA503SoThatAlertmanagerTriesAgain() {
+    RIG.leader = _ -> new Reply.Refused(Reply.Cause.OVERLOADED, "Too many.");
+    deliver(errors(MONDAY, "")).expect(503);
+
+    RIG.leader = _ -> null;
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
+  }
+
+  @Test
+  void anAlertThatDoesNotFitItsRunbookIsReportedAndHoldsNoOtherUp() {
+    String detail =
+        deliver(alert("firing", "b1", MONDAY, "'alertname': 'Errors'", ""), errors(MONDAY, ""))
+            .detail(400);
+
+    assertThat(detail).contains("b1", "service");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void aRouteMustNameARunbookAndRealPartsOfAnAlert() {
+    team.put("/alert-routes", "{'routes': [{'runbook': 'nope'}]}").expect(409);
+    assertThat(
+            team.put(
+                    "/alert-routes",
+                    "{'routes': [{'runbook': 'other', 'input': {'a': 'label.x'}}]}")
+                .detail(400))
+        .contains("routes[0].input.a");
+  }
+
+  private String result(String alert) {
+    return deliver(alert).expect(200).at("/alerts/0/result").asText();
+  }
+
+  private Client.Response deliver(String... alerts) {
+    return team.post(
+        "/alertmanager", "{'version': '4', 'alerts': [%s]}".formatted(String.join(",", alerts)));
+  }
+
+  private static String errors(String startsAt, String summary) {
+    return alert(
+        "firing",
+        "c6eadffa33fcdf37",
+        startsAt,
+        "'alertname': 'Errors', 'service': 'cart'",
+        summary);
+  }
+
+  private static String alert(
+      String status, String fingerprint, String startsAt, String labels, String summary) {
+    return "{'status': '%s', 'fingerprint': '%s', 'startsAt': '%s', 'labels': {%s}, 'annotations': {'summary': '%s'}}"
+        .formatted(status, fingerprint, startsAt, labels, summary);
+  }
+}
