@@ -1280,7 +1280,8 @@ components:
               input:
                 description: |
                   Input fields, each with the part of the alert that fills it: `labels.NAME`, `annotations.NAME`,
-                  `labels`, `annotations`, `startsAt`, `fingerprint` or `generatorURL`. By default, the last five.
+                  `labels`, `annotations`, `startsAt`, `fingerprint` or `generatorURL`. By default, each input that the
+                  runbook declares is filled by its name, and a runbook that declares none gets those last five.
                 type: object
                 additionalProperties: {type: string}
               mode: {$ref: "#/components/schemas/Mode"}

@@ -65,6 +65,15 @@ class WebhookTest {
   }
 
   @Test
+  void withoutAMappingTheDeclaredInputsAreFilledByName() {
+    team.put("/alert-routes", "{'routes': [{'runbook': 'triage'}]}").expect(200);
+
+    String id = deliver(errors(MONDAY, "5%")).expect(200).at("/alerts/0/workflow").asText();
+
+    assertThat(team.settled(id).get("input")).hasToString("{\"service\":\"cart\"}");
+  }
+
+  @Test
   void oneFiringIsOneWorkflowWhateverItsAnnotationsSay() {
     List<String> results =
         IntStream.range(0, 8).parallel().mapToObj(i -> result(errors(MONDAY, i + "%"))).toList();

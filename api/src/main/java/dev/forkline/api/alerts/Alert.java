@@ -1,6 +1,6 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -10,10 +10,10 @@ import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One alert of a webhook's group. */
@@ -30,9 +30,8 @@ record Alert(
       Pattern.compile("(labels|annotations)(\\..+)?|startsAt|fingerprint|generatorURL");
 
   private static final Pattern FINGERPRINT = Pattern.compile("[A-Za-z0-9]{1,64}");
-  private static final Map<String, String> WHOLE =
-      Stream.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL")
-          .collect(Collectors.toMap(part -> part, part -> part));
+  private static final Set<String> WHOLE =
+      Set.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL");
 
   private enum State {
     FIRING,
@@ -55,9 +54,9 @@ record Alert(
   }
 
   /** A label that the alert lacks is left out, so that the runbook's default applies. */
-  Json input(AlertRoute route) {
+  Json input(AlertRoute route, Set<String> declared) {
     ObjectNode input = JsonNodeFactory.instance.objectNode();
-    requireNonNullElse(route.input(), WHOLE)
+    requireNonNullElseGet(route.input(), () -> byName(declared))
         .forEach(
             (field, part) -> {
               JsonNode value = part(part);
@@ -66,6 +65,18 @@ record Alert(
               }
             });
     return Json.of(input, Limits.MAX_INPUT_BYTES);
+  }
+
+  /**
+   * Fills the inputs that a runbook declares by their names. One that declares none gets it all.
+   */
+  private Map<String, String> byName(Set<String> declared) {
+    var parts = new HashMap<String, String>();
+    for (String name : declared.isEmpty() ? WHOLE : declared) {
+      String source = labels.containsKey(name) ? "labels." : "annotations.";
+      parts.put(name, WHOLE.contains(name) ? name : source + name);
+    }
+    return parts;
   }
 
   private @Nullable JsonNode part(String part) {

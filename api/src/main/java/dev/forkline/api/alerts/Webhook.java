@@ -9,7 +9,9 @@ import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Runbook;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -92,11 +94,15 @@ public final class Webhook {
 
   /** Returns whether the workflow is new. */
   private boolean start(Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert) {
+    Program program = exchange.coordinator().catalog().program(key.namespace(), route.runbook());
+    if (program == null) {
+      throw new ProblemException(503, "The alert routes have just changed. Ask again.");
+    }
     var submit =
         new Request.Submit(
             key,
             route.runbook(),
-            alert.input(route),
+            alert.input(route, Runbook.of(program.runbook()).inputNames()),
             route.mode(),
             false,
             exchange.token().name(),

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param match labels that must have exactly these values
  * @param input the workflow's input fields, each with the part of the alert that fills it; null to
- *     pass the whole alert
+ *     fill them by their names
  */
 public record AlertRoute(
     Map<String, String> match, String runbook, @Nullable Map<String, String> input, Mode mode) {

@@ -1,0 +1,116 @@
+groups:
+  - name: forkline
+    rules:
+      - alert: ForklineWriteInDoubt
+        expr: max by (namespace) (max_over_time(forkline_workflows_in_doubt[1m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} workflows in {{ $labels.namespace }} have a write in doubt."
+          action: "Check in the tool whether each write happened, then run `forkline resolve`."
+      - alert: ForklineNoticeLost
+        expr: increase(forkline_notices_lost_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A notice of a failure or a doubt may have reached nobody."
+          action: "The log of {{ $labels.instance }} names the workflow. Tell its owner yourself."
+      - alert: ForklineShardWithoutLeader
+        expr: max(forkline_replicas_without_leader) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A shard may have no leader, in which case its workflows stand still."
+          action: "`forkline status` says what it waits for. Start the coordinators that are down."
+      - alert: ForklineNoWorkers
+        expr: forkline_workers == 0 and forkline_shards_led > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no worker, so it makes no calls."
+          action: "Start workers, or check that they can reach this coordinator's `listen` address."
+      - alert: ForklineRefusingWorkflows
+        expr: forkline_refusing == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses new workflows."
+          action: "`forkline status` says why. Add coordinators, heap or disk to match."
+      - alert: ForklineCoordinatorDown
+        expr: up{job="forkline"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: "Start it again, or replace it. Stop no other coordinator until it is ready."
+      - alert: ForklineCoordinatorNotReady
+        expr: forkline_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+          action: "`GET /readyz` on it says what it waits for. Stop no other coordinator meanwhile."
+      - alert: ForklineDiskFilling
+        expr: forkline_disk_free_bytes / forkline_disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          action: "Free some space, or lower `disk_budget` in its config."
+      - alert: ForklineHeapHigh
+        expr: min_over_time(forkline_heap_used_bytes[10m]) / forkline_heap_max_bytes > 0.8
+        labels: {severity: ticket}
+        annotations:
+          summary: "The heap of {{ $labels.instance }} stays over 80% full."
+          action: "Give it more heap, or add coordinators."
+      - alert: ForklineLeadersBehind
+        expr: forkline_loop_lag_seconds > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Events wait {{ $value | humanizeDuration }} for a thread on {{ $labels.instance }}."
+          action: "Give it more cores, or add coordinators."
+      - alert: ForklineClockSkew
+        expr: abs(forkline_clock_skew_seconds) > 30
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} off the cluster's."
+          action: "Check its time service."
+      - alert: ForklineStepsQueue
+        expr: histogram_quantile(0.99, sum by (le) (rate(forkline_step_queue_seconds_bucket[5m]))) > 10
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Confirmed calls wait for their tool."
+          action: "Find the tool in the statistics. It is at its limit, or is failing and being retried."
+      - alert: ForklineWorkflowsFailing
+        expr: |
+          sum by (namespace, runbook) (rate(forkline_runbook_failed_total[15m]))
+            > 0.25 * sum by (namespace, runbook) (rate(forkline_runbook_completed_total[15m]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "More than a fifth of the workflows of {{ $labels.runbook }} fail."
+          action: "Read one with `forkline get`. Once the cause is fixed, resume them."
+      - alert: ForklineAlertsRefused
+        expr: |
+          sum(forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."}
+          unless forkline_http_requests_total offset 15m) > 0
+          or sum(increase(forkline_http_requests_total{route=~".*/alertmanager", code=~"4.."}[15m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Alerts fail to start their runbook."
+          action: "Alertmanager's log has the reason. Fix its token, the alert route or the runbook's inputs."
+      - alert: ForklineWritesHeld
+        expr: max(forkline_holds) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Writes have been held for an hour."
+          action: "`GET /v1/cluster/controls` says who holds them, and why. Release them when it is safe."
+      - alert: ForklineGuardOff
+        expr: max(forkline_guessing_unlimited) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Guessing is unlimited, and can swamp the tools."
+          action: "Find the setting in `GET /v1/cluster/controls`, and delete it."
