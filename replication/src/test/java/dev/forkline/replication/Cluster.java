@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.util.FileUtils;
@@ -94,9 +95,11 @@ final class Cluster implements AutoCloseable {
   }
 
   void kill(String... nodes) {
-    for (String node : nodes) {
-      requireNonNull(hosts.remove(node)).halt();
-      ledgers.remove(node);
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String node : nodes) {
+        threads.execute(requireNonNull(hosts.remove(node))::halt);
+        ledgers.remove(node);
+      }
     }
   }
 
@@ -293,7 +296,7 @@ final class Cluster implements AutoCloseable {
   @Override
   public void close() {
     wires.heal();
-    hosts.values().forEach(LocalHost::halt);
+    kill(hosts.keySet().toArray(String[]::new));
     assertThat(history.violations()).isEmpty();
   }
 }

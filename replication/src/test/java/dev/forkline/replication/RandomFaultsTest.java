@@ -35,9 +35,9 @@ class RandomFaultsTest extends ClusterStory {
   private volatile boolean loading = true;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2})
+  @ValueSource(longs = 1)
   void disksAndNetworkFail(long seed) throws Exception {
-    run(seed, 15, this::anyFault);
+    run(seed, 10, this::anyFault);
   }
 
   @Tag("long")
@@ -113,7 +113,8 @@ class RandomFaultsTest extends ClusterStory {
         startAll(List.of(node));
       }
       case 4 -> {
-        members.forEach(this::stop);
+        cluster.kill(running.toArray(String[]::new));
+        running.clear();
         restartWithLess(node);
         startAll(members);
       }

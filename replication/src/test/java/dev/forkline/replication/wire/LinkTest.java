@@ -1,0 +1,125 @@
+package dev.forkline.replication.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Member;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LinkTest {
+  private static final Message.Request REQUEST = new Message.Chunk(1, "file", 0, new byte[100_000]);
+
+  @TempDir Path dir;
+  private final AtomicInteger handled = new AtomicInteger();
+  private final int port = freePort();
+
+  private static int freePort() {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private HostConfig config(String token, HostConfig.@Nullable Tls tls) {
+    return new HostConfig("a", new InetSocketAddress("127.0.0.1", port), dir, token, tls);
+  }
+
+  private Listener listen(HostConfig config) throws IOException {
+    var listener = new Listener(config);
+    listener.start((_, _) -> new Message.Appended(handled.incrementAndGet()));
+    return listener;
+  }
+
+  private Message.Reply call(HostConfig as, String node, long timeoutMillis) throws IOException {
+    try (var dialer = new Dialer(as)) {
+      return dialer.call(new Member(node, "127.0.0.1:" + port), 0, REQUEST, timeoutMillis);
+    }
+  }
+
+  private void assertRefused(HostConfig as, String node) {
+    int before = handled.get();
+    assertThatThrownBy(() -> call(as, node, 30_000)).isInstanceOf(IOException.class);
+    assertThat(handled).hasValue(before);
+  }
+
+  @Test
+  void onlyANodeWithTheTokenThatAsksForThisNodeIsHeard() throws IOException {
+    try (var _ = listen(config("token", null))) {
+      assertRefused(config("another token", null), "a");
+      assertRefused(config("token", null), "b");
+      assertThat(call(config("token", null), "a", 30_000)).isEqualTo(new Message.Appended(1));
+    }
+  }
+
+  @Test
+  void withTlsTheCallerNeedsACertificateFromTheAuthority() throws Exception {
+    HostConfig.Tls ours = selfSigned("ours");
+    HostConfig.Tls other = selfSigned("other");
+    try (var _ = listen(config("token", ours))) {
+      assertRefused(config("token", null), "a");
+      var stranger = new HostConfig.Tls(other.certificate(), other.key(), ours.authority());
+      assertRefused(config("token", stranger), "a");
+      assertThat(call(config("token", ours), "a", 30_000)).isEqualTo(new Message.Appended(1));
+    }
+  }
+
+  @Test
+  void aCallToANodeThatHangsEnds() throws IOException {
+    var wake = new CompletableFuture<Message.Reply>();
+    try (var listener = new Listener(config("token", null))) {
+      listener.start((_, _) -> wake.join());
+      assertThatThrownBy(() -> call(config("token", null), "a", 200))
+          .isInstanceOf(SocketTimeoutException.class);
+    } finally {
+      wake.complete(new Message.Done());
+    }
+  }
+
+  private HostConfig.Tls selfSigned(String name) throws Exception {
+    Path store = dir.resolve(name + ".p12");
+    String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+    new ProcessBuilder(
+            keytool,
+            "-genkeypair",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=" + name,
+            "-storepass",
+            "secret",
+            "-keystore",
+            store.toString())
+        .start()
+        .waitFor();
+    var keys = KeyStore.getInstance(store.toFile(), "secret".toCharArray());
+    Path certificate = pem(name + ".crt", "CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    Path key =
+        pem(
+            name + ".key",
+            "PRIVATE KEY",
+            keys.getKey("mykey", "secret".toCharArray()).getEncoded());
+    return new HostConfig.Tls(certificate, key, certificate);
+  }
+
+  private Path pem(String file, String label, byte[] der) throws IOException {
+    String body = Base64.getMimeEncoder().encodeToString(der);
+    return Files.writeString(
+        dir.resolve(file),
+        "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label));
+  }
+}
