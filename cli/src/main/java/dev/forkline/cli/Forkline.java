@@ -5,6 +5,7 @@ import dev.forkline.bench.DemoCommand;
 import dev.forkline.cli.access.AuditCommand;
 import dev.forkline.cli.access.NamespacesCommand;
 import dev.forkline.cli.access.TokenCommand;
+import dev.forkline.cli.cluster.BackupCommand;
 import dev.forkline.cli.cluster.MembersCommand;
 import dev.forkline.cli.cluster.RecoverCommand;
 import dev.forkline.cli.cluster.StatusCommand;
@@ -20,6 +21,7 @@ import dev.forkline.cli.local.UpCommand;
 import dev.forkline.cli.node.CertsCommand;
 import dev.forkline.cli.node.InitCommand;
 import dev.forkline.cli.node.NodeCommand;
+import dev.forkline.cli.node.RestoreCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.cli.workflow.ApproveCommand;
@@ -97,6 +99,8 @@ public final class Forkline {
           NodeCommand.class,
           MembersCommand.class,
           RecoverCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           BenchCommand.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")

@@ -52,7 +52,18 @@ class ClientCommandsTest {
     tools = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
     tools.createContext("/", ClientCommandsTest::answer);
     tools.start();
-    client("up", "--coordinators", 1, "--workers", 1, "--shards", 2, "--timeout", "60s", "--port", Shell.freePorts(3))
+    client(
+            "up",
+            "--coordinators",
+            1,
+            "--workers",
+            1,
+            "--shards",
+            2,
+            "--timeout",
+            "60s",
+            "--port",
+            Shell.freePorts(3))
         .exits(0);
     String url = "http://127.0.0.1:" + tools.getAddress().getPort() + "/";
     Path file = Files.writeString(directory.resolve("all.yaml"), DEFINITIONS.replace("URL", url));

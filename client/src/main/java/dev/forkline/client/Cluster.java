@@ -1,5 +1,8 @@
 package dev.forkline.client;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -18,7 +21,9 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -99,6 +104,15 @@ public final class Cluster implements AutoCloseable {
    *     answer
    */
   public JsonNode send(Request request) throws InterruptedException {
+    return send(request, null);
+  }
+
+  /** Like {@link #send}, but the body of a successful answer replaces what this file holds. */
+  public void download(Request request, Path file) throws InterruptedException {
+    send(request, file);
+  }
+
+  private JsonNode send(Request request, @Nullable Path file) throws InterruptedException {
     long deadline = 0;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       Setback best = null;
@@ -106,7 +120,7 @@ public final class Cluster implements AutoCloseable {
       for (int i = 0; i < nodes.size(); i++) {
         int node = (first + i) % nodes.size();
         try {
-          return ask(nodes.get(node), request);
+          return ask(nodes.get(node), request, file);
         } catch (Setback setback) {
           preferred.compareAndSet(node, (node + 1) % nodes.size());
           // A node's own reason says more than another's silence.
@@ -131,11 +145,12 @@ public final class Cluster implements AutoCloseable {
     Thread.sleep(millis);
   }
 
-  private JsonNode ask(URI node, Request request) throws Setback, InterruptedException {
-    HttpResponse<byte[]> response = exchange(node, request);
+  private JsonNode ask(URI node, Request request, @Nullable Path file)
+      throws Setback, InterruptedException {
+    HttpResponse<byte[]> response = exchange(node, request, file);
     int status = response.statusCode();
     JsonNode body = parse(response.body());
-    if (status / 100 == 2 && (status == 204 || !body.isMissingNode())) {
+    if (status / 100 == 2 && (status == 204 || file != null || !body.isMissingNode())) {
       return body;
     }
     String reason = node + ": " + body.path("detail").asText("unexpected answer " + status);
@@ -150,7 +165,7 @@ public final class Cluster implements AutoCloseable {
     throw unknownOutcome(request, reason, null);
   }
 
-  private HttpResponse<byte[]> exchange(URI node, Request request)
+  private HttpResponse<byte[]> exchange(URI node, Request request, @Nullable Path file)
       throws Setback, InterruptedException {
     JsonNode body = request.body();
     var answer =
@@ -165,7 +180,10 @@ public final class Cluster implements AutoCloseable {
                         ? BodyPublishers.noBody()
                         : BodyPublishers.ofString(body.toString()))
                 .build(),
-            BodyHandlers.ofByteArray());
+            head ->
+                file != null && head.statusCode() == 200
+                    ? saveTo(file)
+                    : BodySubscribers.ofByteArray());
     try {
       // The JDK's own time-out ends with the headers, and a node may stall after them.
       return answer.get(ANSWER_TIME.plus(request.held()).toMillis(), TimeUnit.MILLISECONDS);
@@ -182,6 +200,11 @@ public final class Cluster implements AutoCloseable {
     } finally {
       answer.cancel(true);
     }
+  }
+
+  private static BodySubscriber<byte[]> saveTo(Path file) {
+    return BodySubscribers.mapping(
+        BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), _ -> new byte[0]);
   }
 
   private static Setback unknownOutcome(Request request, String reason, @Nullable Throwable cause) {

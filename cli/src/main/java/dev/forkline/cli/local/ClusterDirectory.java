@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.cli.node.InitCommand;
+import dev.forkline.cli.node.Founder;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files of a local cluster. It is open to one command at a time.
@@ -56,7 +57,7 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   /** The only place where a local cluster is founded: empty data directories are never a reason. */
-  void found(Shape shape) throws IOException {
+  void found(Shape shape, @Nullable Path backup) throws IOException {
     Path draft = root.resolve("config.new");
     if (Files.exists(draft) || Files.exists(root.resolve("c0"))) {
       throw new IOException(
@@ -70,7 +71,16 @@ final class ClusterDirectory implements AutoCloseable {
     new SecureRandom().nextBytes(token);
     writePrivately(draft.resolve("token"), HexFormat.of().formatHex(token) + "\n");
     describe(draft, List.of(), shape, port, coordinators, requireNonNullElse(shape.workers, 2));
-    InitCommand.found(nodes(draft).stream().limit(coordinators).map(LocalNode::config).toList());
+    try {
+      var founders = nodes(draft).stream().limit(coordinators).map(LocalNode::config).toList();
+      if (backup == null) {
+        Founder.found(founders);
+      } else {
+        Founder.restore(founders, backup);
+      }
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + "\nDelete " + root + " before you try again.", e);
+    }
     Files.move(draft, root.resolve("config"), ATOMIC_MOVE);
   }
 

@@ -5,11 +5,13 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +35,12 @@ public final class UpCommand implements Callable<Integer> {
   @Mixin Shape shape;
 
   @Option(
+      names = "--restore",
+      paramLabel = "BACKUP",
+      description = "Make the new cluster from a backup, with every write held.")
+  @Nullable Path backup;
+
+  @Option(
       names = "--timeout",
       defaultValue = "2m",
       paramLabel = "TIME",
@@ -44,11 +52,17 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     shape.check();
+    if (backup != null && ClusterDirectory.holdsCluster(directory)) {
+      throw new IOException(directory + " holds a cluster. Restore into a new directory.");
+    }
+    if (backup != null && !Files.isRegularFile(backup)) {
+      throw new IOException(backup + " is not a file.");
+    }
     try (var files = new ClusterDirectory(directory)) {
       if (ClusterDirectory.holdsCluster(files.root)) {
         files.grow(shape);
       } else {
-        files.found(shape);
+        files.found(shape, backup);
       }
       List<LocalNode> nodes = files.nodes();
       List<String> apis = nodes.stream().map(LocalNode::api).filter(Objects::nonNull).toList();

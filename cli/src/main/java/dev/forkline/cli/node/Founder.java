@@ -1,0 +1,52 @@
+package dev.forkline.cli.node;
+
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.Founding;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/** Makes a new cluster in the data directories of its first coordinators. */
+public final class Founder {
+  static final String NEXT =
+      "Now run `forkline node CONFIG` on every machine. There is one copy of the data until `forkline status` shows replicas on the others.";
+
+  private Founder() {}
+
+  /** An empty cluster, with the shards and replicas of the first config. */
+  public static Founding found(List<NodeConfig> founders) throws IOException {
+    NodeConfig.Coordinator first = duties(founders.getFirst());
+    var founding =
+        new Founding(
+            UUID.randomUUID().toString(),
+            contacts(founders),
+            first.shards() == 0 ? Founding.DEFAULT_SHARDS : first.shards(),
+            first.replicas() == 0 ? Founding.DEFAULT_REPLICAS : first.replicas());
+    for (NodeConfig founder : founders) {
+      Coordinator.found(founder, founding);
+    }
+    return founding;
+  }
+
+  /** A cluster with what a backup holds. */
+  public static void restore(List<NodeConfig> founders, Path backup) throws IOException {
+    founders.forEach(Founder::duties);
+    for (NodeConfig founder : founders) {
+      Coordinator.restore(founder, contacts(founders), backup);
+    }
+  }
+
+  private static List<Contact> contacts(List<NodeConfig> founders) {
+    return founders.stream().map(Contact::of).toList();
+  }
+
+  private static NodeConfig.Coordinator duties(NodeConfig config) {
+    if (config.duties() instanceof NodeConfig.Coordinator duties) {
+      return duties;
+    }
+    throw new IllegalArgumentException("A worker cannot found a cluster. Name a coordinator.");
+  }
+}
