@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.SharedKey;
-import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
@@ -19,8 +18,11 @@ final class Applier {
   private final Tables tables;
   private final Change change;
 
-  /** The workflows that this batch has changed so far, which readers must not see yet. */
-  private final Map<WorkflowKey, Summary> changed = new HashMap<>();
+  /** When the workflows that this batch starts began. */
+  private final Map<WorkflowKey, Long> started = new HashMap<>();
+
+  /** This batch's progress, which readers must not see before its steps. */
+  private final Map<WorkflowKey, Fact.Advanced> advanced = new HashMap<>();
 
   private long nextEnding;
 
@@ -48,8 +50,8 @@ final class Applier {
       case Fact.ProgramLogged(var program) -> change.put(Keys.program(program.digest()), program);
       case Fact.Started(var submission) -> start(submission);
       case Fact.StepCommitted(var key, int index, var step) ->
-          change.put(slot(current(key), Keys.FIRST_STEP_SLOT + index), step);
-      case Fact.Advanced advanced -> advance(advanced);
+          change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.Advanced last -> advance(last);
       case Fact.WriteChanged(var write) -> change.put(Keys.write(write.order().id()), write);
       case Fact.WriteForgotten(var id) -> change.delete(Keys.write(id));
       case Fact.KeyChanged(var key) -> store(key);
@@ -70,25 +72,26 @@ final class Applier {
       Expiry.dropHistory(change, requireNonNull(row));
       Expiry.dropId(change, key, earlier.number());
     }
-    var row =
-        new Summary(key, submission.runbook(), Status.RUNNING, submission.startedAt(), 0, 0, null);
-    changed.put(key, row);
-    change.put(slot(row, Keys.SUBMISSION_SLOT), submission);
+    started.put(key, submission.startedAt());
+    change.put(slot(key, Keys.SUBMISSION_SLOT), submission);
   }
 
   private void advance(Fact.Advanced fact) throws RocksDBException {
     WorkflowKey key = fact.key();
-    invariant(!current(key).status().isEnded(), "a workflow ends once", key);
-    Summary row = Summary.of(key, fact.runbook(), fact.startedAt(), fact.progress());
-    changed.put(key, row);
-    if (!row.status().isEnded()) {
-      change.put(Keys.live(key), fact);
-      return;
+    Fact.Advanced before = advanced.put(key, fact);
+    invariant(before == null || !before.progress().status().isEnded(), "a workflow ends once", key);
+    if (fact.progress().status().isEnded()) {
+      end(fact);
     }
+  }
+
+  private void end(Fact.Advanced fact) throws RocksDBException {
+    WorkflowKey key = fact.key();
+    Summary row = Summary.of(fact);
     long number = nextEnding++;
     String request = fact.progress().request();
     change.delete(Keys.live(key));
-    change.put(slot(row, Keys.END_SLOT), fact.progress());
+    change.put(slot(key, Keys.END_SLOT), fact.progress());
     change.put(
         Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
@@ -112,22 +115,21 @@ final class Applier {
   private void commit() throws RocksDBException {
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), tables.marks.history(), nextEnding);
-    for (Summary row : changed.values()) {
-      if (row.status().isEnded()) {
-        tables.live.remove(row.key());
+    for (Fact.Advanced last : advanced.values()) {
+      if (last.progress().status().isEnded()) {
+        tables.live.remove(last.key());
+        tables.unstored.remove(last.key());
       } else {
-        tables.live.put(row.key(), row);
+        tables.live.put(last.key(), last);
+        tables.unstored.add(last.key());
       }
     }
   }
 
-  private Summary current(WorkflowKey key) {
-    Summary row = changed.getOrDefault(key, tables.live.get(key));
-    invariant(row != null, "only a live workflow changes", key);
-    return requireNonNull(row);
-  }
-
-  private static Key slot(Summary workflow, int slot) {
-    return Keys.history(workflow.key(), workflow.startedAt()).and(slot);
+  private Key slot(WorkflowKey key, int slot) {
+    Fact.Advanced last = tables.live.get(key);
+    Long startedAt = last != null ? Long.valueOf(last.startedAt()) : started.get(key);
+    invariant(startedAt != null, "only a live workflow changes", key);
+    return Keys.history(key, requireNonNull(startedAt)).and(slot);
   }
 }

@@ -109,7 +109,7 @@ public final class ShardStore implements Store, AutoCloseable {
 
   /** A row for each live workflow of every namespace, in no order. It reads no disk. */
   public List<Summary> liveRows() {
-    return read(open -> List.copyOf(open.live.values()));
+    return read(open -> open.live.values().stream().map(Summary::of).toList());
   }
 
   /** The size of the files in use. */

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
@@ -21,7 +22,11 @@ public record Summary(
     int committed,
     @Nullable Phase phase) {
 
-  static Summary of(WorkflowKey key, String runbook, long startedAt, Progress progress) {
+  static Summary of(Fact.Advanced last) {
+    WorkflowKey key = last.key();
+    String runbook = last.runbook();
+    long startedAt = last.startedAt();
+    Progress progress = last.progress();
     Status status = progress.status();
     int committed = progress.committed();
     return progress.phase() instanceof Phase.Ended ended

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.state.Fact;
@@ -12,8 +13,10 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +25,25 @@ import org.rocksdb.RocksDBException;
 /**
  * One shard's records, and how to find them.
  *
- * <p>Readers take no lock. A record only moves from the open family to the index, so a reader that
- * looks in that order cannot miss it.
+ * <p>Readers take no lock. A record only moves from the heap or the open family to the index, so a
+ * reader that looks in that order cannot miss it.
  */
 final class Tables {
   final Database database;
 
-  /** A row for each live workflow, changed after the database. It spares them an index on disk. */
-  final Map<WorkflowKey, Summary> live = new ConcurrentHashMap<>();
+  /**
+   * The last progress of each live workflow, changed after the database. It changes with every
+   * step, so it is stored only with each snapshot: nothing later survives a restart anyway.
+   */
+  final Map<WorkflowKey, Fact.Advanced> live = new ConcurrentHashMap<>();
+
+  /** The live workflows that have advanced since the last snapshot. Only the writer uses it. */
+  final Set<WorkflowKey> unstored = new HashSet<>();
 
   /** Held by whoever changes anything. It is fair, so that a long expiry lets batches through. */
   final ReentrantLock writer = new ReentrantLock(true);
 
-  /** Stored only with each snapshot, since nothing later survives a restart. */
+  /** Also stored only with each snapshot. */
   volatile Marks marks;
 
   /** Tells a long expiry to give up. */
@@ -44,16 +53,19 @@ final class Tables {
     this.database = database;
     marks = requireNonNullElse(database.get(Keys.MARKS, Marks.class), new Marks(0, 0, 0));
     for (Fact.Advanced last : database.all(Keys.ALL_LIVE, Fact.Advanced.class)) {
-      live.put(
-          last.key(), Summary.of(last.key(), last.runbook(), last.startedAt(), last.progress()));
+      live.put(last.key(), last);
     }
   }
 
   void checkpoint(Path directory) throws RocksDBException {
     writer.lock();
     try (Database.Change change = database.change()) {
+      for (WorkflowKey key : unstored) {
+        change.put(Keys.live(key), requireNonNull(live.get(key)));
+      }
       change.put(Keys.MARKS, marks);
       change.commit();
+      unstored.clear();
       database.checkpoint(directory);
     } finally {
       writer.unlock();
@@ -61,8 +73,7 @@ final class Tables {
   }
 
   @Nullable Progress progress(WorkflowKey key) throws RocksDBException {
-    Fact.Advanced last =
-        live.containsKey(key) ? database.get(Keys.live(key), Fact.Advanced.class) : null;
+    Fact.Advanced last = live.get(key);
     if (last != null) {
       return last.progress();
     }
@@ -99,7 +110,7 @@ final class Tables {
 
   List<Summary> list(Query query) throws RocksDBException {
     // Live rows are read first, so a workflow that ends meanwhile is seen twice rather than never.
-    List<Summary> running = live.values().stream().filter(query::matches).toList();
+    List<Summary> running = live.values().stream().map(Summary::of).filter(query::matches).toList();
     var pages = new ArrayList<List<Summary>>();
     for (Status status : Status.values()) {
       if (status.isEnded() && query.wants(status) && !query.needsPerson()) {
@@ -125,9 +136,9 @@ final class Tables {
   }
 
   private @Nullable Key history(WorkflowKey key) throws RocksDBException {
-    Summary row = live.get(key);
-    if (row != null) {
-      return Keys.history(key, row.startedAt());
+    Fact.Advanced last = live.get(key);
+    if (last != null) {
+      return Keys.history(key, last.startedAt());
     }
     Ending ending = database.get(Keys.id(key), Ending.class);
     return ending == null ? null : Keys.history(key, ending.startedAt());

@@ -69,12 +69,13 @@ final class StoreBenchmark {
     time("first page of 100", 50, () -> list(Set.of(), null, Long.MAX_VALUE));
     time("page from the middle", 50, () -> list(Set.of(), null, clock.get() / 2));
     time("rare status and runbook", 50, () -> list(Set.of(Status.FAILED), "r3", Long.MAX_VALUE));
-    clock.set(Duration.ofDays(7).toMillis() + clock.get() / 2);
+    clock.addAndGet(Duration.ofDays(8).toMillis());
     cpu = cpuMicros();
     stores.expire();
     System.out.printf(
-        "expiring half: %.1f us of CPU a step, %d MB kept%n",
-        (cpuMicros() - cpu) * 2.0 / steps, diskBytes() >> 20);
+        "expiring all: %.1f us of CPU a step, %d MB kept%n",
+        (cpuMicros() - cpu) / (double) steps, diskBytes() >> 20);
+    time("first page after expiry", 5, () -> list(Set.of(), null, Long.MAX_VALUE));
   }
 
   /** Each shard keeps many workflows open, and advances them in turn, as at peak. */
