@@ -22,6 +22,7 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.preload.Preloader;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.routing.Listing;
 import dev.forkline.coordinator.routing.Router;
@@ -82,6 +83,7 @@ final class Node implements Coordinator {
       new ClusterClock(System.currentTimeMillis(), ClusterClock::monotonicMillis);
   private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
   private final DataDirectory data;
+  private final Preloader preloader;
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final Speculator speculator;
@@ -115,8 +117,9 @@ final class Node implements Coordinator {
     Metadata founding = data.founding();
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     Network network = own(network(config));
+    preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
-    metadata = own(new MetadataCopy(mesh, founding, copy -> follow(copy)));
+    metadata = own(new MetadataCopy(mesh, founding, this::take));
     Catalog catalog = doorman.shedding(metadata.catalog());
     speculator = new Speculator(catalog);
     Gate gate = new OpenGate();
@@ -152,7 +155,7 @@ final class Node implements Coordinator {
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
     recovery = new Recovery(mesh, host);
-    mover = own(new Mover(host, mesh, metadata));
+    mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows));
     ExecutorService reports = own(Threads.pool("status", 1));
     mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::nodeStatus, reports));
 
@@ -193,7 +196,7 @@ final class Node implements Coordinator {
     pulse.every(Pulse.MILLIS, mesh::findSilent);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
-    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(whyNotReady() == null));
+    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> doorman.update(gauges.read(shards.lagMillis())));
   }
@@ -208,6 +211,11 @@ final class Node implements Coordinator {
   /** Until the time is agreed, it is 1970 and nothing is old enough to expire. */
   private long expiryClock() {
     return clock.isAgreed() ? clock.now() : 0;
+  }
+
+  private void take(Metadata copy) {
+    follow(copy);
+    preloader.take(copy.catalog());
   }
 
   /** Dials the coordinators that the config and the metadata name, and has workers do so too. */

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ public final class Mover implements AutoCloseable {
   /** A node that has only just come back may go again, and its workers are still dialling it. */
   private static final long FIT_MILLIS = 1_500;
 
+  private static final int BUSY_WORKFLOWS = 20;
+  private static final long BUSY_HAND_OVER_MILLIS = 1_500;
   private static final long MAX_LAG_ENTRIES = 8;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 2_000;
 
@@ -48,12 +51,15 @@ public final class Mover implements AutoCloseable {
   private final Host host;
   private final Mesh mesh;
   private final MetadataCopy metadata;
+  private final IntUnaryOperator liveWorkflows;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
   private final Map<Integer, Long> straySince = new HashMap<>();
   private final Map<String, Member> addresses = new HashMap<>();
+  private long nextHandOverAt = Long.MIN_VALUE;
 
-  public Mover(Host host, Mesh mesh, MetadataCopy metadata) {
+  public Mover(Host host, Mesh mesh, MetadataCopy metadata, IntUnaryOperator liveWorkflows) {
+    this.liveWorkflows = liveWorkflows;
     this.host = host;
     this.mesh = mesh;
     this.metadata = metadata;
@@ -77,12 +83,10 @@ public final class Mover implements AutoCloseable {
         straySince.clear();
         return;
       }
-      boolean transferring = false;
       for (Log log : host.logs()) {
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER && !steps.containsKey(log.group())) {
-          // One at a time, since the new leader must load the shard's live workflows.
-          transferring = transferring || lead(log, status, topology);
+          lead(log, status, topology);
         }
         dropIfStray(log.group(), topology);
       }
@@ -105,14 +109,13 @@ public final class Mover implements AutoCloseable {
         && !topology.coordinators().containsKey(mesh.self());
   }
 
-  /** Takes a leader's next step, and says whether that is to hand the group over. */
-  private boolean lead(Log log, GroupStatus status, Topology topology) {
+  private void lead(Log log, GroupStatus status, Topology topology) {
     int group = log.group();
     Assignment wanted = topology.group(group);
     String heir = heir(status, wanted);
     if (heir != null) {
-      step(group, log.transferLeadership(heir));
-      return true;
+      handOver(log, heir);
+      return;
     }
     Set<String> members = status.members().stream().map(Member::id).collect(Collectors.toSet());
     if (wanted.moving() || !members.equals(Set.copyOf(wanted.members()))) {
@@ -122,7 +125,18 @@ public final class Mover implements AutoCloseable {
           log.changeMembers(topology.members(group))
               .thenCompose(_ -> metadata.propose(new Proposal.Arrive(group, wanted.moves()))));
     }
-    return false;
+  }
+
+  /**
+   * The heir may have only just started, so it gets time to warm up on one busy shard at a time.
+   */
+  private void handOver(Log log, String heir) {
+    long now = ClusterClock.monotonicMillis();
+    if (now >= nextHandOverAt) {
+      boolean busy = liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS;
+      nextHandOverAt = busy ? now + BUSY_HAND_OVER_MILLIS : now;
+      step(log.group(), log.transferLeadership(heir));
+    }
   }
 
   private @Nullable String heir(GroupStatus status, Assignment wanted) {

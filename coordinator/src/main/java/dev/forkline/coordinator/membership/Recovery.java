@@ -1,7 +1,6 @@
 package dev.forkline.coordinator.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
@@ -29,12 +28,8 @@ public final class Recovery {
   private static final long TIMEOUT_MILLIS = 15_000;
   private static final String RESUMED = "resumed";
 
-  /** Forcing a group again calls off the election that the first time began. */
-  private static final long ELECTION_MILLIS = 10_000;
-
   private final Peers peers;
   private final Host host;
-  private final Map<Integer, CompletableFuture<String>> recent = new ConcurrentHashMap<>();
 
   public Recovery(Peers peers, Host host) {
     this.peers = peers;
@@ -73,27 +68,15 @@ public final class Recovery {
       int group = log.group();
       boolean waits =
           log.status().role() == GroupStatus.Role.RECOVERING && peers.leader(group) == null;
-      if (!order.except().contains(group) && (waits || recent.containsKey(group))) {
+      if (!order.except().contains(group) && waits) {
         asked.add(force(log).thenAccept(outcome -> outcomes.put(group, outcome)));
       }
     }
     return Futures.all(asked).thenApply(_ -> new Outcomes(outcomes));
   }
 
-  private CompletableFuture<String> force(Log log) {
-    CompletableFuture<String> outcome =
-        recent.computeIfAbsent(
-            log.group(),
-            _ ->
-                log.forceResume()
-                    .handle(
-                        (_, failure) ->
-                            failure == null ? RESUMED : UnavailableException.reason(failure)));
-    outcome.thenAccept(
-        words ->
-            CompletableFuture.delayedExecutor(
-                    words.equals(RESUMED) ? ELECTION_MILLIS : 0, MILLISECONDS)
-                .execute(() -> recent.remove(log.group(), outcome)));
-    return outcome;
+  private static CompletableFuture<String> force(Log log) {
+    return log.forceResume()
+        .handle((_, failure) -> failure == null ? RESUMED : UnavailableException.reason(failure));
   }
 }

@@ -88,6 +88,13 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return lagMillis;
   }
 
+  /** In a shard that this node leads, at the last survey. */
+  public int liveWorkflows(int shard) {
+    Term term = term(shard);
+    NodeStatus.Work work = term == null ? null : term.work();
+    return work == null ? 0 : work.workflows();
+  }
+
   /** The store of a shard that this node has just proved to lead. */
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);
