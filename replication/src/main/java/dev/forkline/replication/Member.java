@@ -8,6 +8,11 @@ import java.util.List;
  * @param address where other nodes reach its replication port, as {@code host:port}
  */
 public record Member(String id, String address) {
+  public Member {
+    if (!address.matches(".+:\\d{1,5}")) {
+      throw new IllegalArgumentException(id + "'s address is not host:port: " + address);
+    }
+  }
 
   /** Throws unless these can be a group's members. */
   public static void check(List<Member> members) {

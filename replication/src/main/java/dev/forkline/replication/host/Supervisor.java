@@ -99,7 +99,7 @@ final class Supervisor implements Owner {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
-  /** Where the log ended when the engine was last looked at. */
+  /** Where the log ended when the engine last stopped in good order. */
   Position lastHeld() {
     return lastHeld;
   }
@@ -139,6 +139,7 @@ final class Supervisor implements Owner {
         while (!closed && failure.get() == null && !current.stale()) {
           tend(current);
         }
+        lastHeld = engine.last();
       } finally {
         installing = current.stale();
         stoppedFor = "its files to be opened";
@@ -155,7 +156,6 @@ final class Supervisor implements Owner {
     if (dir.freeBytes() < MIN_FREE_BYTES) {
       throw new IOException("the disk is full");
     }
-    lastHeld = current.engine().last();
     driver.look(current.engine());
     chores.run(current.engine());
     if (current.trust() instanceof Trust.Whole) {

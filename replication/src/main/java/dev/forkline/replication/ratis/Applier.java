@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine that Ratis sees. It passes committed entries on, and takes snapshots. */
 final class Applier extends BaseStateMachine {
+  /** The answer for a record that was not skipped. */
+  static final Message APPLIED = Message.valueOf("applied");
+
   private final Owner owner;
   private final GroupDir.Opened files;
   private final Tuning tuning;
@@ -35,6 +38,7 @@ final class Applier extends BaseStateMachine {
   private long bytesToSnapshot;
   private volatile CompletableFuture<Void> publishing = CompletableFuture.completedFuture(null);
   private volatile long readyTerm = -1;
+  private volatile boolean halted;
 
   Applier(Owner owner, GroupDir.Opened files, Tuning tuning) {
     this.owner = owner;
@@ -50,7 +54,12 @@ final class Applier extends BaseStateMachine {
 
   /** The last term in which this replica led with its whole log applied. */
   long readyTerm() {
-    return readyTerm;
+    return halted ? -1 : readyTerm;
+  }
+
+  /** No further entry reaches the machine. */
+  void halt() {
+    halted = true;
   }
 
   /** Ratis holds the lock that guards the term from here until the record is in the log. */
@@ -68,6 +77,9 @@ final class Applier extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     ByteString record = logged.getStateMachineLogEntry().getLogData();
+    if (halted) {
+      return CompletableFuture.completedFuture(Message.EMPTY);
+    }
     try {
       byte[] entry = parts.add(record);
       if (entry != null) {
@@ -75,12 +87,14 @@ final class Applier extends BaseStateMachine {
         snapshotIfDue(new Position(logged.getTerm(), logged.getIndex()), entry.length);
       }
     } catch (IOException | RuntimeException e) {
+      // If we threw while Ratis was closing, it would wait for ever for this entry to be applied.
+
+      halt();
       owner.failed(e);
-      // A failed future would let Ratis go on to the next entry.
-      throw new IllegalStateException("cannot apply entry " + logged.getIndex(), e);
+      return CompletableFuture.completedFuture(Message.EMPTY);
     }
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
-    return CompletableFuture.completedFuture(Message.EMPTY);
+    return CompletableFuture.completedFuture(APPLIED);
   }
 
   private void snapshotIfDue(Position applied, int entryBytes) throws IOException {
@@ -109,7 +123,7 @@ final class Applier extends BaseStateMachine {
     try {
       Snapshot before = files.snapshots().latest();
       files.snapshots().publish(position, members);
-      if (before != null) {
+      if (before != null && !halted) {
         division().getRaftLog().purge(files.snapshots().purgeable(before.position().index()));
       }
     } catch (IOException | RuntimeException e) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -35,6 +36,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One run of Ratis over one replica's files. Each has its own server, so it can fail alone. */
@@ -188,7 +190,7 @@ public final class Engine implements AutoCloseable {
               .build();
       // The server would hand the request to another thread, and wait for it.
       var reply = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
-      index = index.thenCombine(reply, (_, last) -> succeeded(last).getLogIndex());
+      index = index.thenCombine(reply, (_, last) -> appliedIndex(last));
     }
     return index;
   }
@@ -219,6 +221,13 @@ public final class Engine implements AutoCloseable {
     return server.setConfigurationAsync(request).thenApply(Engine::succeeded);
   }
 
+  private static long appliedIndex(RaftClientReply reply) {
+    if (!Applier.APPLIED.getContent().equals(succeeded(reply).getMessage().getContent())) {
+      throw new CompletionException(new IOException("the replica stopped before it applied it"));
+    }
+    return reply.getLogIndex();
+  }
+
   private static RaftClientReply succeeded(RaftClientReply reply) {
     if (!reply.isSuccess()) {
       throw new CompletionException(new IOException(String.valueOf(reply.getException())));
@@ -228,7 +237,12 @@ public final class Engine implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    applier.halt();
     server.close();
+    // If Ratis had begun to close by itself, that returned at once, with its files still in use.
+    while (info.getLifeCycleState() == LifeCycle.State.CLOSING) {
+      LockSupport.parkNanos(1_000_000);
+    }
     applier.awaitSnapshot();
   }
 }
