@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,7 +39,7 @@ final class Cluster implements AutoCloseable {
 
   /** Below the range that outgoing connections use, so that a stopped node's port stays free. */
   private static final AtomicInteger PORTS =
-      new AtomicInteger(20_000 + (int) (ProcessHandle.current().pid() % 20) * 500);
+      new AtomicInteger(20_000 + new Random().nextInt(10_000));
 
   final Wires wires = new Wires();
   final History history = new History();
@@ -76,7 +77,7 @@ final class Cluster implements AutoCloseable {
               node,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node)),
               dir(node),
-              "test-token",
+              "token of " + root,
               null,
               new HostConfig.Tuning(ELECTION_MILLIS, snapshotEvery, snapshotEvery * 100));
       hosts.put(

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Replicas that come back with less than they promised. */
 class RecoveryTest extends ClusterStory {
+  private static final Wires.Rule STARVE_C =
+      Wires.dropping(call -> call.to().equals("c") && call.carriesEntries());
 
   /** Returns b's disk from before a and b alone committed "step". */
   private Path commitWithoutC() throws Exception {
@@ -24,7 +26,7 @@ class RecoveryTest extends ClusterStory {
     Path yesterday = cluster.copyDisk("b");
     cluster.start("b");
     cluster.awaitReady("b");
-    cluster.wires.drop(call -> call.to().equals("c") && call.carriesEntries());
+    cluster.wires.add(STARVE_C);
     cluster.commit("step");
     return yesterday;
   }
@@ -44,6 +46,7 @@ class RecoveryTest extends ClusterStory {
     cluster.kill("b");
     cluster.rollBack("b", yesterday);
     cluster.wires.isolate("a");
+    cluster.wires.remove(STARVE_C);
     cluster.start("b");
 
     assertNoLeaderAmong("b", "c");
@@ -61,6 +64,7 @@ class RecoveryTest extends ClusterStory {
     cluster.rollBack("b", yesterday);
     // From now on a answers polls, and does nothing else.
     cluster.wires.drop(call -> call.touches("a") && !(call.request() instanceof Message.Probe));
+    cluster.wires.remove(STARVE_C);
     cluster.start("b");
     cluster.await(
         "b to be bound",
@@ -97,11 +101,12 @@ class RecoveryTest extends ClusterStory {
     cluster.wires.drop(call -> call.between("b", "c") || call.between("a", "c"));
     cluster.start("b");
     cluster.wires.remove(apart);
-    cluster.awaitWaiting("b", "an answer from c");
+    cluster.await("b to run", () -> cluster.status("b").role() != Role.STOPPED);
 
     var stale = cluster.append(cluster.ledger("a"), "stale");
     cluster.wires.remove(paused);
     assertThat(succeeds(stale)).isFalse();
+    cluster.awaitWaiting("b", "an answer from c");
 
     cluster.wires.heal();
     cluster.assertNothingLost("a", "b", "c");
@@ -120,14 +125,32 @@ class RecoveryTest extends ClusterStory {
   }
 
   @Test
+  void theLeaderForgetsWhatAWipedFollowerAcknowledged() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.commitMany("entry", 5);
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("c");
+    cluster.wipe("c");
+    cluster.wires.add(STARVE_C);
+    cluster.start("c");
+    cluster.await(
+        "the leader to see c's lag",
+        () ->
+            cluster.ledgers().stream()
+                .anyMatch(ledger -> ledger.log.status().lag().getOrDefault("c", 0L) > 5));
+    cluster.wires.heal();
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
   void afterAPowerCutTheGroupWaitsForAllAndResumesFromTheMostCompleteLog() throws Exception {
     commitWithoutC();
     cluster.kill("a", "b", "c");
     cluster.wires.heal();
     cluster.wipe("b");
     cluster.start("b", "c");
-    cluster.awaitWaiting("c", "an answer from a");
     assertNoLeaderAmong("b", "c");
+    cluster.awaitWaiting("c", "an answer from a");
 
     cluster.start("a");
     cluster.assertNothingLost("a", "b", "c");

@@ -44,13 +44,16 @@ final class Wires {
   }
 
   Rule drop(Predicate<Call> lost) {
-    return add(
-        (call, delivery) -> {
-          if (lost.test(call)) {
-            throw new IOException("dropped");
-          }
-          return delivery.deliver();
-        });
+    return add(dropping(lost));
+  }
+
+  static Rule dropping(Predicate<Call> lost) {
+    return (call, delivery) -> {
+      if (lost.test(call)) {
+        throw new IOException("dropped");
+      }
+      return delivery.deliver();
+    };
   }
 
   Rule isolate(String node) {

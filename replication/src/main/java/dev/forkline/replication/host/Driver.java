@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class Driver {
   private static final long NONE = -1;
 
-  private final Machine machine;
+  private final Supplier<Machine> machine;
   private final AtomicLong resignedTerm = new AtomicLong(NONE);
   private volatile long leadingTerm = NONE;
   private @Nullable String leader;
 
-  Driver(Machine machine) {
-    this.machine = machine;
+  /** The machine is made later, once the log that it is given can be used. */
+  Driver(Supplier<Machine> machine) {
+    this.machine = JavaUtils.memoize(machine);
+  }
+
+  void makeMachine() {
+    machine.get();
   }
 
   boolean leads(long term) {
@@ -39,17 +46,17 @@ final class Driver {
   }
 
   synchronized void restore(@Nullable Path snapshot) throws IOException {
-    machine.restore(snapshot);
+    machine.get().restore(snapshot);
   }
 
   /** Looks first, so that a machine is deposed before it sees its successor's entries. */
   synchronized void apply(@Nullable Engine engine, long index, byte[] entry) throws IOException {
     look(engine);
-    machine.apply(index, entry);
+    machine.get().apply(index, entry);
   }
 
   synchronized void snapshot(Path directory) throws IOException {
-    machine.snapshot(directory);
+    machine.get().snapshot(directory);
   }
 
   synchronized void look(@Nullable Engine engine) {
@@ -57,20 +64,20 @@ final class Driver {
     if (leadingTerm != NONE && !leads(term)) {
       resign(leadingTerm);
       leadingTerm = NONE;
-      machine.deposed();
+      machine.get().deposed();
     }
     String now = engine == null ? null : engine.leader();
     if (!Objects.equals(leader, now)) {
       leader = now;
-      machine.leaderChanged(now);
+      machine.get().leaderChanged(now);
     }
     if (leadingTerm == NONE && term != NONE && !resigned(term)) {
       leadingTerm = term;
-      machine.leading(term);
+      machine.get().leading(term);
     }
   }
 
   synchronized void close(boolean removed) {
-    machine.close(removed);
+    machine.get().close(removed);
   }
 }

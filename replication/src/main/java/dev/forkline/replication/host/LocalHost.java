@@ -80,7 +80,7 @@ public final class LocalHost implements Host {
   private void open(GroupDir dir) {
     var replica = new Replica(config, dir, network, machines);
     replicas.put(dir.group(), replica);
-    replica.supervisor().start();
+    replica.start();
   }
 
   private Message.Reply handle(int group, Message.Request request) throws IOException {

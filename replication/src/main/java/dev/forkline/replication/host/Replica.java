@@ -54,8 +54,13 @@ final class Replica implements Log {
     this.dir = dir;
     self = config.nodeId();
     peers = new Peers(network, dir.group(), config.tuning().electionMillis());
-    driver = new Driver(machines.apply(this));
+    driver = new Driver(() -> machines.apply(this));
     supervisor = new Supervisor(config, dir, peers, driver, this::endStaleTerm);
+  }
+
+  void start() {
+    driver.makeMachine();
+    supervisor.start();
   }
 
   Supervisor supervisor() {
