@@ -2,6 +2,7 @@ package dev.forkline.worker;
 
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.secret.Secrets;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,10 +25,17 @@ public final class WorkerMain {
           "-XX:+UseCompactObjectHeaders",
           "-XX:ActiveProcessorCount=1",
           "-XX:-UsePerfData",
+          "-XX:TrimNativeHeapInterval=10000",
           "-XX:+ExitOnOutOfMemoryError",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");
+
+  /**
+   * To add where dozens of workers share a machine. None is then busy enough for the optimising
+   * compiler to earn back its own time and memory.
+   */
+  public static final List<String> CROWD_FLAGS = List.of("-XX:TieredStopAtLevel=1");
 
   /** Variables for the process, to go with {@link #JVM_FLAGS}. */
   public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "1");
@@ -54,6 +62,8 @@ public final class WorkerMain {
     if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count))) {
       throw new IllegalArgumentException(config.id() + " is not a worker");
     }
+    rehearse();
+    Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
     var secrets = new Secrets(directory, System.getenv());
     List<Worker> workers =
         IntStream.range(0, count)
@@ -69,6 +79,18 @@ public final class WorkerMain {
     }
     // Left to itself, the JVM would report the signal as a failure.
     Runtime.getRuntime().halt(clean ? 0 : 1);
+  }
+
+  private static void rehearse() {
+    try {
+      if (!Rehearsal.run()) {
+        LOG.info("The rehearsal did not finish, so the first call may be slow");
+      }
+    } catch (IOException e) {
+      LOG.info("No rehearsal, so the first call will be slow: {}", e.getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private static CompletableFuture<Boolean> supervise(Worker worker) {

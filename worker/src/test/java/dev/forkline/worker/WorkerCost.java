@@ -11,6 +11,7 @@ import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,18 +37,29 @@ final class WorkerCost {
   public static void main(String[] args) throws Exception {
     List<String> flags =
         args.length > 3 ? List.of(args).subList(3, args.length) : WorkerMain.JVM_FLAGS;
-    new WorkerCost().run(args[0], Integer.parseInt(args[1]), Integer.parseInt(args[2]), flags);
-    System.exit(0);
+    HttpServer server = startTool();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/";
+      new WorkerCost()
+          .run(url, args[0], Integer.parseInt(args[1]), Integer.parseInt(args[2]), flags);
+    } finally {
+      server.stop(0);
+    }
   }
 
-  private void run(String effect, int rate, int seconds, List<String> flags) throws Exception {
-    Json tool = StandInLeader.tool(effect, "http://127.0.0.1:" + startTool() + "/");
+  private void run(String url, String effect, int rate, int seconds, List<String> flags)
+      throws Exception {
+    Json tool = StandInLeader.tool(effect, url);
+    Json first = StandInLeader.tool("read", url);
+    // This side's own first call must not be counted as the worker's.
+    Rehearsal.run();
+    URI.create(url).toURL().openStream().close();
     long began = System.nanoTime();
     Process worker = leader.startProcess(Files.createTempDirectory("worker-cost"), flags);
     try {
       leader.await(Uplink.Heartbeat.class, _ -> true);
       long linked = System.nanoTime();
-      leader.read(StandInLeader.tool("read", "http://127.0.0.1:" + startTool() + "/"), "{}");
+      leader.read(first, "{}");
       long firstCallMillis = (System.nanoTime() - linked) / 1_000_000 - 1_000;
       Thread.ofPlatform().daemon().start(this::settle);
       offer(tool, effect, rate, seconds / 2);
@@ -108,7 +120,7 @@ final class WorkerCost {
     leader.order(answer);
   }
 
-  private static int startTool() throws IOException {
+  private static HttpServer startTool() throws IOException {
     System.setProperty("sun.net.httpserver.maxIdleConnections", "100000");
     System.setProperty("sun.net.httpserver.nodelay", "true");
     var server =
@@ -124,7 +136,7 @@ final class WorkerCost {
           }
         });
     server.start();
-    return server.getAddress().getPort();
+    return server;
   }
 
   private static long cpuMillis(Process process) {

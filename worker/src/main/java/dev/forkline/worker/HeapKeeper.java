@@ -1,0 +1,36 @@
+package dev.forkline.worker;
+
+import java.time.Duration;
+
+/**
+ * Keeps the heap in proportion to what is live. The serial collector is the smallest, but it grows
+ * its old generation to the limit before it first collects it, and the limit must be high enough
+ * for a burst of large outputs.
+ */
+final class HeapKeeper implements Runnable {
+  private static final long SLACK_BYTES = 8L << 20;
+  private static final int GROWTH = 3;
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  /** So that a heap that was large in a burst is given back afterwards. */
+  private static final int MAX_PERIODS = 150;
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        System.gc();
+        long limit = GROWTH * usedBytes() + SLACK_BYTES;
+        for (int i = 0; i < MAX_PERIODS && (i == 0 || usedBytes() < limit); i++) {
+          Thread.sleep(PERIOD);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
