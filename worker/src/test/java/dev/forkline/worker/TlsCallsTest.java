@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.transport.TlsFiles;
@@ -54,6 +55,14 @@ class TlsCallsTest extends Rig {
     assertThat(leader.outcomeOf(leader.release(tool, "{}", clock + 700)))
         .isEqualTo(new Outcome.NotSent());
     assertThat(server.seen).hasSize(1);
+  }
+
+  @Test
+  void warmingConnectsAheadOfTheWriteAndSendsNothing() throws Exception {
+    leader.order(new ToWorker.Warm(StandInLeader.tool("write", serveTls("127.0.0.1"))));
+
+    until(() -> !server.connections.isEmpty());
+    assertThat(server.seen).isEmpty();
   }
 
   private String serveTls(String host) throws IOException {

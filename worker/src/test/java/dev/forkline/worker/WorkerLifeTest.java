@@ -103,6 +103,11 @@ class WorkerLifeTest extends Rig {
     }
   }
 
+  @Test
+  void theRehearsalMakesBothItsCalls() throws Exception {
+    assertThat(Rehearsal.run()).isTrue();
+  }
+
   private CountDownLatch holdReplies() {
     var answer = new CountDownLatch(1);
     server.script =
