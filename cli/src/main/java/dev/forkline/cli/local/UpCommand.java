@@ -52,6 +52,9 @@ public final class UpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     shape.check();
+    if (directory.toString().isEmpty()) {
+      throw terminal.misuse("--dir is empty.");
+    }
     if (backup != null && ClusterDirectory.holdsCluster(directory)) {
       throw new IOException(directory + " holds a cluster. Restore into a new directory.");
     }

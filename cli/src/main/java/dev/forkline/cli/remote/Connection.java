@@ -48,7 +48,6 @@ public final class Connection {
   @Option(
       names = "--ca",
       paramLabel = "FILE",
-      defaultValue = "${env:FORKLINE_CA}",
       description = "The cluster's ca.pem. Or set FORKLINE_CA.")
   @Nullable Path authority;
 
@@ -60,6 +59,9 @@ public final class Connection {
   Duration patience;
 
   Cluster open() throws IOException {
+    if (authority == null) {
+      authority = variable("FORKLINE_CA").map(Path::of).orElse(null);
+    }
     boolean named = directory != null || !addresses.isEmpty();
     List<String> urls =
         named
