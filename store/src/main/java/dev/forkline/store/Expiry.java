@@ -18,6 +18,9 @@ final class Expiry {
   /** A round goes this far under the budget, so that the dear compaction is rare. */
   private static final double TARGET_SHARE_OF_BUDGET = 0.9;
 
+  /** However full the disk, whoever waits for a workflow gets this long to read its result. */
+  private static final long GRACE_MILLIS = 60_000;
+
   /** A reminder to look at a shared key, which may have been granted again by then. */
   record Due(long at, KeyId id) {
     Due(SharedKey key) {
@@ -86,7 +89,8 @@ final class Expiry {
       if (ended == null) {
         continue; // Its id was used again.
       }
-      if (number >= keepFrom && ended.endedAt() >= endedBefore) {
+      if (ended.endedAt()
+          >= (number < keepFrom ? Math.max(endedBefore, now - GRACE_MILLIS) : endedBefore)) {
         break;
       }
       dropHistory(change, ended);

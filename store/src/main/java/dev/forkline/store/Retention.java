@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * How much history a node keeps. Live workflows, ids and shared keys count against the budget, but
- * are never dropped to meet it.
+ * are never dropped to meet it; nor is the history of the last minute.
  *
  * @param history how long an ended workflow keeps its input, steps and output
  * @param diskBudgetBytes for all the node's shards together, which get equal shares

@@ -55,6 +55,9 @@ class ExpiryTest extends StoreFixture {
       }
     }
     snapshot("full");
+    expireAt(2000);
+    assertThat(store.steps(Facts.of("w0", 0).key(), 0, 1)).as("only just ended").hasSize(1);
+
     for (int round = 0; round < 20 && store.diskBytes() > BUDGET_BYTES; round++) {
       expireAt(HOUR);
     }
