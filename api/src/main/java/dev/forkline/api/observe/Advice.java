@@ -6,7 +6,6 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,10 +14,7 @@ public final class Advice implements Observer {
   private static final Logger LOG = LoggerFactory.getLogger(Advice.class);
 
   /** In a storm the log must not slow the leaders. The listing has every workflow. */
-  private static final int MAX_LINES_A_SECOND = 20;
-
-  private long second;
-  private int lines;
+  private final Ration lines = new Ration(20);
 
   @Override
   public void observe(Submission workflow, Effect.Observation what) {
@@ -26,23 +22,18 @@ public final class Advice implements Observer {
       return;
     }
     WorkflowKey key = workflow.key();
-    if (phase instanceof Phase.Doubting(var step, var doubt) && mayLog()) {
+    if (phase instanceof Phase.Doubting(var step, var doubt) && lines.take()) {
       LOG.warn(
           "{} is in doubt at step {}, attempt {}. Check in the tool whether the write happened, then `forkline resolve` it.",
           key,
           step,
           doubt.attempt());
-    } else if (phase instanceof Phase.Approving approving && mayLog()) {
+    } else if (phase instanceof Phase.Approving approving && lines.take()) {
       LOG.info("{} waits at step {} for someone to approve or refuse it.", key, approving.step());
-    } else if (phase instanceof Phase.Ended ended && ended.status() == Status.FAILED && mayLog()) {
+    } else if (phase instanceof Phase.Ended ended
+        && ended.status() == Status.FAILED
+        && lines.take()) {
       LOG.warn("{} failed. `forkline get` says why; once that is fixed, resume it.", key);
     }
-  }
-
-  private synchronized boolean mayLog() {
-    long now = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
-    lines = now == second ? lines + 1 : 1;
-    second = now;
-    return lines <= MAX_LINES_A_SECOND;
   }
 }

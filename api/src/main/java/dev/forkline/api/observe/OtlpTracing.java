@@ -1,6 +1,5 @@
 package dev.forkline.api.observe;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.api.http.Wire;
@@ -30,7 +29,6 @@ import io.opentelemetry.sdk.trace.export.SpanExporter;
 import io.opentelemetry.sdk.trace.samplers.SamplingDecision;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +52,10 @@ final class OtlpTracing implements Tracing {
 
   private final OpenTelemetrySdk sdk;
   private final Tracer tracer;
+
+  /** Tracing every workflow of a peak is dear, so unless a sampler is chosen, few traces start. */
+  private final Ration newTraces =
+      new Ration(System.getenv("OTEL_TRACES_SAMPLER") == null ? 10 : Integer.MAX_VALUE);
 
   /** Configured by the environment. {@code exporter} is given the exporter that that names. */
   OtlpTracing(String node, UnaryOperator<SpanExporter> exporter) {
@@ -82,8 +84,9 @@ final class OtlpTracing implements Tracing {
                 under(caller), traceId, key.id(), SpanKind.INTERNAL, Attributes.empty(), List.of())
             .getDecision();
     long spanId = mask(key) ^ (caller == null ? 0 : caller.spanId());
-    return new TraceParent(traceId, spanId, decision == SamplingDecision.RECORD_AND_SAMPLE)
-        .toString();
+    boolean sampled =
+        decision == SamplingDecision.RECORD_AND_SAMPLE && (caller != null || newTraces.take());
+    return new TraceParent(traceId, spanId, sampled).toString();
   }
 
   @Override
@@ -164,7 +167,8 @@ final class OtlpTracing implements Tracing {
   }
 
   private static long mask(WorkflowKey key) {
-    return UUID.nameUUIDFromBytes(key.toString().getBytes(UTF_8)).getMostSignificantBits();
+    return (key.toString().hashCode() * 0x9E3779B97F4A7C15L)
+        | 1; // The same on every node, and never 0.
   }
 
   @Override
