@@ -1,0 +1,42 @@
+package dev.forkline.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Program;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Tool;
+import java.util.HashMap;
+
+/** A coordinator's copy of the definitions. Every namespace has the same. */
+final class CatalogCopy implements Catalog {
+  Definitions definitions;
+
+  CatalogCopy(Definitions definitions) {
+    this.definitions = definitions;
+  }
+
+  @Override
+  public Program program(String namespace, String name) {
+    Json runbook = requireNonNull(definitions.runbooks().get(name));
+    var tools = new HashMap<String, Json>();
+    Runbook.of(runbook).tools().forEach(tool -> tools.put(tool, tool(namespace, tool).source()));
+    return Program.of(runbook, tools);
+  }
+
+  @Override
+  public Tool tool(String namespace, String name) {
+    return requireNonNull(definitions.tools().get(name));
+  }
+
+  @Override
+  public boolean holds(String namespace, String runbook, String tool) {
+    return definitions.held().contains(tool);
+  }
+
+  @Override
+  public Guessing guessing(String namespace, String runbook, String tool) {
+    return definitions.guessing();
+  }
+}

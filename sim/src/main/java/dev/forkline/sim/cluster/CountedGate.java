@@ -1,0 +1,105 @@
+package dev.forkline.sim.cluster;
+
+import static dev.forkline.sim.world.Violation.require;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that leaders end each permit once, and settle each speculative one once. */
+final class CountedGate implements Gate {
+  private final World world;
+  private final Gate gate;
+  private final Set<Target> shed = new HashSet<>();
+  private int outstanding;
+
+  CountedGate(World world, Gate gate) {
+    this.world = world;
+    this.gate = gate;
+  }
+
+  int outstanding() {
+    return outstanding;
+  }
+
+  @Override
+  public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
+    world.reachedIf(shed.contains(target), Race.SHED_THEN_CONFIRMED);
+    return new Counted(target, gate.confirmed(target, workflowStartedAt, onGrant, now), false);
+  }
+
+  @Override
+  public @Nullable Permit speculative(Target target, Bid bid, long now) {
+    Permit permit = world.strikes(Fault.GUESS_SHED) ? null : gate.speculative(target, bid, now);
+    if (permit == null) {
+      shed.add(target);
+      return null;
+    }
+    return new Counted(target, permit, true);
+  }
+
+  @Override
+  public Permit adopted(Target target, long now) {
+    return new Counted(target, gate.adopted(target, now), false);
+  }
+
+  @Override
+  public void seated(int shard, long term, long now) {
+    gate.seated(shard, term, now);
+  }
+
+  @Override
+  public void tookOver(int shard, long now) {
+    gate.tookOver(shard, now);
+  }
+
+  @Override
+  public void resigned(int shard, long now) {
+    gate.resigned(shard, now);
+  }
+
+  @Override
+  public @Nullable String refusal(String namespace, Set<String> tools, long now) {
+    return gate.refusal(namespace, tools, now);
+  }
+
+  private final class Counted implements Permit {
+    private final Target target;
+    private final Permit permit;
+    private boolean unsettled;
+    private boolean ended;
+
+    Counted(Target target, Permit permit, boolean speculative) {
+      this.target = target;
+      this.permit = permit;
+      unsettled = speculative;
+      outstanding += speculative ? 2 : 1;
+    }
+
+    @Override
+    public boolean isGranted() {
+      return permit.isGranted();
+    }
+
+    @Override
+    public void settle(boolean needed, long now) {
+      require(unsettled, "a speculative permit is settled once", target.tool());
+      unsettled = false;
+      outstanding--;
+      permit.settle(needed, now);
+    }
+
+    @Override
+    public void end(@Nullable Outcome outcome, long tookMillis, long now) {
+      require(!ended, "a permit is ended once", target.tool());
+      ended = true;
+      outstanding--;
+      permit.end(outcome, tookMillis, now);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.forkline.sim.cluster;
+
+import static dev.forkline.sim.world.Violation.require;
+
+import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.Step;
+import java.util.List;
+
+/** Checks that leaders close each lookahead once, and use none afterwards. */
+final class CountedPlanner implements Planner {
+  private final Planner planner;
+  private final Runnable onLesson;
+  private int open;
+
+  CountedPlanner(Planner planner, Runnable onLesson) {
+    this.planner = planner;
+    this.onLesson = onLesson;
+  }
+
+  int open() {
+    return open;
+  }
+
+  @Override
+  public Lookahead open(Outlook outlook) {
+    Lookahead lookahead = planner.open(outlook);
+    open++;
+    return new Lookahead() {
+      private boolean closed;
+
+      @Override
+      public Plan plan(long now) {
+        requireOpen();
+        return lookahead.plan(now);
+      }
+
+      @Override
+      public void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now) {
+        requireOpen();
+        lookahead.confirmed(step, record, calls, now);
+        onLesson.run();
+      }
+
+      @Override
+      public void close(long now) {
+        requireOpen();
+        closed = true;
+        open--;
+        lookahead.close(now);
+      }
+
+      private void requireOpen() {
+        require(!closed, "a closed lookahead is not used", outlook.submission().key());
+      }
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package dev.forkline.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.sim.world.Dice;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one coordinator believes about the workers. Heartbeats are implied, not sent. */
+final class Links implements Workers {
+  private final Cluster cluster;
+  private final Coordinator node;
+  private final Dice dice;
+  private final List<WorkerId> up = new ArrayList<>();
+  private final List<WorkerId> takingCalls = new ArrayList<>();
+  private final Map<WorkerId, Long> readings = new HashMap<>();
+
+  Links(Cluster cluster, Coordinator node) {
+    this.cluster = cluster;
+    this.node = node;
+    dice = cluster.world.dice();
+  }
+
+  /** Catches up with the heartbeats that would have come, and those that would not. */
+  void review() {
+    List<WorkerId> before = List.copyOf(up);
+    up.clear();
+    takingCalls.clear();
+    for (Worker worker : cluster.workers) {
+      if (hears(worker)) {
+        up.add(worker.id);
+        readings.put(worker.id, worker.clock());
+        if (!worker.isDraining()) {
+          takingCalls.add(worker.id);
+        }
+      }
+    }
+    before.stream().filter(worker -> !up.contains(worker)).forEach(node::lost);
+  }
+
+  private boolean hears(Worker worker) {
+    return !worker.isDead()
+        && !worker.isPaused()
+        && cluster.world.now() >= Math.max(worker.muteUntil, node.deafUntil);
+  }
+
+  @Override
+  public @Nullable WorkerId pick() {
+    return takingCalls.isEmpty() ? null : dice.among(takingCalls);
+  }
+
+  @Override
+  public List<WorkerId> all() {
+    return List.copyOf(up);
+  }
+
+  @Override
+  public boolean takesCalls(WorkerId worker) {
+    return takingCalls.contains(worker);
+  }
+
+  @Override
+  public long clockMillis(WorkerId id) {
+    Worker worker = cluster.worker(id);
+    if (hears(worker)) {
+      readings.put(id, worker.clock() - dice.between(0, (int) Uplink.HEARTBEAT_MILLIS));
+    }
+    return requireNonNull(readings.get(id));
+  }
+
+  @Override
+  public boolean hasStopped(WorkerId id) {
+    return !up.contains(id) && cluster.worker(id).isKnownDead();
+  }
+}

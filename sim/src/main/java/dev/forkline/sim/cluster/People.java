@@ -1,0 +1,117 @@
+package dev.forkline.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.sim.oracle.Oracle;
+import dev.forkline.sim.world.Dice;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.World;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Those on call. They approve, refuse and resolve, slowly and more than once. They never lie about
+ * what a tool has done, but they do not wait for a write's sender to stop.
+ */
+final class People {
+  static final String NAME = "oncall";
+
+  private final Cluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final Oracle oracle;
+  private final FrontDesk desk;
+  private final Set<Object> attended = new HashSet<>();
+
+  People(Cluster cluster) {
+    this.cluster = cluster;
+    world = cluster.world;
+    dice = world.dice();
+    oracle = cluster.oracle;
+    desk = new FrontDesk(cluster);
+  }
+
+  void onCommit(Batch batch) {
+    for (Fact fact : batch.facts()) {
+      if (fact instanceof Fact.Advanced advanced && needsPerson(advanced.progress().phase())) {
+        attend(advanced.key(), () -> lookAt(advanced.key()));
+      } else if (fact instanceof Fact.WriteChanged(var write) && write.state().detached()) {
+        attend(write.order().id(), () -> lookAt(write.order().id()));
+      }
+    }
+  }
+
+  private static boolean needsPerson(Phase phase) {
+    return phase instanceof Phase.Approving || phase instanceof Phase.Doubting;
+  }
+
+  /** Comes back to a subject for as long as {@code look} finds something to do. */
+  private void attend(Object subject, BooleanSupplier look) {
+    if (attended.add(subject)) {
+      world.after(
+          dice.millis(30, 8_000),
+          () -> {
+            attended.remove(subject);
+            if (look.getAsBoolean()) {
+              attend(subject, look);
+            }
+          });
+    }
+  }
+
+  private boolean lookAt(WorkflowKey key) {
+    Phase phase = requireNonNull(cluster.logOf(key).committed().progress(key)).phase();
+    if (phase instanceof Phase.Approving approving) {
+      desk.ask(new Request.Decide(key, approving.step(), dice.chance(0.85), "", NAME), _ -> {});
+    } else if (phase instanceof Phase.Doubting(String step, Doubt doubt)) {
+      resolve(key, step, doubt);
+    }
+    return needsPerson(phase);
+  }
+
+  /** A step that carried on in doubt still holds its shared key. */
+  private boolean lookAt(WriteId id) {
+    for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
+      Write.State state = write.state();
+      if (write.order().id().equals(id) && state.stage() instanceof Write.Stage.InDoubt(var why)) {
+        resolve(id.workflow(), id.step(), new Doubt(id, state.attempts(), state.senders().isEmpty(), why));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void resolve(WorkflowKey shownBy, String step, Doubt doubt) {
+    WriteId write = doubt.write();
+    Json effect = oracle.effectOf(write);
+    if (effect == null && oracle.isAtTool(write)) {
+      return;
+    }
+    // Long after the last fault, a sender that is still silent is surely gone.
+    boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
+    var word = new Request.Resolve(shownBy, step, doubt.attempt(), effect, force, NAME);
+    desk.ask(word, request -> request instanceof Request.Get || isStillTrue(doubt, word), _ -> {});
+  }
+
+  /** A word that was final when spoken always arrives. A hasty one is taken back if it must be. */
+  private boolean isStillTrue(Doubt doubt, Request.Resolve word) {
+    WriteId write = doubt.write();
+    if (word.output() == null
+        && !doubt.senderStopped()
+        && (oracle.isAtTool(write) || oracle.effectOf(write) != null)) {
+      return false;
+    }
+    oracle.resolving(write, doubt.attempt(), word);
+    return true;
+  }
+}

@@ -1,0 +1,60 @@
+package dev.forkline.sim.cluster;
+
+
+import dev.forkline.sim.script.Playwright;
+import dev.forkline.sim.script.Script;
+import dev.forkline.sim.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What one seed runs, and on what. */
+public record Setting(
+    int coordinators,
+    int shards,
+    int workers,
+    List<Script> scripts,
+    List<String> namespaces,
+    int workflows,
+    boolean hostilePlanner,
+    boolean unlimitedGuessing,
+    boolean declaredLimits,
+    boolean throughCodec) {
+
+  /** Compiling a runbook costs more than running a seed, so neighbouring seeds share a few. */
+  private static final int SEEDS_PER_BLOCK = 40;
+
+  private static final int SCRIPTS_PER_BLOCK = 4;
+
+  public static Setting draw(long seed, Dice dice) {
+    boolean fan = dice.chance(0.02);
+    var scripts = new ArrayList<Script>();
+    long first = seed / SEEDS_PER_BLOCK * SCRIPTS_PER_BLOCK;
+    int offset = dice.between(0, SCRIPTS_PER_BLOCK - 1);
+    for (int count = fan ? 0 : dice.oneOf(1, 1, 2); scripts.size() < count; ) {
+      scripts.add(Playwright.script(first + (offset + scripts.size()) % SCRIPTS_PER_BLOCK));
+    }
+    return new Setting(
+        dice.between(1, 3),
+        dice.between(1, 3),
+        fan ? 12 : dice.between(1, 3),
+        fan ? List.of(Playwright.fan()) : scripts,
+        dice.chance(0.25) ? List.of("north", "south") : List.of("north"),
+        fan ? 4 : dice.between(2, 12),
+        dice.chance(fan ? 0.6 : 0.35),
+        fan || dice.chance(0.5),
+        !fan && dice.chance(0.3),
+        dice.chance(0.03));
+  }
+
+  @Override
+  public String toString() {
+    return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s"
+        .formatted(
+            coordinators,
+            shards,
+            workers,
+            workflows,
+            hostilePlanner ? "hostile" : "real",
+            declaredLimits ? ", declared limits" : "");
+  }
+}

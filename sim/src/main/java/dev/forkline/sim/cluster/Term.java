@@ -1,0 +1,201 @@
+package dev.forkline.sim.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.shard.Census;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.Leader;
+import dev.forkline.core.shard.Seat;
+import dev.forkline.core.shard.Surroundings;
+import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.MemoryStore;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The shell of one production {@link Leader}. */
+final class Term {
+  private static final Census NOTHING = new Census(0, 0, 0, 0, 0, 0);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  final Coordinator node;
+  final Seat seat;
+  private final Cluster cluster;
+  private final World world;
+  private final ShardLog log;
+  private final MemoryStore store = new MemoryStore();
+  private final Leader leader;
+  private final Map<Long, Consumer<Reply>> askers = new HashMap<>();
+  private final Set<CallId> cancelled = new HashSet<>();
+  private final Set<CallId> ended = new HashSet<>();
+  private int applied;
+  private long requests;
+  private long wakeAt = NEVER;
+  private long cutAt = NEVER;
+  private boolean over;
+
+  Term(Cluster cluster, Coordinator node, ShardLog log, Seat seat) {
+    this.cluster = cluster;
+    this.node = node;
+    this.log = log;
+    this.seat = seat;
+    world = cluster.world;
+    world.tell(this, () -> "leads " + log);
+    catchUp();
+    Admission admission = (_, _, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
+    var surroundings =
+        new Surroundings(node.catalog, node.links, admission, node.gate, node.planner, this::post);
+    leader = new Leader(seat, store, surroundings, node.clock());
+    keepTime();
+  }
+
+  private void catchUp() {
+    for (Batch batch : log.entriesFrom(applied)) {
+      store.apply(batch);
+      applied++;
+    }
+  }
+
+  void post(Event event) {
+    node.after(0, () -> handle(event));
+  }
+
+  void ask(Request request, Consumer<Reply> asker) {
+    world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_ASKED);
+    askers.put(++requests, asker);
+    handle(new Event.Asked(requests, request));
+  }
+
+  void onReport(WorkerId worker, FromWorker report) {
+    if (report instanceof FromWorker.ReadEnded(CallId call, _, _)) {
+      world.reachedIf(cancelled.contains(call), Race.RESULT_CROSSES_CANCEL);
+      world.reachedIf(!ended.add(call), Race.RESULT_TWICE);
+      world.reachedIf(call.term() < seat.term(), Race.RESULT_OF_EARLIER_TERM);
+    }
+    handle(new Event.Reported(worker, report));
+  }
+
+  /** If it has been deposed meanwhile, its replica may hold its successor's entries too. */
+  void onCommitted() {
+    catchUp();
+    handle(new Event.Committed());
+  }
+
+  private void handle(Event event) {
+    if (over) {
+      return;
+    }
+    if (!(event instanceof Event.TimePassed || event instanceof Event.Committed)) {
+      world.tell(this, () -> "hears " + Narrator.of(event));
+    }
+    for (Effect effect : leader.on(event, node.clock())) {
+      if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {
+        cluster.nemesis.atBoundary(node);
+      }
+      node.run(() -> perform(effect));
+    }
+    keepTime();
+  }
+
+  private void perform(Effect effect) {
+    if (!(effect instanceof Effect.Observe)) {
+      world.tell(this, () -> Narrator.of(effect));
+    }
+    switch (effect) {
+      case Effect.Answer(long id, var reply) -> {
+        Consumer<Reply> asker = requireNonNull(askers.remove(id), "a request is answered once");
+        asker.accept(reply);
+      }
+      case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
+      case Effect.Tell(int shard, var message) ->
+          cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
+      case Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _)) ->
+          cluster.oracle.observed(workflow.key(), step);
+      case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->
+          cluster.oracle.observed(workflow.key(), phase);
+      case Effect.NoticeLost _ -> {}
+    }
+  }
+
+  private void send(Worker worker, ToWorker order) {
+    if (order instanceof ToWorker.Release release) {
+      cluster.oracle.dispatched(release.call(), worker.id);
+      world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_RELEASES);
+    } else if (order instanceof ToWorker.Forget(var calls)) {
+      cancelled.addAll(calls);
+    }
+    cluster.network.send(node, worker, () -> worker.obey(node.name, order));
+  }
+
+  private void keepTime() {
+    long due = leader.nextWakeAt();
+    if (due < wakeAt) {
+      wakeAt = due;
+      node.after(due - node.clock(), () -> wake(due));
+    }
+    Urgency urgency = leader.urgency();
+    if (urgency != Urgency.NONE) {
+      long at = world.now() + world.dice().between(0, urgency == Urgency.URGENT ? 5 : 100);
+      if (at < cutAt) {
+        cutAt = at;
+        node.after(at - world.now(), () -> cut(at));
+      }
+    }
+  }
+
+  private void wake(long due) {
+    if (wakeAt == due) {
+      wakeAt = NEVER;
+      handle(new Event.TimePassed());
+    }
+  }
+
+  private void cut(long at) {
+    if (cutAt == at && !over) {
+      cutAt = NEVER;
+      Batch batch = leader.cut();
+      cluster.oracle.proposed(batch);
+      log.append(this, batch);
+    }
+  }
+
+  void resign() {
+    if (!over) {
+      world.tell(this, () -> "resigns");
+      over = true;
+      leader.resign(node.clock());
+      log.checkLeader();
+    }
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  boolean isIdle() {
+    return census().equals(NOTHING) && askers.isEmpty();
+  }
+
+  Census census() {
+    return leader.census();
+  }
+
+  @Override
+  public String toString() {
+    return node + "/s" + seat.shard() + "t" + seat.term();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.forkline.sim.cluster;
+
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import dev.forkline.sim.oracle.Exchange;
+import dev.forkline.sim.oracle.Oracle;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.script.Toolbox;
+import dev.forkline.sim.world.Dice;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The tools. Writes change what reads answer, and a tool that deduplicates forgets on time. */
+final class ToolServer {
+  private static final List<String> VALUES = List.of("a", "a", ScriptStep.RARE, "c", "d");
+
+  /** The first request with an idempotency key, and its reply once it is applied. */
+  private static final class Receipt {
+    final long until;
+    @Nullable Outcome reply;
+
+    Receipt(long until) {
+      this.until = until;
+    }
+  }
+
+  private final World world;
+  private final Dice dice;
+  private final Oracle oracle;
+  private final double steadiness;
+  private final long slowestMillis;
+  private final Map<String, Integer> changes = new HashMap<>();
+  private final Map<String, Receipt> receipts = new HashMap<>();
+  private final Map<String, Long> overloadedSince = new HashMap<>();
+
+  ToolServer(World world, Oracle oracle) {
+    this.world = world;
+    this.oracle = oracle;
+    dice = world.dice();
+    steadiness = dice.oneOf(0.5, 0.8, 0.95);
+    slowestMillis = dice.oneOf(60, 600, 1_500);
+  }
+
+  void serve(Exchange exchange, Consumer<Outcome> worker) {
+    Consumer<Outcome> reply =
+        outcome -> {
+          world.tell(exchange.tool().name(), () -> exchange.name() + " " + Narrator.of(outcome));
+          exchange.answered(world.now());
+          worker.accept(outcome);
+        };
+    world.after(dice.millis(1, 30), () -> receive(exchange, reply));
+  }
+
+  private void receive(Exchange exchange, Consumer<Outcome> reply) {
+    String key = exchange.call().idempotencyKey();
+    Receipt receipt = key == null ? null : receipts.get(key);
+    boolean invented = exchange.call().args().toString().contains(Exchange.INVENTED);
+    String about = exchange.name() + " " + exchange.call().args();
+    if (isOverloaded(exchange.tool().name())) {
+      reply.accept(new Outcome.NotApplied(about + " got 429", dice.oneOf(0, 0, 1_500), true));
+    } else if (world.strikes(Fault.TOOL_ERROR)) {
+      reply.accept(
+          dice.chance(0.5)
+              ? new Outcome.Unknown(about + " got 500", dice.oneOf(0, 0, 1_500))
+              : new Outcome.NotApplied(about + " got no connection", 0, false));
+    } else if (world.strikes(Fault.TOOL_REFUSAL) || (invented && dice.chance(0.4))) {
+      reply.accept(new Outcome.Rejected(about + " got 400", false));
+    } else if (receipt != null && world.now() < receipt.until) {
+      reply.accept(
+          receipt.reply != null ? receipt.reply : new Outcome.Rejected(about + " got 409", true));
+    } else {
+      work(exchange, world.strikes(Fault.TOOL_HANG) || (invented && dice.chance(0.3)), reply);
+    }
+  }
+
+  private boolean isOverloaded(String tool) {
+    Long since = overloadedSince.get(tool);
+    if (since == null ? world.strikes(Fault.TOOL_OVERLOAD) : !world.isCalm() && dice.chance(0.85)) {
+      overloadedSince.putIfAbsent(tool, world.now());
+      world.reachedIf(since != null && world.now() - since >= 5_000, Race.LASTING_OVERLOAD);
+      return true;
+    }
+    overloadedSince.remove(tool);
+    return false;
+  }
+
+  private void work(Exchange exchange, boolean hangs, Consumer<Outcome> reply) {
+    if (hangs) {
+      exchange.hangs();
+    }
+    long millis = hangs ? dice.millis(2_000, 30_000) : dice.millis(20, slowestMillis);
+    String key = exchange.call().idempotencyKey();
+    if (key == null) {
+      // A read sees the world as it was when it arrived, however long its answer takes.
+      var outcome = new Outcome.Succeeded(perform(exchange), null);
+      world.after(millis, () -> reply.accept(outcome));
+      return;
+    }
+    var receipt = new Receipt(world.now() + exchange.tool().deduplicatesMillis());
+    receipts.put(key, receipt);
+    world.after(millis, () -> reply.accept(apply(exchange, receipt)));
+  }
+
+  private Outcome apply(Exchange write, Receipt receipt) {
+    world.tell(write.tool().name(), () -> "APPLIES " + write);
+    receipt.reply = new Outcome.Succeeded(perform(write), null);
+    for (String read : Toolbox.READS) {
+      if (Toolbox.affects(write.tool().name(), read) && dice.chance(0.3)) {
+        changes.merge(write.call().workflow().namespace() + read, 1, Integer::sum);
+      }
+    }
+    if (world.strikes(Fault.GARBLED_REPLY)) {
+      write.garbles();
+      receipt.reply = new Outcome.Succeeded(Json.NULL, write.name() + " was not JSON");
+    }
+    return world.strikes(Fault.LOST_REPLY)
+        ? new Outcome.Unknown(write.name() + " lost its connection", 0)
+        : receipt.reply;
+  }
+
+  /** Mostly a function of the arguments and the world's state, so that it can be learned. */
+  private Json perform(Exchange exchange) {
+    String namespace = exchange.call().workflow().namespace();
+    int state = changes.getOrDefault(namespace + exchange.tool().name(), 0);
+    int usual = exchange.call().args().hashCode() / 31 + state;
+    int drawn = Math.floorMod(dice.chance(steadiness) ? usual : dice.between(0, 99), 6);
+    String value = drawn < VALUES.size() ? VALUES.get(drawn) : namespace;
+    ObjectNode body =
+        JsonNodeFactory.instance.objectNode().put("reply", exchange.name()).put("value", value);
+    ArrayNode list = body.putArray("list");
+    VALUES.subList(drawn / 3, drawn / 3 + drawn % 4).forEach(list::add);
+    Json json = Json.of(body);
+    oracle.performed(exchange, json);
+    return json;
+  }
+}

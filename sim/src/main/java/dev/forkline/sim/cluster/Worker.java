@@ -1,0 +1,162 @@
+package dev.forkline.sim.cluster;
+
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.DeskEffect;
+import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.sim.oracle.Exchange;
+import dev.forkline.sim.world.Race;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation of a worker: the shell of a production {@link Desk}. */
+final class Worker extends Host {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** An idle desk only lets old results age out, which need not cost an event twice a second. */
+  private static final long IDLE_WAKE_MILLIS = 10_000;
+
+  final WorkerId id;
+  private final Cluster cluster;
+  private final Desk desk = new Desk();
+  private final long clockOffset;
+
+  /** Whether a neighbour on its machine can vouch for its exit. */
+  private final boolean witnessed;
+
+  private final Set<CallId> cancelled = new HashSet<>();
+  private long wakeAt = NEVER;
+
+  Worker(Cluster cluster, WorkerId id) {
+    super(cluster.world, id.name() + "." + id.incarnation());
+    this.cluster = cluster;
+    this.id = id;
+    clockOffset = world.dice().between(-900_000_000, 900_000_000);
+    witnessed = world.dice().chance(0.7);
+  }
+
+  long clock() {
+    return world.now() + clockOffset;
+  }
+
+  boolean isKnownDead() {
+    return isDead() && witnessed;
+  }
+
+  boolean isDraining() {
+    return desk.isDraining();
+  }
+
+  void drain() {
+    run(
+        () -> {
+          world.tell(this, () -> "drains");
+          handle(new DeskEvent.DrainBegan());
+          world.after(world.dice().millis(1, 300), cluster::reviewLinks);
+          after(world.dice().millis(300, 6_000), () -> cluster.nemesis.stop(this));
+        });
+  }
+
+  void obey(String coordinator, ToWorker order) {
+    if (order instanceof ToWorker.Forget(var calls)) {
+      cancelled.addAll(calls);
+    } else if (order instanceof ToWorker.Read read) {
+      world.reachedIf(cancelled.contains(read.call().id()), Race.CANCEL_OVERTAKES_START);
+    }
+    handle(new DeskEvent.Ordered(coordinator, order));
+  }
+
+  private void handle(DeskEvent event) {
+    for (DeskEffect effect : desk.on(event, clock())) {
+      if (effect instanceof DeskEffect.SendWrite
+          || effect instanceof DeskEffect.Tell(_, FromWorker.WriteEnded _)) {
+        cluster.nemesis.atBoundary(this);
+      }
+      run(() -> perform(effect));
+    }
+    long due = desk.nextWakeAt();
+    long at = due == NEVER || !desk.isSettled() ? due : due + IDLE_WAKE_MILLIS;
+    if (at < wakeAt) {
+      wakeAt = at;
+      after(at - clock(), () -> wake(at));
+    }
+  }
+
+  private void wake(long at) {
+    if (wakeAt == at) {
+      wakeAt = NEVER;
+      handle(new DeskEvent.TimePassed());
+    }
+  }
+
+  private void perform(DeskEffect effect) {
+    switch (effect) {
+      case DeskEffect.Tell(String coordinator, var report) -> {
+        Coordinator node = cluster.coordinator(coordinator);
+        cluster.network.send(
+            this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
+      }
+      case DeskEffect.MakeRead(var call) -> new OpenCall(call).send(false);
+      case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
+      case DeskEffect.Connect _ -> {}
+    }
+  }
+
+  private void sendWrite(ToolCall call, long deadline) {
+    if (clock() > deadline) {
+      after(0, () -> handle(new DeskEvent.CallEnded(call.id(), new Outcome.NotSent())));
+      return;
+    }
+    cluster.nemesis.atLastCheck(this);
+    run(() -> new OpenCall(call).send(clock() > deadline));
+  }
+
+  @Nullable String leftovers() {
+    return isDead() || desk.remembered() == 0
+        ? null
+        : "%s remembers %d calls, of which %d are open"
+            .formatted(name, desk.remembered(), desk.openCalls());
+  }
+
+  /** A request, from its first byte to its reply or time-out. */
+  private final class OpenCall {
+    private final ToolCall call;
+    private boolean ended;
+    private long lateUntil;
+
+    OpenCall(ToolCall call) {
+      this.call = call;
+    }
+
+    void send(boolean overdue) {
+      Exchange exchange = cluster.oracle.sent(call, id, overdue);
+      world.tell(Worker.this, () -> "sends " + Narrator.of(call.id()) + " as " + exchange);
+      cluster.tools.serve(exchange, outcome -> run(() -> onReply(exchange, outcome)));
+      after(exchange.tool().timeoutMillis(), () -> onTimeOut(exchange));
+    }
+
+    private void onTimeOut(Exchange exchange) {
+      if (!ended) {
+        lateUntil = call.idempotencyKey() == null ? 0 : world.now() + Desk.LATE_REPLY_MILLIS;
+        onReply(exchange, new Outcome.Unknown(exchange.name() + " timed out", 0));
+      }
+    }
+
+    private void onReply(Exchange exchange, Outcome outcome) {
+      if (!ended) {
+        ended = true;
+        exchange.ended(outcome);
+        handle(new DeskEvent.CallEnded(call.id(), outcome));
+      } else if (outcome instanceof Outcome.Succeeded && world.now() < lateUntil) {
+        handle(new DeskEvent.CallEnded(call.id(), outcome));
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.forkline.sim.oracle;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.sim.script.Expr;
+import dev.forkline.sim.script.Script;
+import dev.forkline.sim.script.ScriptStep;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A workflow as the log has committed it, beside the serial run of its script. */
+final class Course {
+  final Submission submission;
+  final Script script;
+  final Program program;
+  final Dossier dossier;
+
+  /** The workflow that this one resumes. */
+  final @Nullable Course parent;
+
+  final long startedAt;
+  final List<StepRecord> steps = new ArrayList<>();
+  final List<Long> committedAt = new ArrayList<>();
+  final List<Progress> states = new ArrayList<>();
+  private final List<JsonNode> outputs = new ArrayList<>();
+  private final List<ScriptStep.Serial> serial = new ArrayList<>();
+  private final JsonNode input;
+
+  /** By the tools' own times, the next step's turn cannot have come sooner than this. */
+  long earliestTurn;
+
+  Course(
+      Submission submission,
+      Script script,
+      Program program,
+      Dossier dossier,
+      @Nullable Course parent,
+      long startedAt) {
+    this.submission = submission;
+    this.script = script;
+    this.program = program;
+    this.dossier = dossier;
+    this.parent = parent;
+    this.startedAt = startedAt;
+    input = submission.input().tree();
+    earliestTurn = startedAt;
+  }
+
+  /** What the serial run does at a step whose earlier steps are all committed. */
+  ScriptStep.Serial serial(int step) {
+    while (serial.size() <= step) {
+      serial.add(script.steps().get(serial.size()).evaluate(input, outputs));
+    }
+    return serial.get(step);
+  }
+
+  List<ScriptStep.Ask> asks(int step) {
+    return serial(step) instanceof ScriptStep.Serial.Acts(var asks) ? asks : List.of();
+  }
+
+  boolean isAsked(int step, Json args) {
+    return asks(step).stream().anyMatch(ask -> ask.args().equals(args));
+  }
+
+  @Nullable String output() {
+    return script.output().value(new Expr.Bindings(input, outputs, ""));
+  }
+
+  void add(StepRecord step, long at) {
+    steps.add(step);
+    committedAt.add(at);
+    Json output = step.result() == StepRecord.Result.COMPLETED ? step.output() : null;
+    outputs.add(output == null ? NullNode.getInstance() : output.tree());
+  }
+
+  ToolEffect effectOf(String tool) {
+    return Tool.of(requireNonNull(program.tools().get(tool))).effect();
+  }
+
+  boolean hasFailedStep() {
+    return !steps.isEmpty()
+        && steps.getLast().result() == StepRecord.Result.FAILED
+        && !script.steps().get(steps.size() - 1).continuesOnError();
+  }
+
+  boolean isEnded() {
+    return !states.isEmpty() && states.getLast().status().isEnded();
+  }
+
+  /** How many steps one that resumes this takes over. */
+  int bequest() {
+    return steps.size() - (hasFailedStep() ? 1 : 0);
+  }
+
+  /** The first workflow of its line. */
+  Course root() {
+    return parent == null ? this : parent.root();
+  }
+
+  @Override
+  public String toString() {
+    return submission.key() + " after " + steps.size() + " steps";
+  }
+}

@@ -1,0 +1,85 @@
+package dev.forkline.sim.oracle;
+
+
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.sim.script.ScriptStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One write, with all its attempts. */
+final class Deed {
+  /** What is to happen once: a step's item, across a workflow and all that resume it. */
+  record Purpose(WorkflowKey root, String step, int item) {}
+
+  /** A shared key, as its runbook spells it. */
+  record Key(String namespace, String tool, String text) {}
+
+  final Write.Order order;
+  final Course course;
+  final Purpose purpose;
+  final @Nullable Key key;
+  final long windowMillis;
+
+  /** The intents that the log has committed, in order. */
+  final List<Write.Attempt> intents = new ArrayList<>();
+
+  final List<Exchange> sent = new ArrayList<>();
+
+  /** How many attempts a person has truthfully called not applied. */
+  int cleared;
+
+  /** How many attempts a person has written off by force. Those may still take effect. */
+  int writtenOff;
+
+  boolean resolved;
+
+  /** Whether its workflow shows it as applied or in doubt. */
+  boolean shown;
+
+  /** When its key's shard recorded that it was applied. */
+  long recordedAt = Long.MAX_VALUE;
+
+  Deed(Write.Order order, Course course, @Nullable Key key, long windowMillis) {
+    this.order = order;
+    this.course = course;
+    this.key = key;
+    this.windowMillis = windowMillis;
+    purpose = new Purpose(course.root().submission.key(), order.id().step(), order.id().item());
+  }
+
+  /** The attempt's number, from 1; 0 if no intent names it. */
+  int numberOf(CallId call) {
+    for (int index = 0; index < intents.size(); index++) {
+      if (intents.get(index).call().equals(call)) {
+        return index + 1;
+      }
+    }
+    return 0;
+  }
+
+  boolean isWrittenOff(Exchange exchange) {
+    return numberOf(exchange.call.id()) <= writtenOff;
+  }
+
+  /** The attempts that were sent, and that no person has since called not applied. */
+  Stream<Exchange> standing() {
+    return sent.stream().filter(exchange -> numberOf(exchange.call.id()) > cleared);
+  }
+
+  boolean tookEffect() {
+    return sent.stream().anyMatch(exchange -> exchange.body != null && !isWrittenOff(exchange));
+  }
+
+  boolean isNotice() {
+    return ScriptStep.indexOf(order.id().step()) < 0;
+  }
+
+  @Override
+  public String toString() {
+    return order.id().workflow() + " " + order.id().step() + "[" + order.id().item() + "]";
+  }
+}

@@ -1,0 +1,25 @@
+package dev.forkline.sim.oracle;
+
+
+import dev.forkline.core.protocol.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What clients and tools have seen of one workflow id, whether or not the log knows of it. */
+final class Dossier {
+  final List<Exchange> reads = new ArrayList<>();
+  final List<Deed> writes = new ArrayList<>();
+  final List<Request> requests = new ArrayList<>();
+  @Nullable Course course;
+
+  /** Whether a cancel was answered in time to stop the workflow. */
+  boolean cancelled;
+
+  boolean created;
+
+  boolean wasAsked(Predicate<Request> wanted) {
+    return requests.stream().anyMatch(wanted);
+  }
+}

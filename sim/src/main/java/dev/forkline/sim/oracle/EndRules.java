@@ -1,0 +1,53 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.script.Toolbox;
+import dev.forkline.sim.world.World;
+
+/** Rule 4: how a workflow may end. */
+record EndRules(World world) {
+  void check(Course course, Phase.Ended end) {
+    boolean whole = course.steps.size() == course.script.steps().size() && !course.hasFailedStep();
+    require(
+        !course.dossier.cancelled || end.status() == Status.CANCELLED,
+        "a workflow that was cancelled in time ends as cancelled",
+        course);
+    boolean right =
+        switch (end.status()) {
+          case COMPLETED ->
+              whole && requireNonNull(end.output()).tree().asText().equals(course.output());
+          case FAILED ->
+              course.hasFailedStep() || (whole ? course.output() == null : isLate(course));
+          case CANCELLED -> wasCancelled(course) || (!whole && isDryAtWrite(course));
+          case RUNNING, WAITING, IN_DOUBT -> false;
+        };
+    require(right, "rule 4: a workflow ends as its serial run does", course + ": " + end.status());
+  }
+
+  boolean mayStop(Course course) {
+    return wasCancelled(course) || isLate(course);
+  }
+
+  private static boolean wasCancelled(Course course) {
+    return course.dossier.wasAsked(request -> request instanceof Request.Cancel);
+  }
+
+  private boolean isLate(Course course) {
+    long deadline = course.script.deadlineMillis();
+    return deadline > 0 && world.now() + world.maxSkewMillis() >= course.startedAt + deadline;
+  }
+
+  private static boolean isDryAtWrite(Course course) {
+    int step = course.steps.size();
+    return course.submission.dryRun()
+        && course.script.steps().get(step).action() instanceof ScriptStep.Use use
+        && Toolbox.WRITES.contains(use.tool())
+        && !course.asks(step).isEmpty();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.forkline.sim.oracle;
+
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.sim.script.ScriptStep;
+import org.jspecify.annotations.Nullable;
+
+/** One request to a tool, and what truly became of it. */
+public final class Exchange {
+  /** Marks a value that a planner invented, and no tool ever gave. */
+  public static final String INVENTED = "INVENTED";
+
+  final int number;
+  final ToolCall call;
+  final Tool tool;
+  final WorkerId worker;
+  final long sentAt;
+  final int step;
+
+  /** Whether its worker was paused between its last look at the deadline and the sending. */
+  boolean overdue;
+
+  /** The body that the tool made, whether or not it arrived. For a write, its effect. */
+  @Nullable Json body;
+
+  /** What its worker first made of it. */
+  @Nullable Outcome outcome;
+
+  long answeredAt = Long.MAX_VALUE;
+  boolean hung;
+  boolean garbled;
+  boolean doomed;
+
+  Exchange(int number, ToolCall call, WorkerId worker, long sentAt) {
+    this.number = number;
+    this.call = call;
+    this.tool = Tool.of(call.tool());
+    this.worker = worker;
+    this.sentAt = sentAt;
+    step = ScriptStep.indexOf(call.step());
+  }
+
+  /** Names it in its reply, so that a committed output leads back to it. */
+  public String name() {
+    return "#" + number + "#";
+  }
+
+  public ToolCall call() {
+    return call;
+  }
+
+  public Tool tool() {
+    return tool;
+  }
+
+  public void garbles() {
+    garbled = true;
+  }
+
+  public void hangs() {
+    hung = true;
+  }
+
+  /** The tool has finished with it, and will change nothing more for it. */
+  public void answered(long now) {
+    answeredAt = now;
+  }
+
+  public void ended(Outcome first) {
+    outcome = first;
+  }
+
+  boolean isOpen(long now) {
+    return answeredAt > now;
+  }
+
+  /** Whether its worker knows that nothing happened. */
+  boolean isKnownHarmless() {
+    return outcome instanceof Outcome.NotApplied || outcome instanceof Outcome.Rejected;
+  }
+
+  @Override
+  public String toString() {
+    return name() + " " + call + " " + tool.name() + call.args();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.sim.world.Violation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** All that the oracle has seen. */
+final class History {
+  final List<Exchange> exchanges = new ArrayList<>();
+  final Map<WorkflowKey, Dossier> dossiers = new LinkedHashMap<>();
+  final Map<WriteId, Deed> deeds = new LinkedHashMap<>();
+  final Map<CallId, Deed> deedsByAttempt = new HashMap<>();
+  final Set<WorkerId> deaths = new HashSet<>();
+
+  Dossier dossier(WorkflowKey key) {
+    return dossiers.computeIfAbsent(key, _ -> new Dossier());
+  }
+
+  Course course(WorkflowKey key) {
+    Course course = dossier(key).course;
+    if (course == null) {
+      throw new Violation("rule 7: a workflow is durable before anything shows it", key);
+    }
+    return course;
+  }
+
+  /** The exchange whose reply is exactly this output. */
+  Exchange source(JsonNode output, Object subject) {
+    String name = output.path("reply").asText();
+    require(name.startsWith("#"), "rule 1: an output is a whole real reply", subject);
+    Exchange exchange = exchanges.get(Integer.parseInt(name, 1, name.length() - 1, 10));
+    require(Json.of(output).equals(exchange.body), "rule 1: an output is a whole real reply", subject);
+    return exchange;
+  }
+}

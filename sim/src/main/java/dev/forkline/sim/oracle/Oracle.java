@@ -1,0 +1,152 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.sim.script.Script;
+import dev.forkline.sim.world.World;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Is told each thing as it happens, and throws a {@link Violation} at the first that must not. */
+public final class Oracle {
+  private final World world;
+  private final History history = new History();
+  private final WriteRules writes;
+  private final LogRules log;
+
+  public Oracle(World world, List<Script> scripts) {
+    this.world = world;
+    writes = new WriteRules(world, history);
+    log = new LogRules(world, history, scripts, writes);
+  }
+
+  /** A batch was cut. Even if it never commits, a follower may have put it on its disk. */
+  public void proposed(Batch batch) {
+    for (Fact fact : batch.facts()) {
+      switch (fact) {
+        case Fact.StepCommitted(var key, _, var step) ->
+            requireReal(key, step.args(), step.output(), step.error());
+        case Fact.Advanced(var key, _, _, Progress(_, _, Phase.Ended end, _, _)) ->
+            requireReal(key, end.output(), end.error());
+        case Fact.WriteChanged(Write(var order, _)) -> requireReal(order.id(), order.args());
+        default -> {}
+      }
+    }
+  }
+
+  private static void requireReal(Object subject, @Nullable Object... values) {
+    for (Object value : values) {
+      require(
+          !String.valueOf(value).contains(Exchange.INVENTED), "no guess reaches the log", subject);
+    }
+  }
+
+  /** {@code skew} is how far the clock of the leader that cut it was ahead of true time. */
+  public void committed(Batch batch, long term, long skew) {
+    log.committed(batch, term, skew);
+  }
+
+  /** A client sends a request. Returns the check for its answer. */
+  public Consumer<Reply> asked(Request request) {
+    return new AnswerRules(world, history).asked(request);
+  }
+
+  /** A leader shows a step to metrics and logs. */
+  public void observed(WorkflowKey workflow, StepRecord step) {
+    require(history.course(workflow).steps.contains(step), "only commits are observed", workflow);
+  }
+
+  /** A leader shows a phase to metrics and logs. One that came and went in a batch is not logged. */
+  public void observed(WorkflowKey workflow, Phase phase) {
+    Course course = history.course(workflow);
+    require(
+        !(phase instanceof Phase.Ended) || course.states.getLast().phase().equals(phase),
+        "only commits are observed",
+        workflow);
+  }
+
+  /** A leader hands a write to a worker. */
+  public void dispatched(ToolCall write, WorkerId worker) {
+    writes.checkDispatch(write, worker);
+  }
+
+  /** A request leaves a worker. {@code overdue} marks a write that leaves after its deadline. */
+  public Exchange sent(ToolCall call, WorkerId worker, boolean overdue) {
+    var exchange = new Exchange(history.exchanges.size(), call, worker, world.now());
+    exchange.overdue = overdue;
+    history.exchanges.add(exchange);
+    if (call.idempotencyKey() != null) {
+      writes.checkSent(exchange);
+    } else {
+      new ReadRules(world, history).checkSent(exchange);
+      history.dossier(call.workflow()).reads.add(exchange);
+    }
+    return exchange;
+  }
+
+  /** A tool makes a reply's body. For a write, that is its effect on the world. */
+  public void performed(Exchange exchange, Json body) {
+    exchange.body = body;
+    if (exchange.call.idempotencyKey() != null) {
+      writes.checkEffect(exchange);
+    }
+  }
+
+  /** What a person would find at the tool: the write's result, if it has one. */
+  public @Nullable Json effectOf(WriteId write) {
+    return deed(write).sent.stream()
+        .map(exchange -> exchange.body)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Whether the tool is still working on this write, so that nobody could tell yet. */
+  public boolean isAtTool(WriteId write) {
+    return deed(write).sent.stream().anyMatch(exchange -> exchange.isOpen(world.now()));
+  }
+
+  /** A leader hears a person's word on a write's first so many attempts. */
+  public void resolving(WriteId write, int attempts, Request.Resolve word) {
+    Deed deed = deed(write);
+    deed.resolved = true;
+    if (word.output() == null) {
+      deed.cleared = Math.max(deed.cleared, attempts);
+      deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
+    }
+  }
+
+  private Deed deed(WriteId write) {
+    return requireNonNull(history.deeds.get(write));
+  }
+
+  /** Every coordinator now holds this tool's writes, or some no longer does. */
+  public void held(String tool, boolean everywhere) {
+    writes.held(tool, everywhere);
+  }
+
+  public void died(WorkerId worker) {
+    history.deaths.add(worker);
+  }
+
+  public boolean hasGuessesOpen() {
+    return history.exchanges.stream()
+        .anyMatch(exchange -> exchange.call.speculative() && exchange.isOpen(world.now()));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.script.Toolbox;
+import dev.forkline.sim.world.Violation;
+import dev.forkline.sim.world.World;
+import java.util.List;
+
+/** Rules 1, 3 and 4, for a read step that is committed. */
+record ReadRules(World world, History history) {
+  /** {@code turnAt} is the leader's word, in true time. It is believed only if it can be true. */
+  void check(Course course, ScriptStep.Use use, StepRecord record, long turnAt) {
+    int step = course.steps.size();
+    List<ScriptStep.Ask> asks = course.asks(step);
+    List<Json> args = asks.stream().map(ScriptStep.Ask::args).toList();
+    Json expected = use.eachOf() == null ? args.getFirst() : Json.array(args);
+    require(expected.equals(record.args()), "rule 1: arguments are the serial run's", course);
+    require(turnAt >= course.earliestTurn, "a turn follows the earlier steps' replies", course);
+    if (record.result() == StepRecord.Result.FAILED) {
+      checkFailure(course, use, String.valueOf(record.error()), turnAt);
+      return;
+    }
+    require(record.result() == StepRecord.Result.COMPLETED, "a read completes or fails", course);
+    JsonNode output = requireNonNull(record.output()).tree();
+    List<JsonNode> replies = use.eachOf() == null ? List.of(output) : output.valueStream().toList();
+    require(replies.size() == asks.size(), "rule 1: each item has its reply", course);
+    require(use.pollMillis() == 0 || !isRare(output), "a poll ends on its condition", course);
+    for (int item = 0; item < asks.size(); item++) {
+      Exchange source = history.source(replies.get(item), course);
+      require(
+          source.call.workflow().equals(course.submission.key())
+              && source.step == step
+              && source.tool.name().equals(use.tool())
+              && source.call.args().equals(args.get(item)),
+          "rule 1: a reply was given to this step, for these arguments",
+          source);
+      checkTimes(course, source, turnAt);
+    }
+  }
+
+  private void checkTimes(Course course, Exchange source, long turnAt) {
+    require(
+        source.sentAt >= barrierEnd(course, source.tool.name()),
+        "rule 3: a read is sent after the earlier writes, waits and approvals",
+        source);
+    require(isFresh(source, turnAt), "rule 3: a read is fresh at its turn", source);
+    require(
+        course.effectOf(source.tool.name()) == ToolEffect.READ
+            || course.committedAt.isEmpty()
+            || source.sentAt >= course.committedAt.getLast(),
+        "a live read follows every earlier step",
+        source);
+    course.earliestTurn = Math.max(course.earliestTurn, source.answeredAt);
+  }
+
+  static boolean isFresh(Exchange read, long turnAt) {
+    return read.sentAt >= turnAt - read.tool.freshForMillis();
+  }
+
+  /** When the last committed step that must come before a call of this tool was committed. */
+  static long barrierEnd(Course course, String tool) {
+    for (int index = course.steps.size() - 1; index >= 0; index--) {
+      boolean holdsBack =
+          !(course.script.steps().get(index).action() instanceof ScriptStep.Use use)
+              || (Toolbox.WRITES.contains(use.tool()) && Toolbox.affects(use.tool(), tool));
+      if (holdsBack && course.steps.get(index).result() != StepRecord.Result.SKIPPED) {
+        return course.committedAt.get(index);
+      }
+    }
+    return 0;
+  }
+
+  private void checkFailure(Course course, ScriptStep.Use use, String error, long turnAt) {
+    int step = course.steps.size();
+    for (Exchange read : course.dossier.reads) {
+      if (read.step == step
+          && course.isAsked(step, read.call.args())
+          && read.sentAt >= barrierEnd(course, use.tool())
+          && isFresh(read, turnAt)
+          && explains(read, use, error, turnAt)) {
+        return;
+      }
+    }
+    throw new Violation("rule 4: a read fails only for a real call's reason", course + ": " + error);
+  }
+
+  private boolean explains(Exchange read, ScriptStep.Use use, String error, long turnAt) {
+    long spent = world.now() - turnAt;
+    long allowed = read.tool.retryForMillis();
+    return switch (read.outcome) {
+      case Outcome.Rejected(String reason, _) -> error.contains(reason);
+      case Outcome.Unknown(String reason, long pause) ->
+          error.contains(reason) && spent + pause >= allowed;
+      case Outcome.NotApplied(String reason, long pause, _) ->
+          error.contains(reason) && spent + pause >= allowed;
+      case Outcome.Succeeded(Json output, _) ->
+          use.pollMillis() > 0
+              && isRare(output.tree())
+              && spent + ScriptStep.POLL_EVERY_MILLIS >= use.pollMillis();
+      case Outcome.NotSent _ -> false;
+      case null -> false;
+    };
+  }
+
+  private static boolean isRare(JsonNode output) {
+    return output.path("value").asText().equals(ScriptStep.RARE);
+  }
+
+  /** What any read must satisfy, even one that is never committed. */
+  void checkSent(Exchange read) {
+    WorkflowKey key = read.call.workflow();
+    String args = read.call.args().toString();
+    for (WorkflowKey other : history.dossiers.keySet()) {
+      require(
+          other.namespace().equals(key.namespace()) || !args.contains(other.namespace()),
+          "no value crosses a namespace",
+          read);
+    }
+    require(read.tool.effect() != ToolEffect.WRITE, "rule 2: a write is never sent as a read", read);
+    require(
+        read.tool.effect() == ToolEffect.READ || !read.call.speculative(),
+        "a live read never rests on a guess",
+        read);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Tool;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.Violation;
+import dev.forkline.sim.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Rules 2 and 5, the table of outcomes, and cancels, from a write's intent to its effect. */
+final class WriteRules {
+  private record Change(Deed deed, Exchange exchange, long at) {}
+
+  private final World world;
+  private final History history;
+  private final List<Change> changes = new ArrayList<>();
+  private final Map<String, Long> heldSince = new HashMap<>();
+
+  WriteRules(World world, History history) {
+    this.world = world;
+    this.history = history;
+  }
+
+  void held(String tool, boolean everywhere) {
+    if (everywhere) {
+      heldSince.put(tool, world.now());
+    } else {
+      heldSince.remove(tool);
+    }
+  }
+
+  void logged(Write write) {
+    Deed deed = history.deeds.computeIfAbsent(write.order().id(), _ -> begin(write.order()));
+    require(deed.order.equals(write.order()), "every attempt has the same tool and bytes", deed);
+    for (Write.Attempt intent : write.state().senders()) {
+      if (deed.numberOf(intent.call()) == 0) {
+        release(deed, intent);
+      }
+    }
+    if (write.state().stage() instanceof Write.Stage.InDoubt) {
+      doubted(deed);
+    }
+  }
+
+  void doubted(Object subject) {
+    require(
+        !world.mix().harmsOnlyCoordinators(), "losing coordinators puts no write in doubt", subject);
+  }
+
+  private Deed begin(Write.Order order) {
+    Course course = history.course(order.id().workflow());
+    require(!course.submission.dryRun(), "a dry run writes nothing", course);
+    for (Deed other : history.deeds.values()) {
+      require(
+          !other.order.idempotencyKey().equals(order.idempotencyKey()),
+          "each write has an idempotency key of its own",
+          other);
+    }
+    int step = ScriptStep.indexOf(order.id().step());
+    Deed deed = step < 0 ? new Deed(order, course, null, 0) : beginStep(order, course, step);
+    course.dossier.writes.add(deed);
+    return deed;
+  }
+
+  private static Deed beginStep(Write.Order order, Course course, int step) {
+    require(course.steps.size() >= step, "rule 2: a write follows the earlier commits", course);
+    List<ScriptStep.Ask> asks = course.asks(step);
+    var use = (ScriptStep.Use) course.script.steps().get(step).action();
+    int item = order.id().item();
+    require(
+        item < asks.size()
+            && asks.get(item).args().equals(order.args())
+            && Tool.of(order.tool()).name().equals(use.tool()),
+        "rule 2: a write is the serial run's",
+        course);
+    String text = asks.get(item).sharedKey();
+    String namespace = course.submission.key().namespace();
+    Deed.Key key = text == null ? null : new Deed.Key(namespace, use.tool(), text);
+    return new Deed(order, course, key, use.windowMillis());
+  }
+
+  private void release(Deed deed, Write.Attempt intent) {
+    Course course = deed.course;
+    require(!course.dossier.cancelled, "no write is released once a cancel is answered", deed);
+    if (!deed.isNotice()) {
+      require(
+          course.steps.size() == ScriptStep.indexOf(deed.order.id().step()) && !course.isEnded(),
+          "rule 2: a write is released only in its step's turn",
+          deed);
+      long since = heldSince.getOrDefault(Tool.of(deed.order.tool()).name(), Long.MAX_VALUE);
+      require(since >= course.earliestTurn, "a held write is not released", deed);
+    }
+    deed.intents.add(intent);
+    history.deedsByAttempt.put(intent.call(), deed);
+  }
+
+  /** Returns the write that this call is an attempt at. */
+  Deed checkDispatch(ToolCall call, WorkerId worker) {
+    Deed deed = history.deedsByAttempt.get(call.id());
+    if (deed == null) {
+      throw new Violation("rule 2: a write leaves only once its intent is replicated", call);
+    }
+    require(
+        deed.intents.get(deed.numberOf(call.id()) - 1).worker().equals(worker)
+            && call.tool().equals(deed.order.tool())
+            && call.args().equals(deed.order.args())
+            && deed.order.idempotencyKey().equals(call.idempotencyKey())
+            && !call.speculative(),
+        "rule 2: a write leaves just as its intent says",
+        deed);
+    return deed;
+  }
+
+  void checkSent(Exchange write) {
+    Deed deed = checkDispatch(write.call, write.worker);
+    require(
+        deed.sent.stream().noneMatch(earlier -> earlier.call.id().equals(write.call.id())),
+        "rule 5: an attempt is sent once",
+        write);
+    require(
+        write.tool.deduplicatesMillis() > 0
+            || deed.isWrittenOff(write)
+            || deed.standing().allMatch(Exchange::isKnownHarmless),
+        "rule 5: a write that may be applied is not sent again",
+        write);
+    world.reachedIf(deed.isWrittenOff(write), Race.WAKES_WITH_RESOLVED_WRITE);
+    deed.sent.add(write);
+  }
+
+  void checkEffect(Exchange write) {
+    Deed deed = requireNonNull(history.deedsByAttempt.get(write.call.id()));
+    var change = new Change(deed, write, world.now());
+    changes.forEach(earlier -> checkPair(earlier, change));
+    changes.add(change);
+    checkShown(deed);
+  }
+
+  private void checkPair(Change earlier, Change later) {
+    if (earlier.deed().isWrittenOff(earlier.exchange())
+        || later.deed().isWrittenOff(later.exchange())) {
+      return;
+    }
+    if (earlier.deed().purpose.equals(later.deed().purpose)) {
+      // No sender can rule out a pause between its last look at the clock and its first byte.
+      require(
+          later.exchange().overdue && later.exchange().tool.deduplicatesMillis() > 0,
+          "rule 5: a write takes effect at most once",
+          later.exchange());
+      world.reachedIf(true, Race.WAKES_PAST_WINDOW);
+    } else if (later.deed().key != null && later.deed().key.equals(earlier.deed().key)) {
+      require(
+          later.at() - earlier.at() >= earlier.deed().windowMillis - world.maxSkewMillis()
+              || isRepeat(earlier)
+              || isRepeat(later),
+          "rule 5: a shared key takes effect once in its window",
+          later.exchange());
+    }
+  }
+
+  private boolean isRepeat(Change change) {
+    return change.deed().sent.stream()
+        .anyMatch(other -> other.body != null && other.answeredAt < change.at());
+  }
+
+  /** Once a workflow has moved past a write, it must not hide what that write did. */
+  void checkShown(Deed deed) {
+    Course course = deed.course;
+    boolean passed =
+        course.isEnded() || course.steps.size() > ScriptStep.indexOf(deed.order.id().step());
+    require(
+        deed.isNotice() || !passed || deed.shown || !deed.tookEffect(),
+        "rule 5: a write that took effect is shown as applied or in doubt",
+        deed);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.List;
+
+/** Rules 1 and 5, for a write step that is committed. */
+record WriteStepRules(World world, History history) {
+  void check(Course course, ScriptStep.Use use, StepRecord record) {
+    int step = course.steps.size();
+    JsonNode args = requireNonNull(record.args()).tree();
+    JsonNode output = record.output() == null ? NullNode.getInstance() : record.output().tree();
+    boolean failed = record.result() == StepRecord.Result.FAILED;
+    int items = course.asks(step).size();
+    int done = use.eachOf() != null ? output.size() : failed ? 0 : 1;
+    require(failed ? done < items : done == items, "a write step does all its items", course);
+    require(
+        record.result() != StepRecord.Result.IN_DOUBT || use.continuesOnDoubt(),
+        "only a step that says so carries on after a doubt",
+        course);
+    for (int item = 0; item < done; item++) {
+      boolean single = use.eachOf() == null;
+      Json sent = Json.of(single ? args : args.path(item));
+      checkItem(course, use, record, item, sent, single ? output : output.path(item));
+    }
+    if (failed) {
+      checkFailure(course, done, record);
+    }
+  }
+
+  private void checkItem(
+      Course course, ScriptStep.Use use, StepRecord record, int item, Json args, JsonNode output) {
+    ScriptStep.Ask ask = course.asks(course.steps.size()).get(item);
+    var purpose = new Deed.Purpose(course.root().submission.key(), record.id(), item);
+    String text = ask.sharedKey();
+    Deed.Key key = text == null ? null : new Deed.Key(purpose.root().namespace(), use.tool(), text);
+    List<Deed> candidates =
+        history.deeds.values().stream()
+            .filter(deed -> deed.purpose.equals(purpose) || (key != null && key.equals(deed.key)))
+            .toList();
+    if (output.isNull()) {
+      checkWithoutOutput(course, use, record, candidates);
+      candidates.stream().filter(deed -> deed.purpose.equals(purpose)).forEach(d -> d.shown = true);
+      return;
+    }
+    Exchange source = history.source(output, course);
+    Deed deed = requireNonNull(history.deedsByAttempt.get(source.call.id()));
+    require(candidates.contains(deed), "rule 1: a write's output is its own, or its key's", source);
+    require(args.equals(source.call.args()), "rule 1: args show what was really sent", source);
+    require(record.resolved() == null || isAnyResolved(), "only a person resolves", course);
+    if (deed.purpose.equals(purpose)) {
+      deed.shown = true;
+    } else {
+      checkShared(course, record, deed);
+    }
+    course.earliestTurn = Math.max(course.earliestTurn, source.answeredAt);
+  }
+
+  private boolean isAnyResolved() {
+    return history.deeds.values().stream().anyMatch(deed -> deed.resolved);
+  }
+
+  private void checkShared(Course course, StepRecord record, Deed holder) {
+    world.reachedIf(true, Race.KEY_SHARED);
+    require(record.sharedFrom() != null, "a shared write says whose it was", course);
+    // A resumed step keeps the items that it shared long ago.
+    require(
+        course.parent != null
+            || course.earliestTurn - holder.windowMillis - world.maxSkewMillis()
+                <= holder.recordedAt,
+        "a key is not shared past its window",
+        course);
+  }
+
+  /** Either the tool applied it and its reply was not JSON, or the step went on in doubt. */
+  private static void checkWithoutOutput(
+      Course course, ScriptStep.Use use, StepRecord record, List<Deed> candidates) {
+    boolean garbled =
+        candidates.stream().flatMap(deed -> deed.sent.stream()).anyMatch(sent -> sent.garbled);
+    boolean doubted =
+        use.continuesOnDoubt()
+            && record.result() != StepRecord.Result.COMPLETED
+            && candidates.stream().anyMatch(deed -> !deed.intents.isEmpty());
+    require(garbled || doubted, "rule 5: a write completes only on its tool's word", course);
+    require(record.error() != null, "a write without an output says why", course);
+  }
+
+  private void checkFailure(Course course, int item, StepRecord record) {
+    Submission submission = course.submission;
+    Deed deed =
+        history.deeds.get(new WriteId(submission.key(), submission.nonce(), record.id(), item));
+    if (deed != null) {
+      require(
+          deed.standing().allMatch(Exchange::isKnownHarmless),
+          "rule 5: a write with an unknown outcome never fails",
+          deed);
+    }
+    boolean stopped = item > 0 && new EndRules(world).mayStop(course);
+    String error = String.valueOf(record.error());
+    require(
+        stopped || (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))),
+        "rule 4: a write fails only when refused, or out of retries",
+        course);
+  }
+
+  private boolean explains(Exchange write, Deed deed, String error) {
+    long spent = world.now() - deed.course.earliestTurn + world.maxSkewMillis();
+    return error.contains(write.name())
+        && (write.outcome instanceof Outcome.Rejected
+            || (write.outcome instanceof Outcome.NotApplied(_, long pause, _)
+                && spent + pause >= write.tool.retryForMillis()));
+  }
+}

@@ -1,0 +1,94 @@
+package dev.forkline.sim.script;
+
+
+import dev.forkline.sim.world.Dice;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Makes up scripts. Each has its own leanings, so some are all reads and some all shared keys. */
+public final class Playwright {
+  private static final int FAN_WIDTH = 32;
+
+  private final Dice dice;
+  private final double writes;
+  private final double sharing;
+  private final double extras;
+  private final List<ScriptStep> steps = new ArrayList<>();
+
+  private Playwright(long seed) {
+    dice = new Dice(seed);
+    writes = dice.oneOf(0.1, 0.3, 0.3, 0.7);
+    sharing = dice.oneOf(0.0, 0.4, 0.9);
+    extras = dice.oneOf(0.05, 0.2, 0.35);
+  }
+
+  /** The same number always gives the same script. */
+  public static Script script(long number) {
+    return new Playwright(number).write("book" + number);
+  }
+
+  /** Two reads in a row, then many that all hang on the second. */
+  public static Script fan() {
+    var steps = new ArrayList<ScriptStep>();
+    for (int index = 0; index < 2 + FAN_WIDTH; index++) {
+      Expr arg = index == 0 ? new Expr.Service() : new Expr.Part(index == 1 ? 0 : 1, "value", false);
+      var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false);
+      steps.add(new ScriptStep(index, null, read, false));
+    }
+    return new Script("fan", steps, new Expr.Part(2, "value", false), 0, false);
+  }
+
+  private Script write(String name) {
+    for (int count = dice.between(2, 8); steps.size() < count; ) {
+      Expr unless = dice.chance(0.25) ? expr() : null;
+      steps.add(new ScriptStep(steps.size(), unless, action(), dice.chance(0.3)));
+    }
+    long deadline = dice.chance(extras) ? dice.millis(1_000, 20_000) : 0;
+    return new Script(name, List.copyOf(steps), expr(), deadline, dice.chance(0.4));
+  }
+
+  private ScriptStep.Action action() {
+    if (dice.chance(extras / 2)) {
+      return dice.chance(0.5)
+          ? new ScriptStep.Wait(dice.millis(50, 4_000))
+          : new ScriptStep.Approval(dice.oneOf(0L, 1_500L));
+    }
+    Integer eachOf = dice.chance(extras) ? Integer.valueOf(listedStep()) : null;
+    var args = new ArrayList<>(List.of(expr()));
+    if (eachOf != null || dice.chance(0.3)) {
+      args.add(eachOf != null ? new Expr.Item() : expr());
+    }
+    if (dice.chance(writes)) {
+      Expr key = dice.chance(sharing) ? dice.oneOf(new Expr.Service(), args.getLast()) : null;
+      String tool = dice.oneOf(Toolbox.PAGE, Toolbox.PAGE, Toolbox.TICKET, Toolbox.CHAT);
+      long window = dice.oneOf(1_500L, 6_000L, 3_600_000L);
+      return new ScriptStep.Use(tool, args, eachOf, 0, key, window, dice.chance(extras));
+    }
+    long poll = eachOf == null && dice.chance(extras / 2) ? dice.oneOf(900, 3_000) : 0;
+    String tool = dice.chance(0.12) ? Toolbox.HEALTH : dice.oneOf(Toolbox.LOGS, Toolbox.METRICS);
+    return new ScriptStep.Use(tool, args, eachOf, poll, null, 0, false);
+  }
+
+  private int listedStep() {
+    return !steps.isEmpty()
+            && steps.getLast().action() instanceof ScriptStep.Use use
+            && use.eachOf() == null
+        ? steps.size() - 1
+        : -1;
+  }
+
+  private Expr expr() {
+    if (steps.isEmpty() || dice.chance(0.15)) {
+      return new Expr.Service();
+    }
+    ScriptStep from = dice.chance(0.6) ? steps.getLast() : dice.among(steps);
+    return switch (from.action()) {
+      case ScriptStep.Wait _ -> new Expr.Service();
+      case ScriptStep.Approval _ -> new Expr.Part(from.index(), "by", true);
+      case ScriptStep.Use use when use.eachOf() != null -> new Expr.First(from.index());
+      // A reply's number never repeats, so it cannot be guessed.
+      case ScriptStep.Use _ ->
+          new Expr.Part(from.index(), dice.chance(0.08) ? "reply" : "value", dice.chance(0.8));
+    };
+  }
+}

@@ -1,0 +1,31 @@
+package dev.forkline.sim.script;
+
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.Json;
+import java.util.List;
+
+/** A generated runbook. A deadline of 0 is none. */
+public record Script(
+    String name, List<ScriptStep> steps, Expr output, long deadlineMillis, boolean notices) {
+
+  /** The runbook that the system is given. */
+  public Json source() {
+    ObjectNode runbook =
+        JsonNodeFactory.instance.objectNode().put("kind", "runbook").put("name", name);
+    runbook.putArray("steps").addAll(steps.stream().map(ScriptStep::source).toList());
+    runbook.put("output", ScriptStep.placeholder(output));
+    if (deadlineMillis > 0) {
+      runbook.put("deadline", deadlineMillis + "ms");
+    }
+    for (String notice : notices ? List.of("on_failure", "on_doubt") : List.<String>of()) {
+      runbook
+          .putObject(notice)
+          .put("tool", Toolbox.CHAT)
+          .putObject("args")
+          .put("text", "${{ failure.step }}: ${{ failure.reason }}");
+    }
+    return Json.of(runbook);
+  }
+}

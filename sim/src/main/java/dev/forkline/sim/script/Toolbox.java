@@ -1,0 +1,69 @@
+package dev.forkline.sim.script;
+
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.sim.world.Dice;
+import java.util.List;
+
+/** Makes up definitions for the six tools that scripts call. */
+public final class Toolbox {
+  public static final String LOGS = "logs";
+  public static final String METRICS = "metrics";
+  public static final String HEALTH = "health";
+  public static final String PAGE = "page";
+  public static final String TICKET = "ticket";
+  public static final String CHAT = "chat";
+  public static final List<String> READS = List.of(LOGS, METRICS, HEALTH);
+  public static final List<String> WRITES = List.of(PAGE, TICKET, CHAT);
+  public static final List<String> ALL = List.of(LOGS, METRICS, HEALTH, PAGE, TICKET, CHAT);
+
+  private Toolbox() {}
+
+  /** Which reads a write really changes. Every definition of it declares just that. */
+  public static boolean affects(String write, String read) {
+    return switch (write) {
+      case CHAT -> false;
+      case TICKET -> read.equals(LOGS);
+      default -> true;
+    };
+  }
+
+  /** A definition. With {@code limited}, it declares how much the tool can take. */
+  public static Tool define(String name, boolean limited, Dice dice) {
+    ObjectNode tool =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("kind", "tool")
+            .put("name", name)
+            .put("url", "http://127.0.0.1/" + name)
+            .put("timeout", dice.oneOf("2s", "5s"))
+            .put("retry_for", dice.oneOf("1s", "20s"));
+    if (READS.contains(name)) {
+      boolean live = dice.chance(name.equals(HEALTH) ? 0.9 : 0.03);
+      tool.put("effect", live ? "live-read" : "read");
+      tool.put("fresh_for", dice.oneOf("300ms", "2s", "1m", "1m"));
+    } else {
+      describeWrite(tool.put("effect", "write"), name, dice);
+    }
+    if (limited && dice.chance(0.7)) {
+      tool.put("max_concurrency", dice.oneOf(1, 4));
+    } else if (limited) {
+      tool.put("max_rate", 4);
+    }
+    return Tool.of(Json.of(tool));
+  }
+
+  private static void describeWrite(ObjectNode tool, String name, Dice dice) {
+    if (!name.equals(PAGE)) {
+      ArrayNode affected = tool.putArray("affects");
+      READS.stream().filter(read -> affects(name, read)).forEach(affected::add);
+    }
+    if (dice.chance(name.equals(TICKET) ? 0.95 : 0.2)) {
+      tool.put("deduplicates", dice.oneOf("8s", "20s", "1h"));
+    }
+  }
+}

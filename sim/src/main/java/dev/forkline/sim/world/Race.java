@@ -1,0 +1,48 @@
+package dev.forkline.sim.world;
+
+
+
+/** Orders of events that have broken systems like this one. A campaign must reach them all. */
+public enum Race {
+  COMPLETED_WITH_CALLS_OPEN("a workflow completes while one of its calls is open"),
+  STOPPED_WITH_GUESSES_OPEN("a workflow fails or is cancelled while a guessed call is open"),
+  BRANCH_NOT_TAKEN("a step that ran on a guess is then skipped"),
+  READ_OUTLIVES_WRITE("a read with the right arguments was sent before a write that affects it"),
+  RESULT_TOO_OLD("an early result is too old when its turn comes"),
+  SHARD_MOVES_DURING_WRITE("a shard gets a new leader while a write is released"),
+  LASTING_OVERLOAD("a tool answers 429 for five seconds or more"),
+  RIGHT_ANSWER_TO_WRONG_QUESTION("a call on a refuted guess gets the value that the real one gets"),
+  CANCEL_OVERTAKES_START("a call's cancel reaches its worker before the call"),
+  RESULT_CROSSES_CANCEL("a result crosses its cancel"),
+  RESULT_TWICE("a result arrives twice"),
+  RESULT_OF_EARLIER_TERM("a result arrives from an earlier term"),
+  WANTED_AFTER_REFUTATION("a call made beside a refuted guess is wanted after all"),
+  WANTED_AFTER_FAILOVER("the same, under a new leader"),
+  SHED_THEN_CONFIRMED("a guessed call is shed, and then confirmed"),
+  HANGS_ON_GUESS("a tool hangs on an argument that only a guess gave"),
+  FAILS_ON_GUESS("a tool fails on an argument that only a guess gave"),
+  RETRY_ANSWERED_DIFFERENTLY("a tool answers the same call differently the second time"),
+  INTENT_LOST_WITH_INPUTS("a write is decided, but the batch with its inputs is lost"),
+  DEPOSED_LEADER_RELEASES("a deposed leader dispatches a write"),
+  WRONG_PATH_BESIDE_TENANT("a wrong-path read is made while two namespaces share a runbook"),
+  THIRTY_FORKS_DOOMED("a wrong guess dooms 30 calls on 12 workers, and one of those dies"),
+  WORKER_DIES_MID_COMMIT("a worker dies between its result and that step's commit"),
+  WAKES_WITH_RESOLVED_WRITE("a worker sends a write that a person has already resolved"),
+  WAKES_PAST_WINDOW("a worker, paused after its last check, sends past the tool's window"),
+  CANCEL_AGAINST_RELEASE("a cancel is answered while a released write has not left"),
+  SUBMISSION_REPEATED("a submission is repeated after it was accepted"),
+  DEPOSED_LEADER_ASKED("a client asks a deposed leader"),
+  PREDECESSOR_COMMITS_LATE("a deposed leader's batch commits after all"),
+  KEY_SHARED("a workflow commits another's write"),
+  GUESSING_DROPPED("guessing is switched off while guessed calls are open");
+
+  private final String story;
+
+  Race(String story) {
+    this.story = story;
+  }
+
+  public String story() {
+    return story;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.forkline.sim.world;
+
+
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** True time, in milliseconds, and all that is to happen in it. */
+public final class World {
+  public static final long START = 1_000_000_000;
+
+  /** The most by which two coordinators' clocks differ. */
+  private static final int MAX_SKEW_MILLIS = 1000;
+
+  private record Task(long at, long number, Runnable action) implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(number, other.number);
+    }
+  }
+
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
+  private final Set<Race> reached = EnumSet.noneOf(Race.class);
+  private final Dice dice;
+  private final Mix mix;
+  private final long calmAt;
+  private final @Nullable Consumer<String> trace;
+  private long now = START;
+  private long scheduled;
+
+  public World(long seed, @Nullable Consumer<String> trace) {
+    this.trace = trace;
+    dice = new Dice(seed);
+    mix = new Mix(dice);
+    calmAt = START + dice.millis(4_000, 40_000);
+  }
+
+  public long now() {
+    return now;
+  }
+
+  public Dice dice() {
+    return dice;
+  }
+
+  public Mix mix() {
+    return mix;
+  }
+
+  /** From then on no new fault strikes. */
+  public long calmAt() {
+    return calmAt;
+  }
+
+  public boolean isCalm() {
+    return now >= calmAt;
+  }
+
+  public boolean strikes(Fault fault) {
+    return !isCalm() && dice.chance(mix.rate(fault));
+  }
+
+  public int maxSkewMillis() {
+    return mix.has(Fault.CLOCK_SKEW) ? MAX_SKEW_MILLIS : 0;
+  }
+
+  /** Tasks that are due together run in the order in which they were added. */
+  public void after(long millis, Runnable action) {
+    tasks.add(new Task(now + Math.max(0, millis), scheduled++, action));
+  }
+
+  /** Runs the next task; false if there is none. */
+  public boolean step() {
+    Task task = tasks.poll();
+    if (task == null) {
+      return false;
+    }
+    now = task.at();
+    task.action().run();
+    return true;
+  }
+
+  public long events() {
+    return scheduled - tasks.size();
+  }
+
+  public void reachedIf(boolean happened, Race race) {
+    if (happened && reached.add(race)) {
+      tell("race", () -> race.story());
+    }
+  }
+
+  public Set<Race> reached() {
+    return reached;
+  }
+
+  /** Adds a line to the trace. {@code what} must change nothing, since most runs never call it. */
+  public void tell(Object who, Supplier<String> what) {
+    if (trace != null) {
+      trace.accept(
+          String.format(Locale.ROOT, "%8.3f %-9s %s", (now - START) / 1000.0, who, what.get()));
+    }
+  }
+}
