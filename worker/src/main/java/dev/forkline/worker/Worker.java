@@ -126,6 +126,7 @@ public final class Worker implements AutoCloseable {
     switch (effect) {
       case DeskEffect.Tell(var to, var message) ->
           coordinators.tell(to, new Uplink.Report(message));
+      case DeskEffect.TellAll(var message) -> coordinators.tellAll(new Uplink.Report(message));
       case DeskEffect.MakeRead(var call) -> caller.read(call, reporter(call));
       case DeskEffect.SendWrite(var call, var deadline) ->
           caller.write(call, deadline, reporter(call));

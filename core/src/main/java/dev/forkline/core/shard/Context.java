@@ -11,8 +11,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What every part of one leader shares: its node, its journal, the time, and its effects. */
 final class Context {
@@ -21,6 +23,9 @@ final class Context {
   final Surroundings node;
   final Journal journal = new Journal();
   final Alarms alarms = new Alarms();
+
+  /** Every lease that has not ended. One can outlive the write or the step that it was for. */
+  final Set<Lease> leases = new LinkedHashSet<>();
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Runnable> tickets = new HashMap<>();

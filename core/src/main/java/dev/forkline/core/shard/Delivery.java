@@ -217,12 +217,20 @@ final class Delivery {
             false,
             order.idempotencyKey(),
             order.traceParent());
-    // The one place where a write leaves: after its intent, and so every earlier step, is durable.
-    context.journal.then(
-        () -> {
-          context.send(worker, new ToWorker.Release(call, id, deadline));
-          senders.onDispatched(attempt.call());
-        });
+    context.journal.then(() -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
+  }
+
+  /**
+   * The one place where a write leaves: after its intent, and so every earlier step, is durable.
+   */
+  private void dispatch(WorkerId worker, ToWorker.Release release) {
+    // An earlier attempt's late success may have settled it while this intent was on its way.
+    if (WriteMachine.isSettled(state.stage())) {
+      senders.onEnded(release.call().id(), new Outcome.NotSent(), 0);
+      return;
+    }
+    context.send(worker, release);
+    senders.onDispatched(release.call().id());
   }
 
   void reportToKeyShard() {
@@ -262,7 +270,6 @@ final class Delivery {
 
   void resign() {
     leaveQueue();
-    senders.resign();
   }
 
   private void leaveQueue() {

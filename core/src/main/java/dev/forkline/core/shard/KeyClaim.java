@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,7 @@ final class KeyClaim {
     this.run = run;
     claim = new KeyMessage.Claim(requireNonNull(order.sharedKey()), order.id(), windowMillis);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
-    doubt = run.progress().phase() instanceof Phase.Doubting shown ? shown.doubt() : null;
+    doubt = run.progress().doubt();
   }
 
   /** Sends the claim when that is due. It leaves only once the earlier steps are committed. */

@@ -123,6 +123,7 @@ public final class Leader {
   public void resign(long now) {
     context.advanceTo(now);
     attempts.resign();
+    List.copyOf(context.leases).forEach(lease -> lease.end(null, 0));
     writes.resign();
     runs.resign();
   }

@@ -21,6 +21,7 @@ final class Lease {
   Lease(Context context, Gate.Permit permit, Runnable onExpiry) {
     this.context = context;
     this.permit = permit;
+    context.leases.add(this);
     expiry =
         context.alarms.make(
             () -> {
@@ -39,6 +40,7 @@ final class Lease {
     if (!ended) {
       ended = true;
       expiry.clear();
+      context.leases.remove(this);
       permit.end(outcome, tookMillis, context.now());
     }
   }

@@ -133,35 +133,51 @@ final class Requests {
   }
 
   private @Nullable Reply resolve(Request.Resolve resolve, Progress progress) {
-    WorkflowKey key = resolve.key();
-    if (progress.phase() instanceof Phase.Doubting(String step, Doubt doubt)
-        && step.equals(resolve.step())) {
-      if (doubt.write().workflow().equals(key)) {
-        return settle(writes.get(doubt.write()), resolve);
-      }
-      return new Reply.Elsewhere(
-          new Request.ResolveShared(doubt.write(), resolve),
-          new Request.Get(
-              key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
+    if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown)
+        && step.equals(resolve.step()))) {
+      return resolveCarriedOn(resolve);
     }
-    // A step that carried on still holds its shared key, for which others may be waiting.
-    return settle(
-        writes.of(key).stream()
-            .filter(write -> write.order().id().step().equals(resolve.step()))
-            .filter(write -> write.doubt() != null)
-            .findFirst()
-            .orElse(null),
-        resolve);
+    if (shown.attempt() != resolve.attempt()) {
+      return wrongAttempt(shown.attempt(), resolve);
+    }
+    WorkflowKey key = resolve.key();
+    Doubt doubt = requireNonNull(progress.doubt());
+    if (doubt.write().workflow().equals(key)) {
+      return settle(writes.get(doubt.write()), about(doubt, resolve));
+    }
+    return new Reply.Elsewhere(
+        new Request.ResolveShared(doubt.write(), about(doubt, resolve)),
+        new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
+  }
+
+  /** A step that carried on still holds its shared keys, for which others may be waiting. */
+  private @Nullable Reply resolveCarriedOn(Request.Resolve resolve) {
+    Reply refusal = notInDoubt(resolve);
+    for (Delivery write : writes.of(resolve.key())) {
+      Doubt doubt = write.doubt();
+      if (doubt != null && doubt.write().step().equals(resolve.step())) {
+        if (doubt.attemptOnceCarriedOn() == resolve.attempt()) {
+          return settle(write, about(doubt, resolve));
+        }
+        refusal = wrongAttempt(doubt.attemptOnceCarriedOn(), resolve);
+      }
+    }
+    return refusal;
+  }
+
+  /** The same word, with the attempt as the write itself counts it. */
+  private static Request.Resolve about(Doubt doubt, Request.Resolve word) {
+    return new Request.Resolve(
+        word.key(), word.step(), doubt.attempt(), word.output(), word.force(), word.by());
   }
 
   private static @Nullable Reply settle(@Nullable Delivery write, Request.Resolve resolve) {
     Doubt doubt = write == null ? null : write.doubt();
     if (write == null || doubt == null) {
-      return conflict("Step \"" + resolve.step() + "\" is not in doubt.");
+      return notInDoubt(resolve);
     }
     if (doubt.attempt() != resolve.attempt()) {
-      return conflict(
-          "Attempt " + doubt.attempt() + " is in doubt, not " + resolve.attempt() + ".");
+      return wrongAttempt(doubt.attempt(), resolve);
     }
     if (resolve.output() == null && !doubt.senderStopped() && !resolve.force()) {
       return conflict(
@@ -169,6 +185,14 @@ final class Requests {
     }
     write.resolve(resolve);
     return null;
+  }
+
+  private static Reply notInDoubt(Request.Resolve resolve) {
+    return conflict("Step \"" + resolve.step() + "\" is not in doubt.");
+  }
+
+  private static Reply wrongAttempt(int inDoubt, Request.Resolve resolve) {
+    return conflict("Attempt " + inDoubt + " is in doubt, not " + resolve.attempt() + ".");
   }
 
   static Reply conflict(String message) {

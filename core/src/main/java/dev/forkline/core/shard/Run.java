@@ -43,6 +43,7 @@ final class Run {
   private Progress progress;
   private @Nullable Turn turn;
   private @Nullable Doubt noticed;
+  private Progress.@Nullable Numbering numbering;
   private long turnAt;
   private boolean awake;
   private boolean hurried;
@@ -55,7 +56,8 @@ final class Run {
     this.progress = progress;
     this.onEndCommitted = onEndCommitted;
     committedAt = new ArrayList<>(Collections.nCopies(prefix.length(), 0L));
-    noticed = progress.phase() instanceof Phase.Doubting shown ? shown.doubt() : null;
+    noticed = progress.doubt();
+    numbering = progress.numbering();
     alarm = context.alarms.make(this::wake);
     reads = new Reads(this, services, prefix);
     lookahead = context.node.planner().open(new RunOutlook(prefix, reads));
@@ -137,6 +139,7 @@ final class Run {
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     prefix.extend(record, plain ? calls.getFirst().view() : null);
     turn = null;
+    numbering = null;
     // A failed step keeps its items, so that resuming it repeats none of their writes.
     List<StepRecord> items = failed ? progress.items() : List.of();
     update(prefix.length(), Phase.RUNNING, items, progress.stop());
@@ -173,7 +176,8 @@ final class Run {
 
   /** Releases no further write. The workflow ends once those already released are settled. */
   void stop(@Nullable String by) {
-    if (!over && progress.stop() == null) {
+    // A cancel outranks a deadline that has passed, since it stops the notices too.
+    if (!over && !isCancelled()) {
       var stop = new Progress.Stop(by, context.now());
       update(progress.committed(), progress.phase(), progress.items(), stop);
       for (Delivery delivery : services.writes().of(prefix.submission().key())) {
@@ -206,6 +210,12 @@ final class Run {
       noticed = doubt;
       Notices.send(services, prefix, prefix.runbook().onDoubt(), step, doubt.reason());
     }
+  }
+
+  /** The phase that shows this doubt. */
+  Phase doubting(String step, Doubt doubt) {
+    numbering = Progress.Numbering.next(numbering, doubt);
+    return new Phase.Doubting(step, doubt.plus(numbering.offset()));
   }
 
   private boolean isCancelled() {
@@ -273,7 +283,7 @@ final class Run {
 
   private void update(
       int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
-    progress = new Progress(progress.request(), committed, phase, items, stop);
+    progress = new Progress(progress.request(), committed, phase, items, stop, numbering);
     log();
     services.watchers().onChange(prefix.submission().key(), progress);
   }

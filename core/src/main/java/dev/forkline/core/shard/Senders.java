@@ -118,8 +118,4 @@ final class Senders {
     alarm.ringBy(contact.askAt);
     return contact.unanswered > UNANSWERED_LIMIT ? Health.SILENT : Health.ANSWERING;
   }
-
-  void resign() {
-    contacts.values().forEach(contact -> contact.lease.end(null, 0));
-  }
 }

@@ -165,7 +165,7 @@ final class WriteTurn implements Turn {
       Doubt doubt, Json args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     run.noticeDoubt(step.id(), doubt);
     if (!step.continuesOnDoubt()) {
-      return new Verdict.Pending(new Phase.Doubting(step.id(), doubt));
+      return new Verdict.Pending(run.doubting(step.id(), doubt));
     }
     return new Verdict.Confirmed(
         entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));

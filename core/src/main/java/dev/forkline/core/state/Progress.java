@@ -10,9 +10,44 @@ import org.jspecify.annotations.Nullable;
  * @param committed how many steps are committed
  * @param items the finished writes of the {@code for_each} step whose turn it is
  * @param stop set once no further write may be released
+ * @param numbering set once the step whose turn it is has shown a doubt
  */
 public record Progress(
-    String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
+    String request,
+    int committed,
+    Phase phase,
+    List<StepRecord> items,
+    @Nullable Stop stop,
+    @Nullable Numbering numbering) {
+
+  public Progress(
+      String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
+    this(request, committed, phase, items, stop, null);
+  }
+
+  /**
+   * One step can show doubts about several writes: its items, or a shared key's successive holders.
+   * It counts on across them, so that a repeated resolve cannot settle a write that it was not
+   * about.
+   *
+   * @param offset is added to the numbers of this write's attempts
+   * @param highest the highest number that the step has shown
+   */
+  public record Numbering(WriteId write, int offset, int highest) {
+    /** The numbering under which to show this doubt. */
+    public static Numbering next(@Nullable Numbering last, Doubt doubt) {
+      int highest = last == null ? 0 : last.highest;
+      int offset = last != null && last.write.equals(doubt.write()) ? last.offset : highest;
+      return new Numbering(doubt.write(), offset, Math.max(highest, offset + doubt.attempt()));
+    }
+  }
+
+  /** The doubt that is shown, with its attempt as the write itself counts it. */
+  public @Nullable Doubt doubt() {
+    return phase instanceof Phase.Doubting shown
+        ? shown.doubt().plus(numbering == null ? 0 : -numbering.offset())
+        : null;
+  }
 
   /**
    * Why a workflow ends early: a person cancelled it, or, with no {@code by}, its deadline came.

@@ -29,12 +29,12 @@ final class Attempts {
   static final long REPEAT_MILLIS = 1_000;
 
   private final Map<CallId, Attempt> attempts = new LinkedHashMap<>();
-  private final Leaders leaders;
+
   private final Consumer<DeskEffect> effects;
   private int open;
 
-  Attempts(Leaders leaders, Consumer<DeskEffect> effects) {
-    this.leaders = leaders;
+  Attempts(Consumer<DeskEffect> effects) {
+
     this.effects = effects;
   }
 
@@ -69,8 +69,7 @@ final class Attempts {
       attempts.put(inquiry.call(), attempt);
     }
     attempt.asker = from;
-    attempt.repeatAt = now + REPEAT_MILLIS;
-    effects.accept(new DeskEffect.Tell(from, attempt.report()));
+    tellAsker(attempt, now);
   }
 
   void ended(CallId call, Outcome outcome, long now) {
@@ -92,7 +91,7 @@ final class Attempts {
     if (outcome instanceof Outcome.Unknown) {
       attempt.keepUntil = Math.max(attempt.keepUntil, now + Desk.LATE_REPLY_MILLIS + REPEAT_MILLIS);
     }
-    announce(attempt, now);
+    tellAsker(attempt, now);
   }
 
   void acknowledged(CallId call, boolean succeeded) {
@@ -109,19 +108,16 @@ final class Attempts {
     attempts.values().removeIf(attempt -> attempt.acknowledged && now > attempt.keepUntil);
     for (Attempt attempt : attempts.values()) {
       if (attempt.outcome != null && !attempt.acknowledged && now >= attempt.repeatAt) {
-        announce(attempt, now);
+        // The last to ask may be deposed, and its successor may never have spoken to this worker.
+        attempt.repeatAt = now + REPEAT_MILLIS;
+        effects.accept(new DeskEffect.TellAll(attempt.report()));
       }
     }
   }
 
-  /** Tells both: the last to ask may be deposed, and the newest known may have a successor. */
-  private void announce(Attempt attempt, long now) {
+  private void tellAsker(Attempt attempt, long now) {
     attempt.repeatAt = now + REPEAT_MILLIS;
     effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report()));
-    String newest = leaders.newest(attempt.call.shard());
-    if (newest != null && !newest.equals(attempt.asker)) {
-      effects.accept(new DeskEffect.Tell(newest, attempt.report()));
-    }
   }
 
   private static final class Attempt {

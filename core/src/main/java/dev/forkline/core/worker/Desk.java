@@ -18,7 +18,7 @@ public final class Desk {
   private final List<DeskEffect> effects = new ArrayList<>();
   private final Leaders leaders = new Leaders();
   private final Reads reads = new Reads(effects::add);
-  private final Attempts attempts = new Attempts(leaders, effects::add);
+  private final Attempts attempts = new Attempts(effects::add);
   private boolean draining;
   private long sweepAt = Long.MAX_VALUE;
 

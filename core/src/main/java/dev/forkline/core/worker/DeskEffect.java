@@ -9,6 +9,9 @@ public sealed interface DeskEffect {
   /** Send this to the coordinator with this id, or drop it if there is no link. */
   record Tell(String coordinator, FromWorker message) implements DeskEffect {}
 
+  /** Send this to every coordinator that there is a link to. */
+  record TellAll(FromWorker message) implements DeskEffect {}
+
   /** Make this read, once. */
   record MakeRead(ToolCall call) implements DeskEffect {}
 

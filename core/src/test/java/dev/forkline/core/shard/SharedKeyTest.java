@@ -107,4 +107,18 @@ class SharedKeyTest {
     story.submit("d");
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'d'}");
   }
+
+  @Test
+  void repeatedResolveDoesNotSettleTheKeysNextHolder() {
+    Story story = twoPagers("");
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.resolve("b", "wake", 1, null, false);
+    story.endWrite(new Outcome.Unknown("500", 0));
+
+    story.resolve("b", "wake", 1, null, false);
+
+    assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'b'}");
+  }
 }

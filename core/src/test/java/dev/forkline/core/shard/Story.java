@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
@@ -62,6 +61,7 @@ final class Story {
   final List<ToWorker> otherOrders = new ArrayList<>();
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
+  final Permits permits = new Permits();
 
   /** While false, no batch commits. */
   boolean replicating = true;
@@ -86,8 +86,7 @@ final class Story {
   }
 
   private Leader elect() {
-    var node =
-        new Surroundings(stage, stage, (_, _, _) -> stage.refusal, new OpenGate(), stage, _ -> {});
+    var node = new Surroundings(stage, stage, (_, _, _) -> stage.refusal, permits, stage, _ -> {});
     return new Leader(new Seat(0, 1, ++term), store, node, now);
   }
 

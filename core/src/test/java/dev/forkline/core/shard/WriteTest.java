@@ -189,4 +189,61 @@ class WriteTest {
           .isEqualTo(outcome.equals(BUSY) ? Status.CANCELLED : Status.IN_DOUBT);
     }
   }
+
+  @Test
+  void attemptThatOutlivesItsWriteGivesItsPermitBackWhenTheLeaderResigns() {
+    Story story = writing("page");
+    story.pass(10_000);
+    story.resolve("a", "act", 1, "{}", false);
+    assertThat(story.census().writes()).isZero();
+    assertThat(story.permits.open).isOne();
+    story.failOver();
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void resendIsDroppedIfALateSuccessOvertakesItsIntent() {
+    Story story = writing("ticket");
+    story.replicating = false;
+    story.endWrite(TIMED_OUT);
+    story.pass(1000);
+    story.endWrite(Story.success("{}"));
+    story.replicating = true;
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void cancelAfterTheDeadlineStillCancelsAndSendsNoNotice() {
+    var story =
+        new Story(
+            """
+            deadline: 1s
+            steps: [{id: act, tool: page}, {id: look, tool: logs}]
+            on_failure: {tool: chat}
+            """);
+    story.submit("a");
+    story.pass(1500);
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.endWrite(Story.success("{}"));
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void repeatedResolveDoesNotSettleTheNextItem() {
+    var story = new Story("steps: [{id: act, tool: page, for_each: [1, 2]}]");
+    story.submit("a");
+    story.endWrite(TIMED_OUT);
+    story.resolve("a", "act", 1, "{}", false);
+    story.failOver();
+    story.endWrite(TIMED_OUT);
+    story.failOver();
+
+    assertThat(story.resolve("a", "act", 1, "{}", false)).isInstanceOf(Reply.Refused.class);
+    assertThat(story.doubt("a").attempt()).isEqualTo(2);
+    story.resolve("a", "act", 2, "{}", false);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
 }

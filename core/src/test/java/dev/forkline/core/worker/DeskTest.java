@@ -50,15 +50,16 @@ class DeskTest {
   }
 
   @Test
-  void anOutcomeIsRepeatedToTheNewLeaderUntilItIsCommitted() {
+  void anOutcomeIsRepeatedToEveryCoordinatorUntilItIsCommitted() {
     assertThat(from("c0", release(CALL), 0))
         .containsExactly(new DeskEffect.SendWrite(call(CALL), DEADLINE));
     assertThat(from("c0", release(CALL), 1))
         .containsExactly(new Tell("c0", new WriteOpen(CALL, WRITE)));
     end(CALL, PAGED, 40);
-    from("c1", new ToWorker.Adopt(3, 2), 50);
 
-    assertThat(tick(600_000)).contains(new Tell("c1", new WriteEnded(CALL, WRITE, PAGED, 40)));
+    // The shard has moved, and its new leader has never spoken to this worker.
+    assertThat(tick(600_000))
+        .contains(new DeskEffect.TellAll(new WriteEnded(CALL, WRITE, PAGED, 40)));
     assertThat(desk.isSettled()).isFalse();
 
     from("c1", new ToWorker.Acknowledge(CALL, true), 600_001);
@@ -77,7 +78,7 @@ class DeskTest {
 
     assertThat(end(CALL, PAGED, 45_000)).containsExactly(late);
     from("c0", new ToWorker.Acknowledge(CALL, false), 45_001);
-    assertThat(tick(47_000)).containsExactly(late);
+    assertThat(tick(47_000)).containsExactly(new DeskEffect.TellAll(late.message()));
   }
 
   @Test
