@@ -34,6 +34,7 @@ import dev.forkline.cli.workflow.RunCommand;
 import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.runbook.Durations;
+import dev.forkline.sim.SimCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -101,7 +102,8 @@ public final class Forkline {
           RecoverCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          BenchCommand.class);
+          BenchCommand.class,
+          SimCommand.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;

@@ -1,6 +1,5 @@
 package dev.forkline.sim;
 
-
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import java.util.EnumMap;

@@ -1,6 +1,5 @@
 package dev.forkline.sim;
 
-
 import dev.forkline.sim.world.Race;
 import java.io.PrintWriter;
 import java.util.List;
@@ -16,21 +15,31 @@ import picocli.CommandLine.Spec;
 /** {@code forkline sim}. */
 @Command(
     name = "sim",
-    description = "Run the leader, planner, guard and workers under simulated faults, and check every promise.",
+    description =
+        "Run the leader, planner, guard and workers under simulated faults, and check every promise.",
     footer = "%nExits 1 if a promise is broken, or if some race is never reached.")
 public final class SimCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
-  @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seeds",
+      paramLabel = "N",
+      description = "How many seeds to run. Default: ${DEFAULT-VALUE}.")
   long seeds = 5_000;
 
-  @Option(names = "--from", paramLabel = "SEED", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--from",
+      paramLabel = "SEED",
+      description = "The first seed. Default: ${DEFAULT-VALUE}.")
   long from;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
-  @Option(names = "--max-failures", paramLabel = "N", description = "Stop once this many seeds have failed. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--max-failures",
+      paramLabel = "N",
+      description = "Stop once this many seeds have failed. Default: ${DEFAULT-VALUE}.")
   int maxFailures = 10;
 
   @Option(names = "--replay", paramLabel = "SEED", description = "Print one seed's trace instead.")
@@ -38,7 +47,11 @@ public final class SimCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (seeds < 1 || threads < 1 || maxFailures < 1 || from < 0 || from > Long.MAX_VALUE / 2 - seeds) {
+    if (seeds < 1
+        || threads < 1
+        || maxFailures < 1
+        || from < 0
+        || from > Long.MAX_VALUE / 2 - seeds) {
       throw new ParameterException(
           spec.commandLine(), "--seeds, --threads and --max-failures start at 1, and --from at 0.");
     }

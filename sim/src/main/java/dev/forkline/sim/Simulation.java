@@ -21,7 +21,8 @@ public final class Simulation {
   private static final long LOOK_EVERY_MILLIS = 5_000;
 
   /** How a seed went. {@code failure} is a broken promise, or an exception in the system. */
-  public record Verdict(long seed, long events, Set<Race> races, @Nullable RuntimeException failure) {}
+  public record Verdict(
+      long seed, long events, Set<Race> races, @Nullable RuntimeException failure) {}
 
   private final World world;
   private final Cluster cluster;

@@ -2,8 +2,8 @@ package dev.forkline.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.state.Program;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -81,7 +80,8 @@ public final class Clients {
     desk.ask(
         request,
         reply -> {
-          if (reply == null || reply instanceof Reply.Refused r && r.cause() == Reply.Cause.OVERLOADED) {
+          if (reply == null
+              || (reply instanceof Reply.Refused r && r.cause() == Reply.Cause.OVERLOADED)) {
             world.after(dice.millis(50, 1_000), () -> insist(request, onAnswer));
           } else {
             onAnswer.accept(reply);
@@ -108,7 +108,9 @@ public final class Clients {
           Progress progress = ((Reply.Found) reply).progress();
           if (!progress.status().isEnded()) {
             watch(key, progress.status(), progress.committed(), resumes);
-          } else if (progress.status() == Status.FAILED && resumes < MAX_RESUMES && dice.chance(0.5)) {
+          } else if (progress.status() == Status.FAILED
+              && resumes < MAX_RESUMES
+              && dice.chance(0.5)) {
             insist(
                 new Request.Resume(key, People.NAME),
                 resumed -> follow(((Reply.Found) resumed).submission().key(), resumes + 1));

@@ -2,10 +2,10 @@ package dev.forkline.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.core.port.Catalog;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.oracle.Oracle;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Seat;

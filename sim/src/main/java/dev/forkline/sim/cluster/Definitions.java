@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.port.Catalog;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -10,7 +9,10 @@ import java.util.Set;
 
 /** One version of the catalog. Each coordinator gets a new one in its own time. */
 record Definitions(
-    Map<String, Json> runbooks, Map<String, Tool> tools, Set<String> held, Catalog.Guessing guessing) {
+    Map<String, Json> runbooks,
+    Map<String, Tool> tools,
+    Set<String> held,
+    Catalog.Guessing guessing) {
 
   Definitions with(Tool tool) {
     var changed = new HashMap<>(tools);

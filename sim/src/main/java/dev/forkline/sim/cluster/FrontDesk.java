@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.sim.world.World;
 import java.util.ArrayDeque;
 import java.util.Deque;

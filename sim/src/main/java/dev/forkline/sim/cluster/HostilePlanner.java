@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -37,7 +36,8 @@ record HostilePlanner(Dice dice) implements Planner {
       public Plan plan(long now) {
         return plans++ >= PLANS_PER_WORKFLOW || dice.chance(0.4)
             ? Plan.NOTHING
-            : new Plan(wants(outlook), dice.chance(0.5) ? now + dice.millis(1, 999) : Long.MAX_VALUE);
+            : new Plan(
+                wants(outlook), dice.chance(0.5) ? now + dice.millis(1, 999) : Long.MAX_VALUE);
       }
 
       @Override

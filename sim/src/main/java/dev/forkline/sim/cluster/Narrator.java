@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
@@ -40,8 +39,12 @@ final class Narrator {
       case Write.State state -> of(state.stage()) + " " + flags(state);
       case Reply.Found found -> found.submission().key() + " " + of(found.progress());
       case Progress progress ->
-          progress.committed() + " steps, " + of(progress.phase()) + (progress.stop() == null ? "" : ", stopping");
-      case Phase.Ended end -> end.status() + " " + (end.error() == null ? end.output() : end.error());
+          progress.committed()
+              + " steps, "
+              + of(progress.phase())
+              + (progress.stop() == null ? "" : ", stopping");
+      case Phase.Ended end ->
+          end.status() + " " + (end.error() == null ? end.output() : end.error());
       case Fact.Advanced advanced -> advanced.key() + " " + of(advanced.progress());
       case Effect.Answer answer -> "answers " + answer.id() + ": " + of(answer.reply());
       case Effect.Send send -> "orders " + of(send.worker()) + ": " + of(send.message());

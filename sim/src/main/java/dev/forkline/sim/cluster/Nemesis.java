@@ -1,8 +1,7 @@
 package dev.forkline.sim.cluster;
 
-
-import dev.forkline.core.worker.Uplink;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 import org.jspecify.annotations.Nullable;

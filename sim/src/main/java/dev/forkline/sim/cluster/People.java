@@ -7,6 +7,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
@@ -70,11 +71,12 @@ final class People {
   }
 
   private boolean lookAt(WorkflowKey key) {
-    Phase phase = requireNonNull(cluster.logOf(key).committed().progress(key)).phase();
+    Progress progress = requireNonNull(cluster.logOf(key).committed().progress(key));
+    Phase phase = progress.phase();
     if (phase instanceof Phase.Approving approving) {
       desk.ask(new Request.Decide(key, approving.step(), dice.chance(0.85), "", NAME), _ -> {});
-    } else if (phase instanceof Phase.Doubting(String step, Doubt doubt)) {
-      resolve(key, step, doubt);
+    } else if (phase instanceof Phase.Doubting(String step, Doubt shown)) {
+      resolve(key, step, shown.attempt(), requireNonNull(progress.doubt()));
     }
     return needsPerson(phase);
   }
@@ -84,14 +86,15 @@ final class People {
     for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
       Write.State state = write.state();
       if (write.order().id().equals(id) && state.stage() instanceof Write.Stage.InDoubt(var why)) {
-        resolve(id.workflow(), id.step(), new Doubt(id, state.attempts(), state.senders().isEmpty(), why));
+        var doubt = new Doubt(id, state.attempts(), state.senders().isEmpty(), why);
+        resolve(id.workflow(), id.step(), doubt.attemptOnceCarriedOn(), doubt);
         return true;
       }
     }
     return false;
   }
 
-  private void resolve(WorkflowKey shownBy, String step, Doubt doubt) {
+  private void resolve(WorkflowKey shownBy, String step, int number, Doubt doubt) {
     WriteId write = doubt.write();
     Json effect = oracle.effectOf(write);
     if (effect == null && oracle.isAtTool(write)) {
@@ -99,7 +102,7 @@ final class People {
     }
     // Long after the last fault, a sender that is still silent is surely gone.
     boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
-    var word = new Request.Resolve(shownBy, step, doubt.attempt(), effect, force, NAME);
+    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME);
     desk.ask(word, request -> request instanceof Request.Get || isStillTrue(doubt, word), _ -> {});
   }
 

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.sim.script.Playwright;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.world.Dice;

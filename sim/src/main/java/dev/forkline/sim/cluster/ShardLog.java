@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.state.Batch;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -98,15 +97,19 @@ final class Worker extends Host {
 
   private void perform(DeskEffect effect) {
     switch (effect) {
-      case DeskEffect.Tell(String coordinator, var report) -> {
-        Coordinator node = cluster.coordinator(coordinator);
-        cluster.network.send(
-            this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
-      }
+      case DeskEffect.Tell(String coordinator, var report) ->
+          tell(cluster.coordinator(coordinator), report);
+      case DeskEffect.TellAll(var report) ->
+          cluster.coordinators.forEach(node -> tell(node, report));
       case DeskEffect.MakeRead(var call) -> new OpenCall(call).send(false);
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
       case DeskEffect.Connect _ -> {}
     }
+  }
+
+  private void tell(Coordinator node, FromWorker report) {
+    cluster.network.send(
+        this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
   }
 
   private void sendWrite(ToolCall call, long deadline) {

@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;

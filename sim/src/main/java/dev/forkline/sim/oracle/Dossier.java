@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-
 import dev.forkline.core.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.WorkerId;

@@ -42,7 +42,8 @@ final class History {
     String name = output.path("reply").asText();
     require(name.startsWith("#"), "rule 1: an output is a whole real reply", subject);
     Exchange exchange = exchanges.get(Integer.parseInt(name, 1, name.length() - 1, 10));
-    require(Json.of(output).equals(exchange.body), "rule 1: an output is a whole real reply", subject);
+    require(
+        Json.of(output).equals(exchange.body), "rule 1: an output is a whole real reply", subject);
     return exchange;
   }
 }

@@ -81,7 +81,8 @@ final class LogRules {
         index == course.steps.size() && record.id().equals(ScriptStep.id(index)),
         "rule 6: steps commit once and in order",
         course);
-    require(!course.hasFailedStep() && !course.isEnded(), "rule 4: nothing follows the end", course);
+    require(
+        !course.hasFailedStep() && !course.isEnded(), "rule 4: nothing follows the end", course);
     if (course.parent != null && index < course.parent.bequest()) {
       require(record.equals(course.parent.steps.get(index)), "a resumed step is kept", course);
       course.add(record, course.parent.committedAt.get(index));
@@ -106,8 +107,10 @@ final class LogRules {
     require(record.result() == result, "rule 1: a step ends as in the serial run", course);
   }
 
-  private void checkAction(Course course, ScriptStep.Action action, StepRecord record, long turnAt) {
-    require(record.result() != StepRecord.Result.SKIPPED, "rule 1: a due step is not skipped", course);
+  private void checkAction(
+      Course course, ScriptStep.Action action, StepRecord record, long turnAt) {
+    require(
+        record.result() != StepRecord.Result.SKIPPED, "rule 1: a due step is not skipped", course);
     long waited = world.now() - course.earliestTurn + world.maxSkewMillis();
     switch (action) {
       case ScriptStep.Wait(long millis) -> {

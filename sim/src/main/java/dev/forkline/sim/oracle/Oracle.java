@@ -9,7 +9,6 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
-import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -42,7 +41,8 @@ public final class Oracle {
       switch (fact) {
         case Fact.StepCommitted(var key, _, var step) ->
             requireReal(key, step.args(), step.output(), step.error());
-        case Fact.Advanced(var key, _, _, Progress(_, _, Phase.Ended end, _, _)) ->
+        case Fact.Advanced(var key, _, _, var progress)
+            when progress.phase() instanceof Phase.Ended end ->
             requireReal(key, end.output(), end.error());
         case Fact.WriteChanged(Write(var order, _)) -> requireReal(order.id(), order.args());
         default -> {}
@@ -72,7 +72,9 @@ public final class Oracle {
     require(history.course(workflow).steps.contains(step), "only commits are observed", workflow);
   }
 
-  /** A leader shows a phase to metrics and logs. One that came and went in a batch is not logged. */
+  /**
+   * A leader shows a phase to metrics and logs. One that came and went in a batch is not logged.
+   */
   public void observed(WorkflowKey workflow, Phase phase) {
     Course course = history.course(workflow);
     require(

@@ -90,7 +90,8 @@ record ReadRules(World world, History history) {
         return;
       }
     }
-    throw new Violation("rule 4: a read fails only for a real call's reason", course + ": " + error);
+    throw new Violation(
+        "rule 4: a read fails only for a real call's reason", course + ": " + error);
   }
 
   private boolean explains(Exchange read, ScriptStep.Use use, String error, long turnAt) {
@@ -125,7 +126,8 @@ record ReadRules(World world, History history) {
           "no value crosses a namespace",
           read);
     }
-    require(read.tool.effect() != ToolEffect.WRITE, "rule 2: a write is never sent as a read", read);
+    require(
+        read.tool.effect() != ToolEffect.WRITE, "rule 2: a write is never sent as a read", read);
     require(
         read.tool.effect() == ToolEffect.READ || !read.call.speculative(),
         "a live read never rests on a guess",

@@ -1,6 +1,5 @@
 package dev.forkline.sim.oracle;
 
-
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -37,7 +36,8 @@ record Sightings(World world, History history) {
     }
   }
 
-  private void sightDoomed(Course course, StepRecord record, Exchange read, @Nullable Exchange won) {
+  private void sightDoomed(
+      Course course, StepRecord record, Exchange read, @Nullable Exchange won) {
     world.reachedIf(
         record.result() == StepRecord.Result.SKIPPED && read.body != null, Race.BRANCH_NOT_TAKEN);
     world.reachedIf(won != null && haveOneValue(read, won), Race.RIGHT_ANSWER_TO_WRONG_QUESTION);
@@ -53,7 +53,11 @@ record Sightings(World world, History history) {
             other ->
                 other != null
                     && other.script.name().equals(course.script.name())
-                    && !other.submission.key().namespace().equals(course.submission.key().namespace()));
+                    && !other
+                        .submission
+                        .key()
+                        .namespace()
+                        .equals(course.submission.key().namespace()));
   }
 
   private void sightUnused(Course course, Exchange read, Exchange winner, long turnAt) {

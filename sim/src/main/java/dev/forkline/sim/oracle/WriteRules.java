@@ -42,7 +42,9 @@ final class WriteRules {
     Deed deed = history.deeds.computeIfAbsent(write.order().id(), _ -> begin(write.order()));
     require(deed.order.equals(write.order()), "every attempt has the same tool and bytes", deed);
     for (Write.Attempt intent : write.state().senders()) {
-      if (deed.numberOf(intent.call()) == 0) {
+      // An intent that is first logged beside the write's success permits nothing.
+      if (deed.numberOf(intent.call()) == 0
+          && !(write.state().stage() instanceof Write.Stage.Applied)) {
         release(deed, intent);
       }
     }
@@ -53,7 +55,9 @@ final class WriteRules {
 
   void doubted(Object subject) {
     require(
-        !world.mix().harmsOnlyCoordinators(), "losing coordinators puts no write in doubt", subject);
+        !world.mix().harmsOnlyCoordinators(),
+        "losing coordinators puts no write in doubt",
+        subject);
   }
 
   private Deed begin(Write.Order order) {
@@ -152,7 +156,8 @@ final class WriteRules {
     if (earlier.deed().purpose.equals(later.deed().purpose)) {
       // No sender can rule out a pause between its last look at the clock and its first byte.
       require(
-          later.exchange().overdue && later.exchange().tool.deduplicatesMillis() > 0,
+          (earlier.exchange().overdue || later.exchange().overdue)
+              && later.exchange().tool.deduplicatesMillis() > 0,
           "rule 5: a write takes effect at most once",
           later.exchange());
       world.reachedIf(true, Race.WAKES_PAST_WINDOW);

@@ -109,7 +109,8 @@ record WriteStepRules(World world, History history) {
     boolean stopped = item > 0 && new EndRules(world).mayStop(course);
     String error = String.valueOf(record.error());
     require(
-        stopped || (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))),
+        stopped
+            || (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))),
         "rule 4: a write fails only when refused, or out of retries",
         course);
   }

@@ -1,6 +1,5 @@
 package dev.forkline.sim.script;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.script;
 
-
 import dev.forkline.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +30,8 @@ public final class Playwright {
   public static Script fan() {
     var steps = new ArrayList<ScriptStep>();
     for (int index = 0; index < 2 + FAN_WIDTH; index++) {
-      Expr arg = index == 0 ? new Expr.Service() : new Expr.Part(index == 1 ? 0 : 1, "value", false);
+      Expr arg =
+          index == 0 ? new Expr.Service() : new Expr.Part(index == 1 ? 0 : 1, "value", false);
       var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false);
       steps.add(new ScriptStep(index, null, read, false));
     }

@@ -1,6 +1,5 @@
 package dev.forkline.sim.script;
 
-
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;

@@ -1,6 +1,5 @@
 package dev.forkline.sim.script;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unless the step is skipped when this gives {@link #RARE}
  */
-public record ScriptStep(int index, @Nullable Expr unless, Action action, boolean continuesOnError) {
+public record ScriptStep(
+    int index, @Nullable Expr unless, Action action, boolean continuesOnError) {
   /** The value that skips a step, and that keeps a poll going. */
   public static final String RARE = "b";
 

@@ -1,6 +1,5 @@
 package dev.forkline.sim.world;
 
-
 import java.util.List;
 import java.util.SplittableRandom;
 

@@ -1,6 +1,5 @@
 package dev.forkline.sim.world;
 
-
 import java.util.EnumSet;
 import java.util.Set;
 
@@ -36,7 +35,12 @@ public enum Fault {
   /** Whatever a seed draws from these, no write may ever be in doubt. */
   static final Set<Fault> OF_COORDINATORS =
       EnumSet.of(
-          COORDINATOR_CRASH, COORDINATOR_PAUSE, SHARD_MOVE, LOG_STALL, UNKNOWN_PROPOSAL, CLOCK_SKEW);
+          COORDINATOR_CRASH,
+          COORDINATOR_PAUSE,
+          SHARD_MOVE,
+          LOG_STALL,
+          UNKNOWN_PROPOSAL,
+          CLOCK_SKEW);
 
   /** The highest odds that it strikes at one opportunity. */
   final double highestRate;

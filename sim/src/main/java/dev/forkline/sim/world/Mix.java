@@ -1,6 +1,5 @@
 package dev.forkline.sim.world;
 
-
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.stream.Collectors;

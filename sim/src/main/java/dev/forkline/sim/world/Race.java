@@ -1,7 +1,5 @@
 package dev.forkline.sim.world;
 
-
-
 /** Orders of events that have broken systems like this one. A campaign must reach them all. */
 public enum Race {
   COMPLETED_WITH_CALLS_OPEN("a workflow completes while one of its calls is open"),

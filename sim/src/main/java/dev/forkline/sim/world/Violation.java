@@ -1,7 +1,5 @@
 package dev.forkline.sim.world;
 
-
-
 /** A broken promise. It ends its seed. */
 public final class Violation extends RuntimeException {
   private static final long serialVersionUID = 1;

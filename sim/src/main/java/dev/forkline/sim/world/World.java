@@ -1,6 +1,5 @@
 package dev.forkline.sim.world;
 
-
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.PriorityQueue;
