@@ -22,12 +22,18 @@ final class RealPath {
 
   private final Outlook outlook;
   private final @Nullable Demand[] demands;
+  private final boolean[] isBarrier;
   private Scope scope;
   private int end;
 
   RealPath(Outlook outlook) {
     this.outlook = outlook;
     demands = new @Nullable Demand[outlook.runbook().steps().size()];
+    isBarrier = new boolean[demands.length];
+    outlook
+        .runbook()
+        .steps()
+        .forEach(step -> isBarrier[step.index()] = Barriers.isOne(outlook, step));
     scope = outlook.scope();
   }
 
@@ -42,7 +48,7 @@ final class RealPath {
       if (index > turn && scope.view(index) == null) {
         follow(step, barriers, wants);
       }
-      if (!(demands[index] instanceof Demand.Skip) && Barriers.isOne(outlook, step)) {
+      if (isBarrier[index] && !isSkipped(index)) {
         barriers.add(step);
       }
     }
@@ -104,8 +110,13 @@ final class RealPath {
     return true;
   }
 
-  /** Takes in a step that has just been confirmed. */
-  void confirm(Step step) {
+  /** Whether real results say that a step ahead of the turn is skipped. */
+  boolean isSkipped(int step) {
+    return demands[step] instanceof Demand.Skip;
+  }
+
+  /** Takes in a step that has just been confirmed; false if that voids an early result. */
+  boolean confirm(Step step) {
     JsonNode confirmed = requireNonNull(outlook.scope().view(step.index()));
     JsonNode early = scope.view(step.index());
     demands[step.index()] = null;
@@ -115,7 +126,9 @@ final class RealPath {
       // The early result had grown too old, and the tool has since changed its answer.
       scope = outlook.scope();
       Arrays.fill(demands, null);
+      return false;
     }
+    return true;
   }
 
   /** The confirmed steps' views, and those of later steps that rest on no guess. */

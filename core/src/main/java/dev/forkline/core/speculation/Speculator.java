@@ -1,18 +1,27 @@
 package dev.forkline.core.speculation;
 
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.predictor.Tables;
+import dev.forkline.core.predictor.Predictor;
+import dev.forkline.core.predictor.TablePredictor;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's planner. Every method may be called from any thread. */
 public final class Speculator implements Planner {
   private final Catalog catalog;
-  private final Tables tables = new Tables();
+  private final Learning learning;
+  private final Tactics tactics;
 
   /** Plans with the built-in predictor. */
   public Speculator(Catalog catalog) {
+    this(catalog, new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES), Tactics.ALL);
+  }
+
+  public Speculator(Catalog catalog, Predictor predictor, Tactics tactics) {
     this.catalog = catalog;
+    this.learning = new Learning(predictor);
+    this.tactics = tactics;
   }
 
   @Override
@@ -20,7 +29,7 @@ public final class Speculator implements Planner {
     return switch (outlook.submission().mode()) {
       case SERIAL -> SerialLookahead.INSTANCE;
       case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
-      case SPECULATIVE -> new GuessingLookahead(outlook, tables, catalog);
+      case SPECULATIVE -> new GuessingLookahead(outlook, learning, catalog, tactics);
     };
   }
 
@@ -29,15 +38,17 @@ public final class Speculator implements Planner {
    * null if there is nothing. Call it about four times a second. A message may be lost.
    */
   public byte @Nullable [] gossip() {
-    return null;
+    return learning.gossip();
   }
 
   /** Learns from another coordinator's {@link #gossip}. */
-  public void absorb(byte[] gossip, long now) {}
+  public void absorb(byte[] gossip, long now) {
+    learning.absorb(gossip);
+  }
 
   /** All that has been learned, for a later {@link #load} here or on a new node. */
   public byte[] save() {
-    return new byte[0];
+    return learning.save();
   }
 
   /**
@@ -45,10 +56,16 @@ public final class Speculator implements Planner {
    *
    * @throws RuntimeException if the bytes are damaged; the planner can still be used
    */
-  public void load(byte[] saved) {}
+  public void load(byte[] saved) {
+    learning.load(saved);
+  }
 
   /** How well each step of a namespace's runbooks has been guessed lately. */
   public List<StepStatistics> statistics(String namespace) {
-    return List.of();
+    return learning.records().stream()
+        .filter(record -> record.namespace.equals(namespace))
+        .sorted(Comparator.comparing(record -> record.runbook))
+        .flatMap(record -> record.statistics().stream())
+        .toList();
   }
 }

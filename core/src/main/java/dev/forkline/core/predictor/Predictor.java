@@ -1,0 +1,21 @@
+package dev.forkline.core.predictor;
+
+import java.util.List;
+
+/**
+ * Guesses parts of a step's output. A wrong guess costs a call and never a right answer, so any
+ * implementation is safe, as long as it is thread-safe, quick, and keeps namespaces apart.
+ */
+public interface Predictor {
+  /** The likely answers, likeliest first. Their odds add up to 1 at most. */
+  Forecast guess(Question question);
+
+  /** Learns from a real result, and says whether the first guess would have been right. */
+  boolean learn(Question question, Answer answer);
+
+  /** All that it has learned, in pieces that {@link #load} takes one by one. */
+  List<byte[]> save();
+
+  /** Takes in one piece of what {@link #save} gave, on this node or on another. */
+  void load(byte[] piece);
+}

@@ -1,0 +1,12 @@
+package dev.forkline.core.predictor;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks what a step will return.
+ *
+ * @param arguments null if they are not known yet, which asks for the answers that any would get
+ * @param context the workflow's inputs, and the earlier outputs that are known for real
+ */
+public record Question(Topic topic, @Nullable List<Clue> arguments, List<Clue> context) {}

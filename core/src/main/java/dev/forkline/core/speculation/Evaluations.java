@@ -1,0 +1,107 @@
+package dev.forkline.core.speculation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers what one step's expressions gave in one workflow, so that each runs once a value. */
+final class Evaluations {
+  private final Step step;
+  private final List<Value> values = new ArrayList<>(0);
+  private final Map<Facet, Value> real = new HashMap<>(2);
+  private final Map<List<Value>, Optional<Boolean>> skips = new HashMap<>(2);
+  private final Map<List<Value>, Optional<Prospect>> calls = new HashMap<>(4);
+  private final List<Prospect> prospects = new ArrayList<>(2);
+
+  /** The step as it would be called on a path that no fork has foreseen. */
+  final Prospect unforeseen;
+
+  /** The step as it is when skipped. */
+  final Prospect skipped;
+
+  Evaluations(Step step) {
+    this.step = step;
+    unforeseen = new Prospect(step, null);
+    skipped = Prospect.skipped(step);
+  }
+
+  /** The value that one of this step's views has for a facet. */
+  Value value(Facet facet, JsonNode view, Scope scope) {
+    JsonNode meaning = facet.meaning(scope, view);
+    for (Value value : values) {
+      if (value.facet.equals(facet)
+          && value.view.isNull() == view.isNull()
+          && value.meaning.equals(meaning)) {
+        return value;
+      }
+    }
+    values.add(new Value(facet, meaning, view));
+    return values.getLast();
+  }
+
+  /** The value of this step's sure view, which {@code scope} holds. */
+  Value realValue(Facet facet, Scope scope) {
+    return real.computeIfAbsent(
+        facet, _ -> value(facet, requireNonNull(scope.view(facet.step)), scope));
+  }
+
+  /** Whether these values make its condition false; null if they make it fail. */
+  @Nullable Boolean skipped(List<Value> read, Scope scope) {
+    return skips
+        .computeIfAbsent(read, _ -> Optional.ofNullable(step.skipped(assume(read, scope))))
+        .orElse(null);
+  }
+
+  /** The calls that these values lead to; null if none. Paths that rejoin get the same object. */
+  @Nullable Prospect prospect(List<Value> read, Scope scope) {
+    return calls
+        .computeIfAbsent(
+            read,
+            _ ->
+                step.evaluate(assume(read, scope)) instanceof Demand.Calls demand
+                    ? Optional.of(prospect(demand))
+                    : Optional.empty())
+        .orElse(null);
+  }
+
+  private Prospect prospect(Demand.Calls demand) {
+    for (Prospect prospect : prospects) {
+      if (demand.equals(prospect.demand)) {
+        return prospect;
+      }
+    }
+    prospects.add(new Prospect(step, demand));
+    return prospects.getLast();
+  }
+
+  /** Drops the forks of a step that is confirmed, and returns how many calls they wasted. */
+  int retire(Outlook outlook, List<Outlook.Call> used) {
+    int wasted = 0;
+    for (Prospect prospect : prospects) {
+      for (Outlook.Call call : prospect.calls(outlook)) {
+        wasted += (used.contains(call) ? 0 : 1) + (prospect.hedged ? 1 : 0);
+      }
+    }
+    prospects.clear();
+    calls.clear();
+    skips.clear();
+    return wasted;
+  }
+
+  private static Scope assume(List<Value> values, Scope real) {
+    Scope scope = real;
+    for (Value value : values) {
+      scope = scope.with(value.facet.step, value.view);
+    }
+    return scope;
+  }
+}

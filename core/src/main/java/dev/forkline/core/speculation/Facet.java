@@ -1,0 +1,105 @@
+package dev.forkline.core.speculation;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.predictor.Topic;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.Use;
+import dev.forkline.runbook.json.Usage;
+import java.util.List;
+
+/**
+ * What one later step asks of one output: the unit that is guessed. Each facet is guessed by
+ * itself, so a field that one step needs and nobody can guess spoils nothing for the others.
+ */
+final class Facet {
+  /** Its place among its runbook's facets. */
+  final int id;
+
+  final int step;
+  final Topic topic;
+
+  /** Its name as a clue to later outputs. */
+  final String name;
+
+  private final List<Use> uses;
+  private final Usage usage;
+
+  Facet(int id, String namespace, String runbook, Step step, List<Use> uses) {
+    this.id = id;
+    this.step = step.index();
+    this.uses = uses;
+    topic = new Topic(namespace, runbook, step.id(), textOf(uses));
+    name = "steps." + step.id() + "#" + Integer.toHexString(topic.uses().hashCode());
+    usage = uses.stream().map(Use::usage).reduce(Usage::and).orElseThrow();
+  }
+
+  static String textOf(List<Use> uses) {
+    return uses.stream().map(Use::text).collect(joining("; "));
+  }
+
+  /** What an output leads to: the answer of its one use, or a list with that of each. */
+  JsonNode meaning(Scope scope, JsonNode view) {
+    Scope assumed = scope.with(step, view);
+    if (uses.size() == 1) {
+      return answer(uses.getFirst(), assumed);
+    }
+    var answers = JsonNodeFactory.instance.arrayNode(uses.size());
+    uses.forEach(use -> answers.add(answer(use, assumed)));
+    return answers;
+  }
+
+  private static JsonNode answer(Use use, Scope scope) {
+    JsonNode answer = use.answer(scope);
+    return answer.isMissingNode() ? NullNode.getInstance() : answer;
+  }
+
+  /** How a meaning of this facet stands to one of another facet of the same step. */
+  Value.Relation compare(JsonNode meaning, Facet other, JsonNode otherMeaning) {
+    var relation = Value.Relation.UNRELATED;
+    for (int i = 0; i < uses.size(); i++) {
+      for (int j = 0; j < other.uses.size(); j++) {
+        if (uses.get(i).text().equals(other.uses.get(j).text())) {
+          if (!part(meaning, i).equals(other.part(otherMeaning, j))) {
+            return Value.Relation.CONTRARY;
+          }
+          relation = Value.Relation.AGREEING;
+        }
+      }
+    }
+    return relation;
+  }
+
+  private JsonNode part(JsonNode meaning, int use) {
+    return uses.size() == 1 ? meaning : meaning.get(use);
+  }
+
+  /** The parts of a view that this facet reads. */
+  JsonNode cut(JsonNode view) {
+    return usage.read(Json.of(view).bytes());
+  }
+
+  /** Whether it stays clear of all that the tool marks as never to be guessed. */
+  boolean mayBeGuessed(Tool tool) {
+    for (JsonPointer marked : tool.neverGuessOutputs()) {
+      for (JsonPointer read : usage.leaves()) {
+        // The output of a for_each step is a list of replies.
+        if (overlap(marked, read) || (read.mayMatchElement() && overlap(marked, read.tail()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean overlap(JsonPointer one, JsonPointer other) {
+    return (one + "/").startsWith(other + "/") || (other + "/").startsWith(one + "/");
+  }
+}

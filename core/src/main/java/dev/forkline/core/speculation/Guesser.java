@@ -1,0 +1,174 @@
+package dev.forkline.core.speculation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.predictor.Answer;
+import dev.forkline.core.predictor.Clue;
+import dev.forkline.core.predictor.Forecast;
+import dev.forkline.core.predictor.Question;
+import dev.forkline.core.speculation.Prospect.Chance;
+import dev.forkline.core.speculation.Prospect.Chances;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow's dealings with the predictor: it asks for guesses, and teaches real results. */
+final class Guesser {
+  private static final int MAX_OUTPUT_CLUES = 6;
+
+  private final Outlook outlook;
+  private final RealPath real;
+  private final Wiring wiring;
+  private final Learning learning;
+  private final TrackRecord record;
+  private final List<Clue> inputs;
+  private final @Nullable Evaluations[] evaluations;
+  private final boolean[] taught;
+
+  /** By facet, and NaN until first needed. */
+  private final double[] usualOdds;
+
+  private final double[] follows;
+  private int lessons;
+
+  Guesser(Outlook outlook, RealPath real, Wiring wiring, Learning learning, TrackRecord record) {
+    this.outlook = outlook;
+    this.real = real;
+    this.wiring = wiring;
+    this.learning = learning;
+    this.record = record;
+    inputs = Clue.fieldsOf("input", outlook.scope().input());
+    evaluations = new @Nullable Evaluations[outlook.runbook().steps().size()];
+    usualOdds = new double[wiring.facetCount()];
+    Arrays.fill(usualOdds, Double.NaN);
+    follows = usualOdds.clone();
+    taught = new boolean[evaluations.length];
+  }
+
+  Evaluations evaluations(int step) {
+    if (evaluations[step] == null) {
+      evaluations[step] = new Evaluations(outlook.runbook().steps().get(step));
+    }
+    return requireNonNull(evaluations[step]);
+  }
+
+  /** What a facet may turn out to be, if its step is called like this: real, or else guessed. */
+  List<Chance> chances(Prospect prospect, Facet facet) {
+    Chances known = prospect.chances.get(facet);
+    if (known == null || known.goodFor() < lessons) {
+      JsonNode view = prospect.view();
+      known = view == null ? guess(prospect, facet) : settle(view, facet);
+      prospect.chances.put(facet, known);
+    }
+    return known.list();
+  }
+
+  double firstOdds(Prospect prospect, Facet facet) {
+    List<Chance> chances = chances(prospect, facet);
+    return chances.isEmpty() ? 0 : chances.getFirst().odds();
+  }
+
+  private Chances settle(JsonNode view, Facet facet) {
+    Value value = evaluations(facet.step).value(facet, view, real.scope());
+    return new Chances(List.of(new Chance(value, 1)), Integer.MAX_VALUE);
+  }
+
+  private Chances guess(Prospect prospect, Facet facet) {
+    Forecast forecast =
+        mayBeGuessed(facet)
+            ? learning.guess(question(facet, arguments(prospect.demand)))
+            : Forecast.NONE;
+    var chances = new ArrayList<Chance>(forecast.guesses().size());
+    for (Forecast.Guess guess : forecast.guesses()) {
+      Value value = evaluations(facet.step).value(facet, guess.example(), real.scope());
+      chances.add(new Chance(value, Math.clamp(guess.odds(), 0, 0.99)));
+    }
+    return new Chances(chances, forecast.provisional() ? lessons : Integer.MAX_VALUE);
+  }
+
+  /** Teaches a step's sure output, once. {@code args} is null if the step's are not followed. */
+  void teach(Step step, @Nullable Json args) {
+    int index = step.index();
+    if (taught[index]) {
+      return;
+    }
+    taught[index] = true;
+    lessons++;
+    JsonNode view = requireNonNull(real.scope().view(index));
+    for (Facet facet : wiring.of(index).offers) {
+      if (mayBeGuessed(facet)) {
+        JsonNode meaning = evaluations(index).realValue(facet, real.scope()).meaning;
+        var answer = new Answer(meaning, facet.cut(view));
+        learning.teach(record, new Lesson.Answered(question(facet, arguments(args)), answer));
+      }
+    }
+  }
+
+  /** How often the first guess at a facet has been right lately. */
+  double usualOdds(Facet facet) {
+    if (Double.isNaN(usualOdds[facet.id])) {
+      usualOdds[facet.id] = record.accuracy(facet);
+    }
+    return usualOdds[facet.id];
+  }
+
+  /** The odds that other arguments would change the first guess at a facet. */
+  double followsArguments(Facet facet) {
+    if (Double.isNaN(follows[facet.id])) {
+      double odds = firstOdds(evaluations(facet.step).unforeseen, facet);
+      follows[facet.id] = Math.max(0, 1 - odds / Math.max(usualOdds(facet), 0.01));
+    }
+    return follows[facet.id];
+  }
+
+  boolean hasTaught(int step) {
+    return taught[step];
+  }
+
+  /** The arguments as a step's record shows them: an object, or a list for a for_each step. */
+  static Json argsOf(Demand.Calls calls) {
+    return calls.forEach()
+        ? Json.array(calls.items().stream().map(Invocation::args).toList())
+        : calls.items().getFirst().args();
+  }
+
+  private static @Nullable List<Clue> arguments(Demand.@Nullable Calls calls) {
+    return calls == null ? null : arguments(argsOf(calls));
+  }
+
+  private static @Nullable List<Clue> arguments(@Nullable Json args) {
+    return args == null ? null : Clue.fieldsOf("args", args.tree());
+  }
+
+  private Question question(Facet facet, @Nullable List<Clue> arguments) {
+    var context = new ArrayList<>(inputs);
+    int first = Math.max(0, facet.step - Wiring.REACH);
+    int room = MAX_OUTPUT_CLUES;
+    for (int step = facet.step - 1; step >= first && room > 0; step--) {
+      List<Facet> offers = real.scope().view(step) == null ? List.of() : wiring.of(step).offers;
+      for (Facet earlier : offers) {
+        if (room-- > 0 && mayBeGuessed(earlier)) {
+          JsonNode meaning = evaluations(step).realValue(earlier, real.scope()).meaning;
+          context.add(Clue.of(earlier.name, meaning));
+        }
+      }
+    }
+    return new Question(facet.topic, arguments, context);
+  }
+
+  private boolean mayBeGuessed(Facet facet) {
+    Step step = outlook.runbook().steps().get(facet.step);
+    return step.tool() == null || facet.mayBeGuessed(outlook.tool(step));
+  }
+
+  /** Forgets what was worked out, because a result that it took for real has been replaced. */
+  void reset() {
+    Arrays.fill(evaluations, null);
+  }
+}

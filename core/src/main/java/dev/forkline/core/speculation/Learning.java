@@ -1,0 +1,151 @@
+package dev.forkline.core.speculation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.predictor.Answer;
+import dev.forkline.core.predictor.Forecast;
+import dev.forkline.core.predictor.Predictor;
+import dev.forkline.core.predictor.Question;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node knows of past workflows. Coordinators pass on their lessons, not their tables, so
+ * each learns as fast as one that saw all the traffic, whichever predictor it has.
+ */
+final class Learning {
+  private static final int MAX_RUNBOOKS = 2_048;
+
+  /** Limits what all the others must absorb. A busy runbook is learned well from a sample. */
+  private static final int MAX_NEWS_PER_RUNBOOK = 256;
+
+  private static final int MAX_NEWS = 2_048;
+
+  private static final int MAX_TIMES_TOLD = 50;
+
+  /** Nobody could guess more than this, and the predictor would drop it. */
+  private static final int MAX_ANSWER_SIZE = 4_096;
+
+  private record Name(String namespace, String runbook) {}
+
+  private record News(List<Lesson> lessons) {}
+
+  private record Saved(List<TrackRecord.Saved> records, List<byte[]> predictor) {}
+
+  private final Predictor predictor;
+  private final LinkedHashMap<Name, TrackRecord> records = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
+  private int newsCount;
+
+  Learning(Predictor predictor) {
+    this.predictor = predictor;
+  }
+
+  TrackRecord record(String namespace, String runbook) {
+    synchronized (records) {
+      if (records.size() > MAX_RUNBOOKS) {
+        records.pollFirstEntry();
+      }
+      return records.computeIfAbsent(
+          new Name(namespace, runbook),
+          _ -> new TrackRecord(namespace, runbook, ledger(namespace)));
+    }
+  }
+
+  private Ledger ledger(String namespace) {
+    return records.values().stream()
+        .filter(record -> record.namespace.equals(namespace))
+        .map(record -> record.ledger)
+        .findFirst()
+        .orElseGet(Ledger::new);
+  }
+
+  Forecast guess(Question question) {
+    return predictor.guess(question);
+  }
+
+  /** Learns from a result that this node has seen, and keeps it for the others. */
+  void teach(TrackRecord record, Lesson lesson) {
+    if (lesson instanceof Lesson.Answered(_, Answer answer)
+        && roomAfter(answer.example(), MAX_ANSWER_SIZE) < 0) {
+      return;
+    }
+    learn(record, lesson);
+    // A node that sees a step often enough soon knows its time without help.
+    if (lesson instanceof Lesson.Timed timed
+        && record.timing(timed.step()).latency().calls() > MAX_TIMES_TOLD) {
+      return;
+    }
+    synchronized (news) {
+      if (newsCount < MAX_NEWS) {
+        List<Lesson> own = news.computeIfAbsent(record, _ -> new ArrayList<>());
+        if (own.size() < MAX_NEWS_PER_RUNBOOK) {
+          own.add(lesson);
+          newsCount++;
+        }
+      }
+    }
+  }
+
+  /** Measures a tree roughly, and stops as soon as there is no room left. */
+  private static int roomAfter(JsonNode tree, int room) {
+    int left = room - 8 - (tree.isTextual() ? tree.textValue().length() : 0);
+    for (var names = tree.fieldNames(); left >= 0 && names.hasNext(); ) {
+      left -= names.next().length();
+    }
+    for (var children = tree.elements(); left >= 0 && children.hasNext(); ) {
+      left = roomAfter(children.next(), left);
+    }
+    return left;
+  }
+
+  private void learn(TrackRecord record, Lesson lesson) {
+    switch (lesson) {
+      case Lesson.Answered(var question, var answer) ->
+          record.guessed(question.topic(), predictor.learn(question, answer));
+      case Lesson.Timed timed -> record.timed(timed.step(), timed.millis());
+    }
+  }
+
+  byte @Nullable [] gossip() {
+    var lessons = new ArrayList<Lesson>();
+    synchronized (news) {
+      news.values().forEach(lessons::addAll);
+      news.clear();
+      newsCount = 0;
+    }
+    return lessons.isEmpty() ? null : Codec.encode(new News(lessons));
+  }
+
+  void absorb(byte[] gossip) {
+    for (Lesson lesson : Codec.decode(gossip, News.class).lessons()) {
+      TrackRecord record =
+          switch (lesson) {
+            case Lesson.Answered(var question, _) ->
+                record(question.topic().namespace(), question.topic().runbook());
+            case Lesson.Timed timed -> record(timed.namespace(), timed.runbook());
+          };
+      learn(record, lesson);
+    }
+  }
+
+  byte[] save() {
+    return Codec.encode(
+        new Saved(records().stream().map(TrackRecord::save).toList(), predictor.save()));
+  }
+
+  void load(byte[] bytes) {
+    Saved saved = Codec.decode(bytes, Saved.class);
+    saved.records().forEach(each -> record(each.namespace(), each.runbook()).load(each));
+    saved.predictor().forEach(predictor::load);
+  }
+
+  List<TrackRecord> records() {
+    synchronized (records) {
+      return List.copyOf(records.values());
+    }
+  }
+}

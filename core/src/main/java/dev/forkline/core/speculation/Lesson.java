@@ -1,0 +1,13 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.core.predictor.Answer;
+import dev.forkline.core.predictor.Question;
+
+/** Something real that one coordinator has seen, and tells the others. Never a guess. */
+sealed interface Lesson {
+  /** A step gave this answer. */
+  record Answered(Question question, Answer answer) implements Lesson {}
+
+  /** A step's tool took this long. */
+  record Timed(String namespace, String runbook, String step, long millis) implements Lesson {}
+}

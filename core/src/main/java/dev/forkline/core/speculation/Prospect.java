@@ -1,0 +1,93 @@
+package dev.forkline.core.speculation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Scope;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One set of arguments that a step may be called with, and what is known of the output. */
+final class Prospect {
+  /** A value, with its odds if the step is called like this. */
+  record Chance(Value value, double odds) {}
+
+  /** A facet's values. They are asked for again once more than {@code goodFor} steps are sure. */
+  record Chances(List<Chance> list, int goodFor) {}
+
+  final Step step;
+
+  /** Null stands for any arguments that no fork has foreseen. */
+  final Demand.@Nullable Calls demand;
+
+  final Map<Facet, Chances> chances = new HashMap<>(2);
+  boolean hedged;
+  private @Nullable JsonNode view;
+
+  /** Most prospects never get a call, and are not looked up again. */
+  private boolean mayBeCalled = true;
+
+  Prospect(Step step, Demand.@Nullable Calls demand) {
+    this.step = step;
+    this.demand = demand;
+  }
+
+  static Prospect skipped(Step step) {
+    var prospect = new Prospect(step, null);
+    prospect.view = NullNode.getInstance();
+    return prospect;
+  }
+
+  /** The real output, once the calls have ended. */
+  @Nullable JsonNode view() {
+    return view;
+  }
+
+  /** A real result replaces the guesses at once, though its own arguments may yet be refuted. */
+  void lookForResult(Outlook outlook, Scope scope) {
+    if (view != null || demand == null || !mayBeCalled) {
+      return;
+    }
+    Result result = Result.of(outlook, step, demand, scope);
+    mayBeCalled = result.asked();
+    JsonNode failure = step.continuesOnError() ? NullNode.getInstance() : MissingNode.getInstance();
+    view = result.failed() ? failure : result.view();
+    if (view != null) {
+      chances.clear();
+    }
+  }
+
+  void expectCalls() {
+    mayBeCalled = true;
+  }
+
+  List<Invocation> items() {
+    return demand == null ? List.of() : demand.items();
+  }
+
+  List<Version> versions(Outlook outlook) {
+    return items().stream().map(item -> outlook.version(step, item.args())).toList();
+  }
+
+  /** Those of its calls that are open or have a result. */
+  List<Outlook.Call> calls(Outlook outlook) {
+    if (!mayBeCalled) {
+      return List.of();
+    }
+    var calls = new ArrayList<Outlook.Call>(1);
+    for (Invocation item : items()) {
+      Outlook.Call call = outlook.call(outlook.version(step, item.args()));
+      if (call != null && (call.open() > 0 || call.output() != null)) {
+        calls.add(call);
+      }
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.forkline.core.speculation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/**
+ * One meaning that a facet may have in one workflow, with a view that stands for it. {@link
+ * Evaluations} makes one object for each, so values are compared by identity.
+ */
+final class Value {
+  /** What one value says about another of the same step. */
+  enum Relation {
+    AGREEING,
+    CONTRARY,
+    UNRELATED
+  }
+
+  final Facet facet;
+  final JsonNode meaning;
+  final JsonNode view;
+
+  Value(Facet facet, JsonNode meaning, JsonNode view) {
+    this.facet = facet;
+    this.meaning = meaning;
+    this.view = view;
+  }
+
+  Relation relationTo(Value other) {
+    if (facet.step != other.facet.step) {
+      return Relation.UNRELATED;
+    }
+    if (facet.equals(other.facet)) {
+      return equals(other) ? Relation.AGREEING : Relation.CONTRARY;
+    }
+    if (view.isNull() || other.view.isNull()) {
+      return view.isNull() && other.view.isNull() ? Relation.AGREEING : Relation.CONTRARY;
+    }
+    return facet.compare(meaning, other.facet, other.meaning);
+  }
+}
