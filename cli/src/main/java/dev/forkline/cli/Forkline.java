@@ -34,6 +34,7 @@ import dev.forkline.cli.workflow.RunCommand;
 import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.runbook.Durations;
+import dev.forkline.sim.lab.LabCommand;
 import dev.forkline.sim.SimCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -102,6 +103,7 @@ public final class Forkline {
           RecoverCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
+          LabCommand.class,
           BenchCommand.class,
           SimCommand.class);
 

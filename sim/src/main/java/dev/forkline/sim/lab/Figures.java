@@ -1,0 +1,28 @@
+package dev.forkline.sim.lab;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Some workflows, set against their serial runs.
+ *
+ * @param p50 how many times shorter the median wait is
+ * @param ceiling the same with every guess right
+ * @param calls how many times as many calls the tools got
+ */
+public record Figures(int workflows, double p50, double p99, double ceiling, double calls) {
+  public static Figures of(List<Sample> samples) {
+    double serial = quantile(samples, Sample::serial, 0.5);
+    return new Figures(
+        samples.size(),
+        serial / quantile(samples, Sample::waited, 0.5),
+        quantile(samples, Sample::serial, 0.99) / quantile(samples, Sample::waited, 0.99),
+        serial / quantile(samples, Sample::ceiling, 0.5),
+        samples.stream().mapToDouble(Sample::calls).sum()
+            / samples.stream().mapToDouble(Sample::serialCalls).sum());
+  }
+
+  private static double quantile(List<Sample> samples, ToDoubleFunction<Sample> of, double share) {
+    return samples.stream().mapToDouble(of).sorted().toArray()[(int) (samples.size() * share)];
+  }
+}

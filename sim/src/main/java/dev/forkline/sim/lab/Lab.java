@@ -1,0 +1,135 @@
+package dev.forkline.sim.lab;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.bench.oracle.Oracle;
+import dev.forkline.bench.oracle.SerialRun;
+import dev.forkline.bench.workload.Arrival;
+import dev.forkline.bench.workload.Arrivals;
+import dev.forkline.bench.workload.World;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/** One run of a workload, from an empty predictor. The same setup gives the same samples. */
+public final class Lab {
+  private static final long GOSSIP_EVERY_MILLIS = 250;
+
+  private final Setup setup;
+  private final Agenda agenda = new Agenda();
+  private final Oracle oracle;
+  private final LabTools tools;
+  private final List<LabNode> nodes = new ArrayList<>();
+  private final Iterator<Arrival> arrivals;
+  private final Map<String, Arrival> live = new HashMap<>();
+  private final List<Sample> samples = new ArrayList<>();
+  private int awaited;
+
+  private Lab(Setup setup) {
+    this.setup = setup;
+    var world = new World(setup.workload(), setup.seed());
+    oracle = new Oracle(world);
+    tools = new LabTools(world, agenda);
+    var catalog = new LabCatalog(setup);
+    for (int shard = 0; shard < setup.coordinators(); shard++) {
+      nodes.add(new LabNode(shard, setup, catalog, agenda, tools, this::onEffect));
+    }
+    arrivals = new Arrivals(setup.workload(), setup.seed(), "w").schedule(setup.rate()).iterator();
+  }
+
+  /** Returns a sample for each workflow that arrived after the warm-up. */
+  public static List<Sample> run(Setup setup) {
+    var lab = new Lab(setup);
+    lab.scheduleArrival();
+    if (setup.gossip() && setup.coordinators() > 1) {
+      lab.gossip();
+    }
+    while (lab.awaited > 0) {
+      if (!lab.agenda.step()) {
+        throw new IllegalStateException(lab.awaited + " workflows never ended");
+      }
+    }
+    return lab.samples;
+  }
+
+  private void scheduleArrival() {
+    if (arrivals.hasNext()) {
+      Arrival arrival = arrivals.next();
+      awaited++;
+      agenda.after(millis(arrival) - agenda.now(), () -> submit(arrival));
+    }
+  }
+
+  private static long millis(Arrival arrival) {
+    return Agenda.START + Math.round(arrival.seconds() * 1_000);
+  }
+
+  private void submit(Arrival arrival) {
+    // Each trial of a learning workload starts from nothing, in a namespace of its own.
+    String namespace = setup.workload().learning() == null ? "default" : arrival.service();
+    var key = new WorkflowKey(namespace, arrival.id());
+    var input = LabCatalog.json(arrival.input());
+    var request =
+        new Request.Submit(key, arrival.runbook().name(), input, setup.mode(), false, "lab", null);
+    live.put(arrival.id(), arrival);
+    nodes.get(key.shard(nodes.size())).post(new Event.Asked(arrival.index(), request));
+    scheduleArrival();
+  }
+
+  private void gossip() {
+    for (LabNode from : nodes) {
+      byte[] news = from.planner.gossip();
+      for (LabNode to : nodes) {
+        if (news != null && !to.equals(from)) {
+          to.planner.absorb(news, agenda.now());
+        }
+      }
+    }
+    if (awaited > 0) {
+      agenda.after(GOSSIP_EVERY_MILLIS, this::gossip);
+    }
+  }
+
+  private void onEffect(Effect effect) {
+    if (effect instanceof Effect.Tell(int shard, var message)) {
+      nodes.get(shard).post(new Event.Told(message));
+    } else if (effect instanceof Effect.Observe(var workflow, Effect.Observation.Entered(var phase))
+        && phase instanceof Phase.Ended ended) {
+      finish(requireNonNull(live.remove(workflow.key().id())), ended);
+    }
+  }
+
+  private void finish(Arrival arrival, Phase.Ended ended) {
+    awaited--;
+    int calls = tools.takeCalls(arrival.id());
+    if (ended.status() != Status.COMPLETED) {
+      throw new IllegalStateException(arrival.id() + " did not complete: " + ended.error());
+    }
+    if (arrival.seconds() < setup.workload().warmup()) {
+      return;
+    }
+    SerialRun serial = oracle.run(arrival);
+    // A shared page's reply is another workflow's, which the oracle alone cannot know.
+    if (setup.workload().bursts() == null
+        && !LabCatalog.json(serial.output()).sameValue(requireNonNull(ended.output()))) {
+      throw new IllegalStateException(arrival.id() + " differs from its serial run");
+    }
+    double waited = (agenda.now() - millis(arrival)) / 1e3;
+    samples.add(
+        new Sample(
+            arrival.seconds(),
+            waited,
+            serial.seconds(),
+            serial.ceilingSeconds(),
+            calls,
+            serial.calls().size()));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.forkline.sim.lab;
+
+import dev.forkline.bench.workload.Attempt;
+import dev.forkline.bench.workload.Call;
+import dev.forkline.bench.workload.Documents;
+import dev.forkline.bench.workload.World;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The workload's tools. They have room for any number of calls, and count them by workflow. */
+final class LabTools {
+  /** What the tools have seen of one workflow. */
+  private static final class History {
+    final Map<Call, Integer> attempts = new HashMap<>();
+    final List<String> writes = new ArrayList<>();
+  }
+
+  private final World world;
+  private final Agenda agenda;
+  private final Map<String, History> histories = new HashMap<>();
+  private long requests;
+
+  LabTools(World world, Agenda agenda) {
+    this.world = world;
+    this.agenda = agenda;
+  }
+
+  /** Makes one attempt, and hands over its outcome when the tool has finished. */
+  void call(ToolCall request, Consumer<Outcome> onEnd) {
+    @SuppressWarnings("unchecked") // A JSON object's keys are strings.
+    Map<String, Object> args = Documents.read(request.args().bytes(), Map.class);
+    var call = new Call(request.workflow().id(), Tool.of(request.tool()).name(), args);
+    History history = histories.computeIfAbsent(call.workflow(), _ -> new History());
+    Attempt attempt = world.attempt(call, history.attempts.merge(call, 1, Integer::sum) - 1);
+    Outcome outcome = outcome(call, attempt.fate(), history);
+    agenda.after(Math.round(attempt.seconds() * 1_000), () -> onEnd.accept(outcome));
+  }
+
+  private Outcome outcome(Call call, Attempt.Fate fate, History history) {
+    boolean writes = world.workload().tool(call.tool()).writes();
+    // No operator is here to resolve a doubt, so a write's outcome is always known.
+    if (writes && fate == Attempt.Fate.FAILED) {
+      return new Outcome.NotApplied("503", 0, false);
+    }
+    if (!writes && fate != Attempt.Fate.ANSWERED) {
+      return new Outcome.Unknown("503", 0);
+    }
+    var reply = new LinkedHashMap<>(world.answer(call, history.writes));
+    reply.put("request_id", "r" + requests++);
+    if (writes) {
+      history.writes.add(call.tool());
+    }
+    return new Outcome.Succeeded(LabCatalog.json(reply), null);
+  }
+
+  /** Forgets a workflow that has ended, and returns how many calls it made. */
+  int takeCalls(String workflow) {
+    History history = histories.remove(workflow);
+    return history == null ? 0 : history.attempts.values().stream().mapToInt(n -> n).sum();
+  }
+}

@@ -1,0 +1,10 @@
+package dev.forkline.sim.lab;
+
+/**
+ * One workflow of a lab run. Times are seconds.
+ *
+ * @param serial its wait, one step at a time and with no overhead
+ * @param ceiling its wait with every guess right and no overhead
+ */
+public record Sample(
+    double arrival, double waited, double serial, double ceiling, int calls, int serialCalls) {}

@@ -1,0 +1,22 @@
+package dev.forkline.sim.lab;
+
+import dev.forkline.bench.workload.Workload;
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.speculation.Tactics;
+import dev.forkline.core.state.Mode;
+
+/**
+ * All that decides a lab run's figures.
+ *
+ * @param rate workflows a second
+ * @param gossip whether coordinators share what they learn
+ */
+public record Setup(
+    Workload workload,
+    long seed,
+    double rate,
+    Mode mode,
+    Guessing guessing,
+    Tactics tactics,
+    int coordinators,
+    boolean gossip) {}
