@@ -3,29 +3,36 @@ package dev.forkline.coordinator.shard;
 import dev.forkline.core.shard.Urgency;
 
 /**
- * When a leader cuts its next batch. A round of replication costs milliseconds of CPU whatever it
- * carries, so each node has a budget of rounds, which its leaders share equally. A calm shard has
- * rounds saved up and cuts at once; a busy one lingers, and its batches grow instead.
+ * When a leader cuts its next batch. A round of replication costs far more CPU than a fact does, so
+ * a busy node has a budget of rounds, which its leaders share: they linger, and batches grow.
+ *
+ * <p>A shard with few facts has nothing to gather, and lingers in proportion. So a lone client on a
+ * calm cluster never waits, however fast it asks.
  */
 final class Pace {
   static final long NEVER = Long.MAX_VALUE;
   static final long LAZY_MILLIS = 100;
 
-  private static final long NODE_ROUNDS_PER_SECOND = Long.getLong("forkline.rounds", 200);
-  private static final long LONGEST_LINGER_MILLIS = Long.getLong("forkline.linger", 40);
+  private static final double NODE_ROUNDS_PER_SECOND = 100;
+  private static final double LONGEST_LINGER_MILLIS = 80;
+  private static final double BUSY_FACTS_PER_SECOND = 200;
 
   /** Enough for one workflow's submission, writes and end to follow each other with no linger. */
   private static final long SAVED_ROUNDS = 8;
 
+  private double factsPerSecond;
+  private long cutAt;
+  private long urgentAt;
+
   /** When the shard will have earned all the rounds that it has used. */
-  private long paidAt = Long.MIN_VALUE / 2;
+  private long paidAt;
 
   private long lazySince = NEVER;
 
-  long dueAt(Urgency urgency, int leaders, long now) {
+  long dueAt(Urgency urgency, long now) {
     return switch (urgency) {
       case NONE -> NEVER;
-      case URGENT -> paidAt - (SAVED_ROUNDS - 1) * interval(leaders);
+      case URGENT -> urgentAt;
       case LAZY -> {
         lazySince = Math.min(lazySince, now);
         yield lazySince + LAZY_MILLIS;
@@ -33,12 +40,13 @@ final class Pace {
     };
   }
 
-  void cut(int leaders, long now) {
-    paidAt = Math.max(paidAt, now) + interval(leaders);
+  void cut(int facts, int leadersHere, long now) {
+    factsPerSecond = factsPerSecond * Math.exp((cutAt - now) / 1000.0) + facts;
+    double share = Math.min(1000.0 * leadersHere / NODE_ROUNDS_PER_SECOND, LONGEST_LINGER_MILLIS);
+    long interval = (long) (share * Math.min(1, factsPerSecond / BUSY_FACTS_PER_SECOND));
+    paidAt = Math.min(Math.max(paidAt, now) + interval, now + SAVED_ROUNDS * interval);
+    urgentAt = paidAt - (SAVED_ROUNDS - 1) * interval;
+    cutAt = now;
     lazySince = NEVER;
-  }
-
-  private static long interval(int leaders) {
-    return Math.min(1000L * leaders / NODE_ROUNDS_PER_SECOND, LONGEST_LINGER_MILLIS);
   }
 }

@@ -176,7 +176,7 @@ final class Term {
     }
     boolean roundWanted = !awaitingRound.isEmpty() && inFlight == null;
     Urgency urgency = roundWanted ? Urgency.URGENT : running.urgency();
-    long cutAt = pace.dueAt(urgency, leadersHere.getAsInt(), now);
+    long cutAt = pace.dueAt(urgency, now);
     if (cutAt <= now) {
       append(running.cut());
       cutAt = Pace.NEVER;
@@ -188,7 +188,7 @@ final class Term {
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
     List<CompletableFuture<ShardStore>> waiting = List.copyOf(awaitingRound);
     awaitingRound.clear();
-    pace.cut(leadersHere.getAsInt(), now);
+    pace.cut(batch.facts().size(), leadersHere.getAsInt(), now);
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);

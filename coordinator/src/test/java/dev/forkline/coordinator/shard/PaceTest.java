@@ -9,28 +9,39 @@ class PaceTest {
   private final Pace pace = new Pace();
 
   @Test
-  void aCalmShardCutsUrgentBatchesAtOnce() {
-    for (long now = 0; now < 5; now++) {
-      assertThat(pace.dueAt(Urgency.URGENT, 8, now)).isLessThanOrEqualTo(now);
-      pace.cut(8, now);
+  void aLoneReaderNeverWaits() {
+    for (long now = 0; now < 1_000; now++) {
+      assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
+      pace.cut(0, 8, now);
+    }
+  }
+
+  @Test
+  void oneWorkflowOnACalmShardNeverWaits() {
+    for (long now = 0; now < 6; now++) {
+      assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
+      pace.cut(5, 8, now);
     }
   }
 
   @Test
   void aBusyShardKeepsToItsShareOfRounds() {
     int rounds = 0;
-    for (long now = 0; now < 10_000; now++) {
-      if (pace.dueAt(Urgency.URGENT, 8, now) <= now) {
-        pace.cut(8, now);
-        rounds++;
+    int facts = 0;
+    for (long now = 0; now < 20_000; now++) {
+      facts++;
+      if (pace.dueAt(Urgency.URGENT, now) <= now) {
+        pace.cut(facts, 8, now);
+        facts = 0;
+        rounds += now >= 10_000 ? 1 : 0;
       }
     }
-    assertThat(rounds).isBetween(250, 260);
+    assertThat(rounds).isEqualTo(125);
   }
 
   @Test
   void laterLazyFactsDoNotPutTheBatchOff() {
-    assertThat(pace.dueAt(Urgency.LAZY, 8, 1_000)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
-    assertThat(pace.dueAt(Urgency.LAZY, 8, 1_090)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
+    assertThat(pace.dueAt(Urgency.LAZY, 1_000)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
+    assertThat(pace.dueAt(Urgency.LAZY, 1_090)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
   }
 }
