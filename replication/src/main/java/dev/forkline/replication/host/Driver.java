@@ -28,7 +28,7 @@ final class Driver {
   }
 
   void makeMachine() {
-    machine.get();
+    var _ = machine.get();
   }
 
   boolean leads(long term) {
