@@ -25,4 +25,50 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Run by bin/check-mutants. The core's own tests and the simulator both judge each mutant. -->
+    <profile>
+      <id>mutants</id>
+      <properties>
+        <mutants.classes>dev.forkline.core.shard.*,dev.forkline.core.worker.*</mutants.classes>
+        <mutants.threads>4</mutants.threads>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <version>1.30.2</version>
+            <dependencies>
+              <dependency>
+                <groupId>org.pitest</groupId>
+                <artifactId>pitest-junit5-plugin</artifactId>
+                <version>1.2.3</version>
+              </dependency>
+            </dependencies>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>mutationCoverage</goal>
+                </goals>
+              </execution>
+            </executions>
+            <configuration>
+              <crossModule>true</crossModule>
+              <additionalClasspathElements>${project.basedir}/../core/target/test-classes</additionalClasspathElements>
+              <targetClasses>${mutants.classes}</targetClasses>
+              <targetTests>dev.forkline.core.shard.*Test,dev.forkline.core.worker.*Test,dev.forkline.sim.SimulationTest</targetTests>
+              <excludedGroups>long</excludedGroups>
+              <threads>${mutants.threads}</threads>
+              <timeoutConstant>40000</timeoutConstant>
+              <jvmArgs>-Xmx1g,-XX:+UseSerialGC,-XX:ActiveProcessorCount=1</jvmArgs>
+              <outputFormats>HTML,XML</outputFormats>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
