@@ -28,7 +28,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import org.apache.ratis.util.FileUtils;
 
 /** One real group on loopback. Closing it fails the test if replicas ever disagreed. */
@@ -45,7 +44,7 @@ final class Cluster implements AutoCloseable {
   final History history = new History();
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
   volatile long snapshotEvery = 1_000_000;
-  volatile UnaryOperator<HostConfig> configure = UnaryOperator.identity();
+  volatile long electionMillis = ELECTION_MILLIS;
 
   private final Path root;
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
@@ -79,13 +78,9 @@ final class Cluster implements AutoCloseable {
               dir(node),
               "token of " + root,
               null,
-              new HostConfig.Tuning(ELECTION_MILLIS, snapshotEvery, snapshotEvery * 100));
+              new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
-          node,
-          new LocalHost(
-              configure.apply(config),
-              log -> ledgerFor(node, log),
-              net -> wires.around(node, net)));
+          node, new LocalHost(config, log -> ledgerFor(node, log), net -> wires.around(node, net)));
     }
   }
 

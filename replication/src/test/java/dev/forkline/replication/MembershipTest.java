@@ -5,6 +5,7 @@ import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,25 @@ class MembershipTest extends ClusterStory {
     cluster.assertNothingLost("b", "c", "d");
     assertThat(cluster.host("a").logs()).isEmpty();
     assertThat(cluster.files("a", "group-.*")).isEmpty();
+  }
+
+  @Test
+  void aFounderRolledBackToWhenItWasAloneIsFoundByTheOthers() throws Exception {
+    // It listens for two time-outs only, so these must be long enough for a busy machine.
+    cluster.electionMillis = HostConfig.Tuning.DEFAULT.electionMillis();
+    Hosts.found(cluster.dir("a"), GROUP, cluster.members("a"));
+    Path founded = cluster.copyDisk("a");
+    cluster.start("a", "b", "c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("a", "b", "c");
+    cluster.rollBack("a", founded);
+    cluster.start("b");
+    cluster.awaitWaiting("b", "an answer from a and c");
+    cluster.start("a");
+    cluster.awaitWaiting("a", "an answer from c");
+    cluster.start("c");
+    cluster.assertNothingLost("a", "b", "c");
   }
 
   @Test

@@ -69,6 +69,9 @@ final class Gate {
   /** A replica that has set its files aside cannot vote until it knows the members again. */
   Message.Reply onProbe(Standing asker) throws IOException {
     recovery.hearOf(asker.roster().all());
+    if (asker.roster().includes(self) && !engine.last().reaches(asker.last())) {
+      recovery.outgrown();
+    }
     if (!engine.roster().known() && asker.roster().includes(self)) {
       learnMembers(asker.roster());
     }

@@ -22,6 +22,7 @@ final class Recovery {
   private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
   private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
   private final Peers peers;
+  private volatile boolean outgrown;
   private volatile Poll lastPoll = new Poll(List.of());
 
   Recovery(Peers peers) {
@@ -44,10 +45,18 @@ final class Recovery {
     members.forEach(member -> heardOf.put(member.id(), member));
   }
 
+  /** Another node shows a later log that names this one, so this one is not alone. */
+  void outgrown() {
+    outgrown = true;
+  }
+
   void poll(Supplier<Standing> own) throws InterruptedException {
     Poll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
     lastPoll = ask(own.get());
-    lastPoll.steadySince(earlier).bound().ifPresent(b -> trust.updateAndGet(t -> t.polled(b)));
+    Poll steady = lastPoll.steadySince(earlier);
+    if (!outgrown || steady.answers().size() > 1) {
+      steady.bound().ifPresent(bound -> trust.updateAndGet(now -> now.polled(bound)));
+    }
   }
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */

@@ -10,6 +10,7 @@ import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Owner;
 import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
@@ -136,6 +137,7 @@ final class Supervisor implements Owner {
       gate = current;
       installing = false;
       try {
+        listenForOthers(files.firstRoster(), engine);
         while (!closed && failure.get() == null && !current.stale()) {
           tend(current);
         }
@@ -146,6 +148,16 @@ final class Supervisor implements Owner {
         gate = null;
         driver.look(null);
       }
+    }
+  }
+
+  /**
+   * A node that founded its group alone may be back with a disk from before the group grew. It then
+   * knows nobody to ask, so it gives the others time to call.
+   */
+  private void listenForOthers(Roster first, Engine engine) throws InterruptedException {
+    if (first.all().size() == 1 && engine.roster().all().size() == 1) {
+      MILLISECONDS.sleep(2 * config.tuning().electionMillis());
     }
   }
 

@@ -68,7 +68,7 @@ public final class Engine implements AutoCloseable {
             .setServerId(RaftPeerId.valueOf(config.nodeId()))
             .setGroup(RaftGroup.valueOf(group, Protos.peers(members)))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(Settings.of(dir.logRoot(), config.tuning()))
+            .setProperties(Settings.of(dir.logRoot(), config.tuning(), members.size() == 1))
             .setParameters(transport.asParameters())
             .setStateMachine(applier)
             .build();
