@@ -8,6 +8,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
@@ -126,6 +127,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** This node's planner, for its statistics. */
   Speculator speculator();
+
+  /** This node's calls to each tool, and what holds them back. */
+  List<ToolStatistics> toolStatistics();
 
   /** For other packages' messages between coordinators. */
   Peers peers();

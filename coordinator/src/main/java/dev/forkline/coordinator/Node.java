@@ -10,6 +10,7 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.learning.Lessons;
+import dev.forkline.coordinator.limits.Limiter;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
@@ -32,8 +33,7 @@ import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
-import dev.forkline.core.guard.Gate;
-import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -87,6 +87,7 @@ final class Node implements Coordinator {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final Speculator speculator;
+  private final Limiter limiter;
   private final Shards shards;
   private final Router router;
   private final Listing listing;
@@ -122,7 +123,7 @@ final class Node implements Coordinator {
     metadata = own(new MetadataCopy(mesh, founding, this::take));
     Catalog catalog = doorman.shedding(metadata.catalog());
     speculator = new Speculator(catalog);
-    Gate gate = new OpenGate();
+    limiter = own(new Limiter(catalog, mesh, metadata, clock));
     shards =
         own(
             new Shards(
@@ -135,7 +136,7 @@ final class Node implements Coordinator {
                         workers,
                         catalog,
                         doorman,
-                        gate,
+                        limiter.guard(),
                         speculator,
                         observer)));
     router = new Router(mesh, metadata);
@@ -143,6 +144,7 @@ final class Node implements Coordinator {
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var metadataReplica = own(new MetadataReplica(mesh));
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
+    limiter.start();
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
@@ -195,6 +197,8 @@ final class Node implements Coordinator {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
+    pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
+    pulse.every(Pulse.MILLIS, () -> limiter.follow(host.logs().stream().map(Log::status).toList()));
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
@@ -322,6 +326,11 @@ final class Node implements Coordinator {
   @Override
   public Speculator speculator() {
     return speculator;
+  }
+
+  @Override
+  public List<ToolStatistics> toolStatistics() {
+    return limiter.guard().statistics(clock.now());
   }
 
   @Override

@@ -1,0 +1,145 @@
+package dev.forkline.coordinator.limits;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.core.guard.Exchange;
+import dev.forkline.core.guard.Guard;
+import dev.forkline.core.guard.Mail;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.replication.GroupStatus;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** The node's guard, and the thread that carries its mail. */
+public final class Limiter implements AutoCloseable {
+  private record Letter(String from, Mail mail) {}
+
+  private static final Topic<Mail> TOPIC = new Topic<>("limits", Mail.class);
+
+  /** Mail past this is dropped, which only idles a share until the next report. */
+  private static final int MAX_UNREAD = 10_000;
+
+  private final Peers peers;
+  private final MetadataCopy metadata;
+  private final ClusterClock clock;
+  private final Guard guard;
+  private final Exchange exchange;
+  private final BlockingQueue<Letter> unread = new ArrayBlockingQueue<>(MAX_UNREAD);
+  private final Semaphore wakeUps = new Semaphore(0);
+  private List<WorkerId> workers = List.of();
+  private Map<Integer, Long> led = Map.of();
+  private volatile boolean closed;
+
+  public Limiter(Catalog catalog, Peers peers, MetadataCopy metadata, ClusterClock clock) {
+    this.peers = peers;
+    this.metadata = metadata;
+    this.clock = clock;
+    guard = new Guard(catalog, ThreadLocalRandom.current().nextLong(), this::wake);
+    exchange = new Exchange(guard, new View());
+  }
+
+  public Guard guard() {
+    return guard;
+  }
+
+  public void start() {
+    peers.listen(
+        TOPIC,
+        (from, mail) -> {
+          if (unread.offer(new Letter(from, mail))) {
+            wake();
+          }
+        });
+    Thread.ofPlatform().name("limits").daemon().start(Halt.onFailure("limits", this::run));
+  }
+
+  /** Called at every pulse, to tell the guard of a worker that has gone. */
+  public void watch(Workers pool) {
+    List<WorkerId> now = pool.all();
+    if (!now.equals(workers) && !new HashSet<>(now).containsAll(workers)) {
+      guard.workerLost(clock.now());
+    }
+    workers = now;
+  }
+
+  /** Called at every pulse, to tell the guard which shards this node leads. */
+  public void follow(List<GroupStatus> groups) {
+    var now = new HashMap<Integer, Long>();
+    groups.stream()
+        .filter(group -> group.group() != Topology.METADATA && peers.self().equals(group.leader()))
+        .forEach(group -> now.put(group.group(), group.term()));
+    if (!now.equals(led)) {
+      now.forEach((shard, term) -> guard.seated(shard, term, clock.now()));
+      led.keySet().stream()
+          .filter(shard -> !now.containsKey(shard))
+          .forEach(shard -> guard.resigned(shard, clock.now()));
+      led = now;
+    }
+  }
+
+  private void wake() {
+    wakeUps.release();
+  }
+
+  private void run() {
+    try {
+      carryMail();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void carryMail() throws InterruptedException {
+    while (!closed) {
+      var letters = new ArrayList<Letter>();
+      unread.drainTo(letters);
+      long pauseMillis = 100;
+      if (clock.isAgreed() && metadata.topology() != null) {
+        letters.forEach(letter -> exchange.receive(letter.from(), letter.mail(), clock.now()));
+        exchange.send(clock.now()).forEach((node, mail) -> peers.send(node, TOPIC, mail));
+        pauseMillis = exchange.dueAt() - clock.now();
+      }
+      wakeUps.tryAcquire(pauseMillis, MILLISECONDS);
+      wakeUps.drainPermits();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wake();
+  }
+
+  private final class View implements Exchange.Cluster {
+    @Override
+    public int shards() {
+      return metadata.requireTopology().shards();
+    }
+
+    @Override
+    public List<String> live() {
+      return peers.live();
+    }
+
+    @Override
+    public @Nullable String leader(int shard) {
+      return peers.leader(shard);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.forkline.core.guard;
+
+/**
+ * Gives scarce room to the best bids. No bid can wait for a better one, so each is ranked among
+ * those that came just before it: the less room is left, the higher it must rank.
+ */
+final class Auction {
+  private static final int REMEMBERED = 64;
+  private static final double BAND = 1;
+
+  private final float[] worths = new float[REMEMBERED];
+  private int next;
+
+  /** Whether a bid wins one of the {@code room} places that are left of {@code places}. */
+  boolean wins(Gate.Bid bid, int room, int places) {
+    // A guess that is needed only moves a call earlier. It is the rest that cost the tool anything.
+    float worth = (float) (bid.savedMillis() / (bid.hedge() ? 1 : 1.01 - bid.odds()));
+    worths[next] = worth;
+    next = (next + 1) % REMEMBERED;
+    // Open calls vary by chance by about the root of their number. Room beyond that is not scarce.
+    double plenty = BAND * Math.sqrt(places);
+    if (room >= plenty || room <= 0) {
+      return room > 0;
+    }
+    int better = 0;
+    for (float other : worths) {
+      better += other > worth ? 1 : 0;
+    }
+    return better < REMEMBERED * room / plenty;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Need;
+import dev.forkline.core.guard.Mail.Transfer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A tool's token buckets. A token that a node holds still takes up room in its bucket, until the
+ * node says that it is spent. So the cluster can never send more at once than a bucket holds.
+ */
+final class Buckets {
+  private static final class Bucket {
+    /** The tokens that no node holds. */
+    double free;
+
+    long changedAt;
+  }
+
+  private final Map<String, Bucket> buckets = new TreeMap<>();
+  private Quota quota;
+  private long filledAt;
+
+  /** Starts from what the last keeper said, so that an election is not a way to a full bucket. */
+  Buckets(Map<String, Long> fullAt, Quota quota, long now) {
+    this.quota = quota;
+    filledAt = now;
+    fullAt.forEach(
+        (key, at) ->
+            bucket(key).free =
+                Math.max(0, quota.burst() - Math.max(0, at - now) * quota.rate() / 1_000));
+  }
+
+  private Bucket bucket(String key) {
+    return buckets.computeIfAbsent(
+        key,
+        _ -> {
+          var bucket = new Bucket();
+          bucket.free = quota.burst();
+          return bucket;
+        });
+  }
+
+  /** Call it before holders change, so that time is credited by what they held meanwhile. */
+  void fill(Quota current, Collection<Holder> holders, long now) {
+    quota = current;
+    double earned = Math.max(0, now - filledAt) * quota.rate() / 1_000;
+    filledAt = now;
+    buckets.forEach(
+        (key, bucket) ->
+            bucket.free = Math.min(bucket.free + earned, quota.burst() - held(key, holders)));
+    buckets.values().removeIf(bucket -> bucket.free >= quota.burst());
+  }
+
+  private static int held(String key, Collection<Holder> holders) {
+    int held = 0;
+    for (Holder holder : holders) {
+      held += holder.tokens.getOrDefault(key, 0);
+    }
+    return held;
+  }
+
+  void heard(List<Mail.Tokens> reports) {
+    reports.forEach(report -> bucket(report.key()).free += report.returned());
+  }
+
+  /** Moves tokens towards the needs of {@code active}, and says what to tell each of them. */
+  Map<Holder, List<Transfer>> share(List<Holder> active, Collection<Holder> all, long now) {
+    fill(quota, all, now);
+    var users = new TreeMap<String, List<Holder>>();
+    for (Holder holder : active) {
+      holder
+          .tokenNeeds
+          .keySet()
+          .forEach(key -> users.computeIfAbsent(key, _ -> new ArrayList<>()).add(holder));
+    }
+    var transfers = new LinkedHashMap<Holder, List<Transfer>>();
+    users.forEach((key, holders) -> share(key, holders, transfers, now));
+    return transfers;
+  }
+
+  private void share(String key, List<Holder> holders, Map<Holder, List<Transfer>> out, long now) {
+    Bucket bucket = bucket(key);
+    List<Need> needs =
+        holders.stream().map(h -> h.tokenNeeds.getOrDefault(key, Need.NONE)).toList();
+    int level = (int) Math.max(0, bucket.free + held(key, holders));
+    int[] shares = Shares.divide(level, needs);
+    // Guesses may drain the upper half of the bucket. The lower is for a burst of confirmed calls.
+    int[] spare = Shares.divide(Math.max(0, level - Math.ceilDiv(quota.burst(), 2)), needs);
+    for (int i = 0; i < shares.length; i++) {
+      Holder holder = holders.get(i);
+      if (holder.takesChanges(now)) {
+        int held = holder.tokens.getOrDefault(key, 0);
+        int change = Math.min(shares[i] - held, (int) Math.max(0, bucket.free));
+        if (change > 0) {
+          bucket.free -= change;
+          holder.tokens.put(key, held + change);
+        }
+        bucket.changedAt = change > 0 || held > 0 ? now : bucket.changedAt;
+        int reserve =
+            Shares.wanted(needs) > level ? quota.burst() : Math.max(0, shares[i] - spare[i]);
+        out.computeIfAbsent(holder, _ -> new ArrayList<>()).add(new Transfer(key, change, reserve));
+      }
+    }
+  }
+
+  /** When each bucket that has changed would be full, if the tokens that nodes hold were spent. */
+  Map<String, Long> fullAt(long changedSince, long now) {
+    var fullAt = new TreeMap<String, Long>();
+    buckets.forEach(
+        (key, bucket) -> {
+          if (bucket.changedAt >= changedSince && quota.rate() > 0) {
+            fullAt.put(key, now + (long) ((quota.burst() - bucket.free) * 1_000 / quota.rate()));
+          }
+        });
+    return fullAt;
+  }
+
+  int count() {
+    return buckets.size();
+  }
+}

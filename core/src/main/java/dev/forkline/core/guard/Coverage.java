@@ -1,0 +1,44 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Seat;
+import java.util.Collection;
+
+/**
+ * Works out whether a ledger hears of every call to its tool.
+ *
+ * <p>Only a shard's leader can start a call, and a new leader counts the calls of earlier ones. So
+ * once every shard's newest leader reports, no other node matters, alive or dead, known or not.
+ */
+final class Coverage {
+  private final long[] terms;
+
+  Coverage(int shards) {
+    terms = new long[shards];
+  }
+
+  void heard(Mail.Sender sender) {
+    sender
+        .seats()
+        .forEach(seat -> terms[seat.shard()] = Math.max(terms[seat.shard()], seat.term()));
+  }
+
+  boolean leadsAny(Holder holder) {
+    return holder.sender.seats().stream().anyMatch(this::isNewest);
+  }
+
+  boolean isComplete(Collection<Holder> holders, Quota quota, long now) {
+    // A term has one leader, so no shard is counted twice.
+    int covered = 0;
+    for (Holder holder : holders) {
+      for (Seat seat : holder.sender.seats()) {
+        covered +=
+            isNewest(seat) && (seat.doubtAt() == 0 || now >= quota.overAt(seat.doubtAt())) ? 1 : 0;
+      }
+    }
+    return covered == terms.length;
+  }
+
+  private boolean isNewest(Seat seat) {
+    return seat.term() == terms[seat.shard()];
+  }
+}

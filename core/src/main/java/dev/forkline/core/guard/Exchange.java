@@ -1,0 +1,113 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Grant;
+import dev.forkline.core.guard.Mail.Report;
+import dev.forkline.core.guard.Mail.Seat;
+import dev.forkline.core.guard.Mail.Sender;
+import dev.forkline.core.guard.Mail.Serial;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A guard's dealings with the other nodes: it reports for the gates, and keeps the ledgers of the
+ * shards that the node leads. One thread at a time.
+ */
+public final class Exchange {
+  /** The coordinators, as this one believes them to be. A wrong belief costs only time. */
+  public interface Cluster {
+    int shards();
+
+    /** Those that are heard from, this one included. */
+    List<String> live();
+
+    @Nullable String leader(int shard);
+  }
+
+  private final Guard guard;
+  private final Cluster cluster;
+  private final Map<ToolId, Ledger> ledgers = new HashMap<>();
+  private long serials;
+  private long dueAt;
+
+  public Exchange(Guard guard, Cluster cluster) {
+    this.guard = guard;
+    this.cluster = cluster;
+  }
+
+  /** Takes in a node's mail, which may be this node's own. Call {@link #send} afterwards. */
+  public void receive(String from, Mail mail, long now) {
+    for (Grant grant : mail.grants()) {
+      guard.gate(grant.tool(), grant.quota()).obey(grant, now).forEach(Runnable::run);
+    }
+    for (Report report : mail.reports()) {
+      Ledger ledger = ledger(guard.gate(report.tool(), report.quota()), guard.seats.sender(), now);
+      if (ledger != null) {
+        ledger.hear(from, mail.sender(), report, now);
+      }
+    }
+  }
+
+  /** The mail that is due, by the node that it is for. */
+  public Map<String, Mail> send(long now) {
+    // Seats are read first, so that a report counts every call that they claim to have taken over.
+    Sender self = guard.seats.sender();
+    var mail = new TreeMap<String, Mail>();
+    dueAt = now + Pacing.BUSY_MILLIS;
+    for (ToolGate gate : guard.gates()) {
+      if (now >= gate.reportAt()) {
+        report(gate, self, mail, now);
+      }
+      dueAt = Math.min(dueAt, gate.reportAt());
+      Ledger ledger = ledger(gate, self, now);
+      if (ledger != null) {
+        if (now >= ledger.dueAt()) {
+          ledger.share(
+              cluster.live(), (node, grant) -> to(node, self, mail).grants().add(grant), now);
+        }
+        dueAt = Math.min(dueAt, ledger.dueAt());
+      }
+    }
+    return mail;
+  }
+
+  /** When {@link #send} is next due, unless mail or news comes first. */
+  public long dueAt() {
+    return dueAt;
+  }
+
+  private void report(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
+    guard.refresh(gate);
+    gate.tick(now).forEach(Runnable::run);
+    Report report = gate.report(!self.seats().isEmpty(), now);
+    String keeper = cluster.leader(gate.id.shard(cluster.shards()));
+    if (keeper != null) {
+      to(keeper, self, mail).reports().add(report);
+    }
+  }
+
+  private static Mail to(String node, Sender self, Map<String, Mail> mail) {
+    return mail.computeIfAbsent(node, _ -> new Mail(self, new ArrayList<>(), new ArrayList<>()));
+  }
+
+  /** The tool's ledger, if this node leads its shard. */
+  private @Nullable Ledger ledger(ToolGate gate, Sender self, long now) {
+    int shard = gate.id.shard(cluster.shards());
+    for (Seat seat : self.seats()) {
+      if (seat.shard() == shard) {
+        return ledgers.compute(
+            gate.id,
+            (_, known) ->
+                known != null && known.term == seat.term()
+                    ? known
+                    : new Ledger(
+                        gate, cluster.shards(), () -> new Serial(seat.term(), ++serials), now));
+      }
+    }
+    ledgers.remove(gate.id);
+    return null;
+  }
+}

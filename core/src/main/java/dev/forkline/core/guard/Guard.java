@@ -1,0 +1,150 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's gate to every tool. It needs an {@link Exchange} to get its leases. */
+public final class Guard implements Gate {
+  /** A tool is hopelessly behind when this many calls wait on one node, and some for this long. */
+  private static final int BACKLOG_CALLS = 2_000;
+
+  private static final long BACKLOG_MILLIS = 120_000;
+
+  final Seats seats;
+  private final Catalog catalog;
+  private final Runnable onNews;
+  private final ConcurrentNavigableMap<ToolId, ToolGate> gates = new ConcurrentSkipListMap<>();
+
+  /**
+   * Starts with no lease.
+   *
+   * @param life a number that no earlier start of this node has used
+   * @param onNews asks for {@link Exchange#send} to be called soon. It runs on any thread, under a
+   *     lock, and must only leave a note.
+   */
+  public Guard(Catalog catalog, long life, Runnable onNews) {
+    this.catalog = catalog;
+    this.onNews = onNews;
+    seats = new Seats(life);
+  }
+
+  @Override
+  public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
+    Tool tool = current(target);
+    return gate(target, tool)
+        .confirmed(bucket(tool, target.args()), guessing(target), workflowStartedAt, onGrant, now);
+  }
+
+  @Override
+  public @Nullable Permit speculative(Target target, Bid bid, long now) {
+    Tool tool = target.tool();
+    return gate(target, tool).speculative(bucket(tool, target.args()), guessing(target), bid, now);
+  }
+
+  @Override
+  public Permit adopted(Target target, long now) {
+    return gate(target, current(target)).adopted(now);
+  }
+
+  /** A write keeps the definition that it began with, but the limits are always today's. */
+  private Tool current(Target target) {
+    Tool tool = catalog.tool(target.namespace(), target.tool().name());
+    return tool == null ? target.tool() : tool;
+  }
+
+  private ToolGate gate(Target target, Tool tool) {
+    Quota quota = Quota.of(tool);
+    ToolGate gate = gate(new ToolId(target.namespace(), tool.name()), quota);
+    if (!gate.quota().equals(quota)) {
+      gate.redefine(Quota.of(current(target)));
+    }
+    return gate;
+  }
+
+  /** The gate of a tool. {@code quota} counts only if there is none yet. */
+  ToolGate gate(ToolId id, Quota quota) {
+    ToolGate gate = gates.get(id);
+    return gate != null
+        ? gate
+        : gates.computeIfAbsent(id, _ -> new ToolGate(id, quota, seats, onNews));
+  }
+
+  private Guessing guessing(Target target) {
+    return catalog.guessing(target.namespace(), target.runbook(), target.tool().name());
+  }
+
+  private static String bucket(Tool tool, Json args) {
+    String argument = tool.maxRatePer();
+    if (argument == null) {
+      return Lane.COMMON;
+    }
+    var value = args.tree().get(argument);
+    return (value == null ? Json.NULL : Json.of(value)).digest();
+  }
+
+  @Override
+  public void seated(int shard, long term, long now) {
+    seats.seated(shard, term, now);
+    seatsChanged();
+  }
+
+  @Override
+  public void tookOver(int shard, long now) {
+    seats.tookOver(shard);
+    seatsChanged();
+  }
+
+  @Override
+  public void resigned(int shard, long now) {
+    seats.resigned(shard);
+    seatsChanged();
+  }
+
+  private void seatsChanged() {
+    boolean anyLeft = !seats.sender().seats().isEmpty();
+    gates.values().forEach(gate -> gate.seatsChanged(anyLeft));
+  }
+
+  /** A worker has gone out of touch, and so cannot tell a new leader what it has open. */
+  public void workerLost(long now) {
+    seats.workerLost(now);
+  }
+
+  /** Only the runbooks that call the tool are refused, so one hung tool holds up no other. */
+  @Override
+  public @Nullable String refusal(String namespace, Set<String> tools, long now) {
+    for (String name : tools) {
+      ToolGate gate = gates.get(new ToolId(namespace, name));
+      if (gate != null && gate.isBehind(BACKLOG_CALLS, now - BACKLOG_MILLIS)) {
+        return "Tool " + name + " is minutes behind with the workflows that are already accepted.";
+      }
+    }
+    return null;
+  }
+
+  /** The tools that have been called, in order. */
+  public List<ToolStatistics> statistics(long now) {
+    return gates.values().stream().map(gate -> gate.statistics(now)).toList();
+  }
+
+  Collection<ToolGate> gates() {
+    return gates.values();
+  }
+
+  /** Brings a gate up to date with the catalog. Returns false if its tool is deleted. */
+  boolean refresh(ToolGate gate) {
+    Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
+    if (tool != null) {
+      gate.redefine(Quota.of(tool));
+    }
+    return tool != null;
+  }
+}

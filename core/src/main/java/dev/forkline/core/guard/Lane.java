@@ -1,0 +1,51 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Need;
+import java.util.TreeSet;
+
+/** The confirmed calls that wait for one token bucket, and this node's tokens of it. */
+final class Lane {
+  /** The key of a tool's only lane, unless it has a bucket for each value of an argument. */
+  static final String COMMON = "";
+
+  /** A lane that is not used for this long gives its tokens back, and is then forgotten. */
+  private static final long IDLE_MILLIS = 10_000;
+
+  final TreeSet<Pass> waiting = new TreeSet<>(Pass.OLDEST_FIRST);
+  int tokens;
+  int reserve;
+
+  private final String key;
+  private int returned;
+  private long usedAt;
+
+  Lane(String key) {
+    this.key = key;
+  }
+
+  void touch(long now) {
+    usedAt = now;
+  }
+
+  void take(Mail.Transfer transfer) {
+    int change = Math.max(transfer.tokens(), -tokens);
+    tokens += change;
+    returned += Math.max(0, -change);
+    reserve = transfer.reserve();
+  }
+
+  long oldest() {
+    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().workflowStartedAt;
+  }
+
+  Mail.Tokens report(double weight, long now) {
+    var need = new Need(0, waiting.size(), oldest(), isIdle(now) ? 0 : weight);
+    var report = new Mail.Tokens(key, tokens, returned, need);
+    returned = 0;
+    return report;
+  }
+
+  boolean isIdle(long now) {
+    return !key.equals(COMMON) && waiting.isEmpty() && now - usedAt > IDLE_MILLIS;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Need;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gate's queue. A call takes its slot and its token in the same instant: with a token first,
+ * calls could bunch up behind the slots, and with a slot first, one bucket could block the others.
+ */
+final class Lanes {
+  /** Past this many lanes, a guess opens no new one. Confirmed calls always do. */
+  private static final int MAX_FOR_GUESSES = 1_000;
+
+  private final Map<String, Lane> lanes = new LinkedHashMap<>();
+  private boolean metered;
+  private int queued;
+
+  Lanes() {
+    lanes.put(Lane.COMMON, new Lane(Lane.COMMON));
+  }
+
+  /** Says whether calls need tokens. */
+  void setMetered(boolean metered) {
+    this.metered = metered;
+  }
+
+  int count() {
+    return lanes.size();
+  }
+
+  int queued() {
+    return queued;
+  }
+
+  Lane open(String key, long now) {
+    Lane lane = lanes.computeIfAbsent(key, Lane::new);
+    lane.touch(now);
+    return lane;
+  }
+
+  @Nullable Lane openForGuess(String key, long now) {
+    return lanes.size() < MAX_FOR_GUESSES || lanes.containsKey(key) ? open(key, now) : null;
+  }
+
+  boolean hasToken(Lane lane) {
+    return !metered || lane.tokens > 0;
+  }
+
+  void spend(Lane lane) {
+    lane.tokens = Math.max(0, lane.tokens - 1);
+  }
+
+  void join(Lane lane, Pass pass) {
+    pass.lane = lane;
+    lane.waiting.add(pass);
+    queued++;
+  }
+
+  void leave(Pass pass) {
+    if (pass.lane != null) {
+      pass.lane.waiting.remove(pass);
+      pass.lane = null;
+      queued--;
+    }
+  }
+
+  /** Takes out the oldest call that has a token, and spends that. */
+  @Nullable Pass next() {
+    Lane oldest = null;
+    for (Lane lane : lanes.values()) {
+      if (hasToken(lane) && lane.oldest() < (oldest == null ? Long.MAX_VALUE : oldest.oldest())) {
+        oldest = lane;
+      }
+    }
+    if (oldest == null) {
+      return null;
+    }
+    Pass pass = oldest.waiting.first();
+    spend(oldest);
+    leave(pass);
+    return pass;
+  }
+
+  /** The need for slots, which leaves out the calls that could not use one yet. */
+  Need need(int open, double weight) {
+    int ready = 0;
+    long oldest = Long.MAX_VALUE;
+    for (Lane lane : lanes.values()) {
+      if (hasToken(lane)) {
+        ready += metered ? Math.min(lane.tokens, lane.waiting.size()) : lane.waiting.size();
+        oldest = Math.min(oldest, lane.oldest());
+      }
+    }
+    return new Need(open, ready, oldest, weight);
+  }
+
+  /** When the oldest workflow in the queue started. */
+  long waitingSince() {
+    return lanes.values().stream()
+        .filter(lane -> !lane.waiting.isEmpty())
+        .mapToLong(lane -> lane.waiting.first().workflowStartedAt)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void take(Mail.Transfer transfer) {
+    lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer);
+  }
+
+  void dropTokens() {
+    lanes.values().forEach(lane -> lane.tokens = 0);
+  }
+
+  List<Mail.Tokens> report(double weight, long now) {
+    var reports = new ArrayList<Mail.Tokens>();
+    if (metered) {
+      lanes.values().forEach(lane -> reports.add(lane.report(weight, now)));
+    }
+    lanes.values().removeIf(lane -> lane.isIdle(now) && (lane.tokens == 0 || !metered));
+    return reports;
+  }
+}

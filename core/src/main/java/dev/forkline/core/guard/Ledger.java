@@ -1,0 +1,153 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Grant;
+import dev.forkline.core.guard.Mail.Lease;
+import dev.forkline.core.guard.Mail.Need;
+import dev.forkline.core.guard.Mail.Report;
+import dev.forkline.core.guard.Mail.Sender;
+import dev.forkline.core.guard.Mail.Serial;
+import dev.forkline.core.guard.Mail.Transfer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Shares one tool among the nodes, for one term of its shard. It logs nothing: the next keeper
+ * learns from the nodes what they hold, and they go on using that meanwhile.
+ */
+final class Ledger {
+  private static final double RESERVE = 0.5;
+
+  final long term;
+  private final ToolGate local;
+  private final Supplier<Serial> serials;
+  private final Roll roll;
+  private final Buckets buckets;
+  private final LimitFinder finder;
+  private long sharedAt;
+  private boolean news;
+  private boolean wanting;
+
+  /** {@code serials} gives ever later ones of this term. */
+  Ledger(ToolGate local, int shards, Supplier<Serial> serials, long now) {
+    this.local = local;
+    this.serials = serials;
+    Serial first = serials.get();
+    term = first.term();
+    roll = new Roll(first, shards, now);
+    buckets = new Buckets(local.fullAt(), local.quota(), now);
+    finder = new LimitFinder(local.finding(), now);
+  }
+
+  void hear(String node, Sender sender, Report report, long now) {
+    buckets.fill(local.quota(), roll.holders(), now);
+    if (roll.hear(node, sender, report, now)) {
+      buckets.heard(report.tokens());
+      finder.observe(report.signs(), roll.open(), now);
+    }
+    news = true;
+  }
+
+  /** When {@link #share} is next due. */
+  long dueAt() {
+    Quota quota = local.quota();
+    if (!roll.isReady() || (wanting && news)) {
+      return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
+    } else if (news && roll.holders().stream().anyMatch(Ledger::isWanting)) {
+      return sharedAt;
+    } else if (wanting && quota.rate() > 0) {
+      long least = Pacing.urgentMillis(0, buckets.count());
+      return sharedAt + Math.max(least, Math.min((long) (50 / quota.rate()), Pacing.BUSY_MILLIS));
+    }
+    return sharedAt + (news || wanting ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
+  }
+
+  private static boolean isWanting(Holder holder) {
+    return holder.report.need().queued() > 0
+        || holder.tokenNeeds.values().stream().anyMatch(need -> need.queued() > 0);
+  }
+
+  void share(List<String> live, BiConsumer<String, Grant> out, long now) {
+    Quota quota = local.quota();
+    sharedAt = now;
+    news = false;
+    buckets.fill(quota, roll.holders(), now);
+    roll.review(live, quota, now);
+    for (String node : roll.toAsk(live, now)) {
+      out.accept(node, new Grant(local.id, quota, serials.get(), null));
+    }
+    if (roll.isReady()) {
+      var active = roll.holders().stream().filter(holder -> !holder.isSilent(now)).toList();
+      wanting = active.stream().anyMatch(Ledger::isWanting);
+      share(active, quota, out, now);
+    }
+  }
+
+  private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
+    var needs = new ArrayList<Need>();
+    active.forEach(holder -> needs.add(holder.report.need()));
+    int limit = quota.concurrency() > 0 ? roll.usable(quota) : finder.confirmedLimit(now);
+    int free = limit - roll.held();
+    // What a silent node holds may all be in use.
+    int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
+    int capacity = quota.concurrency() > 0 ? Math.max(0, limit - frozen) : limit;
+    int[] shares = Shares.divide(capacity, needs);
+    int[] guesses = guessShares(Math.min(capacity, finder.guessLimit()), needs);
+    Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), now);
+    for (int i = 0; i < shares.length; i++) {
+      Holder holder = active.get(i);
+      if (holder.takesChanges(now)) {
+        int slots = limit == Quota.UNLIMITED ? limit : shares[i];
+        if (quota.concurrency() > 0) {
+          // Less than nothing is free while a call is counted by both its old and its new leader.
+          // The grant that stops the old one counting it must not leave that one the slot.
+          slots = Math.clamp(holder.bound + free, 0, slots);
+          free -= Math.max(0, slots - holder.bound);
+        }
+        grant(holder, slots, guesses[i], transfers.getOrDefault(holder, List.of()), out, now);
+      }
+    }
+  }
+
+  /** Guesses get what is left after confirmed calls, and a reserve for their chance bursts. */
+  private static int[] guessShares(int limit, List<Need> needs) {
+    int[] shares = new int[needs.size()];
+    if (limit == Quota.UNLIMITED) {
+      Arrays.fill(shares, limit);
+      return shares;
+    }
+    int capacity = limit - (int) Math.ceil(RESERVE * Math.sqrt(limit));
+    return Shares.wanted(needs) > limit ? shares : Shares.divide(capacity, needs);
+  }
+
+  private void grant(
+      Holder holder,
+      int slots,
+      int guessSlots,
+      List<Transfer> transfers,
+      BiConsumer<String, Grant> out,
+      long now) {
+    boolean changes = slots != holder.granted || transfers.stream().anyMatch(t -> t.tokens() != 0);
+    if (!changes && now - holder.grantedAt < Pacing.BUSY_MILLIS) {
+      return;
+    }
+    Serial serial = serials.get();
+    Map<String, Long> fullAt = buckets.fullAt(holder.grantedAt, now);
+    holder.sent(serial.number(), slots, changes, now);
+    var lease =
+        new Lease(
+            holder.sender.life(),
+            holder.leaseUntil,
+            slots,
+            guessSlots,
+            roll.open() - holder.report.need().used(),
+            roll.isComplete() ? holder.sender.revision() : 0,
+            transfers,
+            fullAt,
+            finder.finding());
+    out.accept(holder.node, new Grant(local.id, local.quota(), serial, lease));
+  }
+}

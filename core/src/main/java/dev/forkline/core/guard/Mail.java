@@ -1,0 +1,128 @@
+package dev.forkline.core.guard;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All that one node's guard has to tell another's at one moment. It may be lost or late. */
+public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
+  /**
+   * A node, and the shards that it led before the reports were made.
+   *
+   * @param life differs each time that the node starts
+   * @param revision counts the changes to its seats
+   */
+  public record Sender(long life, long revision, List<Seat> seats) {}
+
+  /**
+   * The leadership of a shard.
+   *
+   * @param doubtAt until then, earlier leaders may have sent calls that this one does not count
+   */
+  public record Seat(int shard, long term, long doubtAt) {}
+
+  /** Orders grants: by the term of the ledger's keeper, then as it made them. */
+  public record Serial(long term, long number) {
+    static final Serial NONE = new Serial(0, 0);
+
+    boolean isAfter(Serial other) {
+      return term != other.term ? term > other.term : number > other.number;
+    }
+  }
+
+  /**
+   * From a gate to the ledger.
+   *
+   * @param number orders one gate's reports
+   * @param obeyed the latest grant that the gate has taken in
+   * @param inherited whether it held a lease on a declared limit from an earlier keeper
+   * @param slots how many calls it may have open
+   */
+  public record Report(
+      ToolId tool,
+      Quota quota,
+      long number,
+      Serial obeyed,
+      boolean inherited,
+      int slots,
+      Need need,
+      List<Tokens> tokens,
+      Signs signs) {}
+
+  /**
+   * What a gate wants of a limit.
+   *
+   * @param used what it cannot give back yet
+   * @param oldest when the oldest workflow in its queue started
+   * @param weight how much it has been asked for lately, guesses included
+   */
+  public record Need(int used, int queued, long oldest, double weight) {
+    static final Need NONE = new Need(0, 0, Long.MAX_VALUE, 0);
+  }
+
+  /** A gate's tokens of one bucket, and how many it has given back since its last report. */
+  public record Tokens(String key, int held, int returned, Need need) {}
+
+  /**
+   * What a gate has seen of the tool's health since its last report.
+   *
+   * @param throttled calls that got a 429
+   * @param throttledAt the most calls that the cluster had open when one of those was sent
+   * @param guessesHeld guesses that it refused for want of room
+   */
+  public record Signs(
+      int answered,
+      long answeredMillis,
+      int throttled,
+      int throttledAt,
+      int guessesHeld,
+      List<Sample> samples) {}
+
+  /** How long the faster half of a few calls took, and how many were open when they were sent. */
+  public record Sample(double open, double millis) {}
+
+  /**
+   * From the ledger to a gate.
+   *
+   * @param lease null asks for a report, and changes nothing else
+   */
+  public record Grant(ToolId tool, Quota quota, Serial serial, @Nullable Lease lease) {}
+
+  /**
+   * A gate's share of a tool.
+   *
+   * @param life of the node that it is for
+   * @param slots how many calls it may have open
+   * @param guessSlots it may start a guess while it has fewer open than this
+   * @param elsewhere calls that the other nodes have open
+   * @param countedRevision as of this revision of its seats, others count the calls it left open
+   * @param fullAt when buckets will be full again, for whoever keeps the ledger next
+   * @param finding also for the next keeper
+   */
+  public record Lease(
+      long life,
+      long until,
+      int slots,
+      int guessSlots,
+      int elsewhere,
+      long countedRevision,
+      List<Transfer> transfers,
+      Map<String, Long> fullAt,
+      Finding finding) {}
+
+  /**
+   * Tokens for a gate, or if negative, tokens to give back.
+   *
+   * @param reserve how many of its tokens it must keep from guesses
+   */
+  public record Transfer(String key, int tokens, int reserve) {}
+
+  /**
+   * What is known of a tool's undeclared limit.
+   *
+   * @param limit calls that it can work on at once; 0 if it has never been seen to be full
+   */
+  public record Finding(int limit, Baseline baseline) {
+    static final Finding NONE = new Finding(0, Baseline.NONE);
+  }
+}

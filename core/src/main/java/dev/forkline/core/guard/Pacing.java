@@ -1,0 +1,20 @@
+package dev.forkline.core.guard;
+
+/** How often gates and ledgers speak. */
+final class Pacing {
+  /** A lease outlasts several elections of its keeper. */
+  static final long LEASE_MILLIS = 15_000;
+
+  static final long IDLE_MILLIS = 2_500;
+  static final long BUSY_MILLIS = 100;
+
+  /** The least pause, however urgent the news. */
+  static final long URGENT_MILLIS = 4;
+
+  private Pacing() {}
+
+  /** A large share rides out a longer pause, and many buckets make a long message. */
+  static long urgentMillis(int slots, int buckets) {
+    return URGENT_MILLIS + Math.min(16, slots / 8) + buckets / 10;
+  }
+}

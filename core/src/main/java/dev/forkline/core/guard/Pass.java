@@ -1,0 +1,51 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.protocol.Outcome;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** The permit of one call. Its gate's lock guards every field that changes. */
+final class Pass implements Gate.Permit {
+  static final Comparator<Pass> OLDEST_FIRST =
+      Comparator.<Pass>comparingLong(pass -> pass.workflowStartedAt)
+          .thenComparingLong(pass -> pass.number);
+
+  private final ToolGate gate;
+  final long number;
+  long workflowStartedAt;
+  Runnable onGrant = () -> {};
+
+  /** The queue that it waits in, until it is granted. */
+  @Nullable Lane lane;
+
+  /** Null for an adopted call, and for a guess with the guard switched off. */
+  @Nullable WasteBudget budget;
+
+  /** Null unless it is speculative. */
+  Gate.@Nullable Bid bid;
+
+  long grantedAt;
+  int openWhenGranted;
+  Cohorts.@Nullable Place place;
+  volatile boolean granted;
+
+  Pass(ToolGate gate, long number) {
+    this.gate = gate;
+    this.number = number;
+  }
+
+  @Override
+  public boolean isGranted() {
+    return granted;
+  }
+
+  @Override
+  public void settle(boolean needed, long now) {
+    gate.settle(this, needed, now);
+  }
+
+  @Override
+  public void end(@Nullable Outcome outcome, long tookMillis, long now) {
+    gate.end(this, outcome, tookMillis, now).forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.runbook.Tool;
+
+/** What a tool declares. A limit of 0 is not declared. */
+public record Quota(int concurrency, double rate, int burst, long timeoutMillis) {
+  /** Stands for no limit, and leaves room to add up many of them. */
+  static final int UNLIMITED = 1 << 22;
+
+  /** Covers a call's way to its worker, and the clocks of two nodes. */
+  private static final long GRACE_MILLIS = 2_000;
+
+  static Quota of(Tool tool) {
+    int concurrency = Math.min(tool.maxConcurrency(), UNLIMITED - 1);
+    return new Quota(concurrency, tool.maxRate(), tool.maxBurst(), tool.timeoutMillis());
+  }
+
+  boolean isDeclared() {
+    return concurrency > 0 || rate > 0;
+  }
+
+  /** When a call that was let through at {@code startedAt} no longer counts, answered or not. */
+  long overAt(long startedAt) {
+    return startedAt + timeoutMillis + GRACE_MILLIS;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Mail.Finding;
+import dev.forkline.core.guard.Mail.Lease;
+import dev.forkline.core.guard.Mail.Serial;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The lease that a gate holds, and what it keeps in case its node must open the next ledger. */
+final class Tenancy {
+  private final Map<String, Long> fullAt = new TreeMap<>();
+  private Serial obeyed = Serial.NONE;
+  private @Nullable Lease lease;
+  private Finding finding = Finding.NONE;
+
+  /** The term of the first keeper that leased it part of a declared limit. */
+  private long firstTerm = Long.MAX_VALUE;
+
+  /** Returns false for a grant that is late, or from a keeper that has been replaced. */
+  boolean obey(Serial serial) {
+    if (!serial.isAfter(obeyed)) {
+      return false;
+    }
+    obeyed = serial;
+    return true;
+  }
+
+  void renew(Lease next, Quota quota, long now) {
+    lease = next;
+    finding = next.finding();
+    fullAt.putAll(next.fullAt());
+    fullAt.values().removeIf(at -> at <= now);
+    if (quota.isDeclared()) {
+      firstTerm = Math.min(firstTerm, obeyed.term());
+    }
+  }
+
+  void end() {
+    lease = null;
+  }
+
+  boolean hasLapsed(long now) {
+    return lease != null && now >= lease.until();
+  }
+
+  /** With no lease, a declared limit admits nothing, and a limit that was only found is lifted. */
+  int slots(Quota quota) {
+    int slots = lease == null ? Quota.UNLIMITED : lease.slots();
+    return quota.concurrency() > 0 && slots == Quota.UNLIMITED ? 0 : slots;
+  }
+
+  int guessSlots(Quota quota) {
+    return Math.min(slots(quota), lease == null ? Quota.UNLIMITED : lease.guessSlots());
+  }
+
+  int elsewhere() {
+    return lease == null ? 0 : lease.elsewhere();
+  }
+
+  Serial obeyed() {
+    return obeyed;
+  }
+
+  boolean isInherited() {
+    return firstTerm < obeyed.term();
+  }
+
+  Finding finding() {
+    return finding;
+  }
+
+  Map<String, Long> fullAt() {
+    return new TreeMap<>(fullAt);
+  }
+}

@@ -1,0 +1,344 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.guard.Gate.Bid;
+import dev.forkline.core.guard.Mail.Finding;
+import dev.forkline.core.guard.Mail.Grant;
+import dev.forkline.core.guard.Mail.Lease;
+import dev.forkline.core.guard.Mail.Report;
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.protocol.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits one node's calls to one tool, within its lease. Methods that grant queued calls return
+ * their callbacks, to be run once the lock is let go.
+ */
+final class ToolGate {
+  /** After a 429 the node guesses nothing for this long, by when the ledger has acted on it. */
+  private static final long THROTTLED_MILLIS = 500;
+
+  private static final long DEMAND_MILLIS = 2_000;
+
+  final ToolId id;
+  private final Seats seats;
+  private final Runnable onNews;
+  private final Lanes lanes = new Lanes();
+  private final Tenancy tenancy = new Tenancy();
+  private final Lingering lingering = new Lingering();
+  private final Purse purse = new Purse();
+  private final Trust trust = new Trust();
+  private final Auction auction = new Auction();
+  private final Symptoms symptoms = new Symptoms();
+  private final Tally tally = new Tally();
+  private final Fading demand = new Fading(DEMAND_MILLIS);
+  private volatile Quota quota;
+  private int calls;
+  private long numbers;
+  private long throttledUntil;
+  private long reportedAt;
+  private boolean busy;
+  private boolean urgent;
+
+  /** {@code onNews} runs, under the lock, when a report should not wait for its time. */
+  ToolGate(ToolId id, Quota quota, Seats seats, Runnable onNews) {
+    this.id = id;
+    this.quota = quota;
+    this.seats = seats;
+    this.onNews = onNews;
+    lanes.setMetered(quota.rate() > 0);
+  }
+
+  Quota quota() {
+    return quota;
+  }
+
+  synchronized void redefine(Quota next) {
+    if (!next.equals(quota)) {
+      quota = next;
+      lanes.setMetered(next.rate() > 0);
+      lanes.dropTokens();
+      hurry();
+    }
+  }
+
+  synchronized Pass confirmed(
+      String bucket, Guessing guessing, long workflowStartedAt, Runnable onGrant, long now) {
+    Pass pass = ask(now);
+    pass.budget = purse.budget(guessing);
+    Lane lane = lanes.open(bucket, now);
+    // Whatever frees a slot or brings a token serves the queue first, so this jumps no queue.
+    if (open() < tenancy.slots(quota) && lanes.hasToken(lane)) {
+      lanes.spend(lane);
+      grant(pass, now);
+    } else {
+      pass.workflowStartedAt = workflowStartedAt;
+      pass.onGrant = onGrant;
+      lanes.join(lane, pass);
+      hurry();
+    }
+    return pass;
+  }
+
+  synchronized @Nullable Pass speculative(String bucket, Guessing guessing, Bid bid, long now) {
+    Pass pass = ask(now);
+    Lane lane = lanes.openForGuess(bucket, now);
+    WasteBudget budget = guessing.unlimited() ? null : purse.budget(guessing);
+    Throttle objection = guessing.enabled() ? objection(lane, budget, bid, now) : Throttle.OFF;
+    if (lane == null || objection != Throttle.NONE) {
+      tally.refused(objection, now);
+      return null;
+    }
+    if (budget != null) {
+      budget.charge();
+    }
+    pass.budget = budget;
+    pass.bid = bid;
+    lanes.spend(lane);
+    grant(pass, now);
+    return pass;
+  }
+
+  /** With no budget the guard is off, and only what the tool declares still holds. */
+  private Throttle objection(@Nullable Lane lane, @Nullable WasteBudget budget, Bid bid, long now) {
+    boolean declared = quota.concurrency() > 0;
+    if (lane == null || !lanes.hasToken(lane)) {
+      return Throttle.RATE;
+    } else if (budget == null) {
+      return declared && open() >= tenancy.slots(quota) ? Throttle.DECLARED_LIMIT : Throttle.NONE;
+    } else if (!lane.waiting.isEmpty()) {
+      return Throttle.QUEUE;
+    } else if (quota.rate() > 0 && !auction.wins(bid, lane.tokens - lane.reserve, lane.tokens)) {
+      return Throttle.RATE;
+    } else if (now < throttledUntil) {
+      return Throttle.FOUND_LIMIT;
+    }
+    int places = tenancy.guessSlots(quota);
+    if (places < Quota.UNLIMITED && !auction.wins(bid, places - open(), places)) {
+      symptoms.guessHeld();
+      return declared ? Throttle.DECLARED_LIMIT : Throttle.FOUND_LIMIT;
+    } else if (budget.isSpent()) {
+      return Throttle.BUDGET;
+    }
+    return trust.admit(now) ? Throttle.NONE : Throttle.WRONG_GUESSES;
+  }
+
+  synchronized Pass adopted(long now) {
+    Pass pass = ask(now);
+    calls++;
+    pass.grantedAt = now;
+    pass.granted = true;
+    hurry();
+    return pass;
+  }
+
+  private Pass ask(long now) {
+    endLapsedLease(now);
+    demand.add(1, now);
+    if (!busy) {
+      busy = true;
+      onNews.run();
+    }
+    return new Pass(this, numbers++);
+  }
+
+  private void grant(Pass pass, long now) {
+    calls++;
+    pass.grantedAt = now;
+    pass.openWhenGranted = calls + tenancy.elsewhere();
+    pass.granted = true;
+    if (quota.concurrency() == 0) {
+      symptoms.sent(pass, now);
+    }
+    if (pass.bid != null) {
+      tally.speculative++;
+    } else {
+      tally.confirmed++;
+      earn(pass, now);
+    }
+  }
+
+  private void earn(Pass pass, long now) {
+    tally.settled(true, now);
+    trust.earn();
+    if (pass.budget != null) {
+      pass.budget.earn(now);
+    }
+  }
+
+  synchronized void settle(Pass pass, boolean needed, long now) {
+    if (pass.bid == null) {
+      return;
+    }
+    if (!pass.bid.hedge()) {
+      trust.settled(pass.bid.odds(), needed, now);
+    }
+    if (!needed) {
+      tally.settled(false, now);
+      return;
+    }
+    if (pass.budget != null) {
+      pass.budget.refund();
+    }
+    earn(pass, now);
+  }
+
+  synchronized List<Runnable> end(Pass pass, @Nullable Outcome outcome, long took, long now) {
+    if (!pass.granted) {
+      lanes.leave(pass);
+      return List.of();
+    }
+    calls--;
+    busy = true;
+    symptoms.ended(pass, outcome, took, quota);
+    if (outcome == null) {
+      lingering.orphan(quota.overAt(pass.grantedAt), seats.revision());
+    } else if (outcome instanceof Outcome.NotApplied refusal && refusal.throttled()) {
+      onThrottled(pass, now);
+    }
+    if (open() >= tenancy.slots(quota) || lanes.queued() > 0) {
+      hurry(); // Another node is waiting for this slot, or may have an older workflow than ours.
+    }
+    return serve(now);
+  }
+
+  private void onThrottled(Pass pass, long now) {
+    tally.throttled++;
+    symptoms.throttled(pass);
+    throttledUntil = now + THROTTLED_MILLIS;
+    if (quota.concurrency() == 0 && tenancy.slots(quota) < Quota.UNLIMITED) {
+      long callMillis = (long) tenancy.finding().baseline().meanMillis();
+      lingering.rest(now + Math.clamp(callMillis, Pacing.BUSY_MILLIS, 2_000));
+    }
+  }
+
+  private List<Runnable> serve(long now) {
+    if (lanes.queued() == 0) {
+      return List.of();
+    }
+    endLapsedLease(now);
+    var callbacks = new ArrayList<Runnable>();
+    Pass next;
+    while (open() < tenancy.slots(quota) && (next = lanes.next()) != null) {
+      grant(next, now);
+      callbacks.add(next.onGrant);
+    }
+    return callbacks;
+  }
+
+  synchronized List<Runnable> obey(Grant grant, long now) {
+    Lease lease = grant.lease();
+    if (!tenancy.obey(grant.serial())) {
+      return List.of();
+    }
+    int before = tenancy.slots(quota);
+    if (lease != null && lease.life() == seats.life()) {
+      tenancy.renew(lease, grant.quota(), now);
+      lease.transfers().forEach(lanes::take);
+      lingering.free(lease.countedRevision(), now);
+    }
+    boolean moved = lease == null || lease.transfers().stream().anyMatch(t -> t.tokens() != 0);
+    if (moved || tenancy.slots(quota) != before) {
+      hurry();
+    }
+    return serve(now);
+  }
+
+  synchronized List<Runnable> tick(long now) {
+    lingering.free(0, now);
+    return serve(now);
+  }
+
+  /** A node that leads no shard may be forgotten by the ledger, so it must start from nothing. */
+  synchronized void seatsChanged(boolean anyLeft) {
+    if (!anyLeft) {
+      endLease();
+    }
+    hurry();
+  }
+
+  private void endLapsedLease(long now) {
+    if (tenancy.hasLapsed(now)) {
+      endLease();
+    }
+  }
+
+  private void endLease() {
+    tenancy.end();
+    lanes.dropTokens();
+  }
+
+  private void hurry() {
+    if (!urgent) {
+      urgent = true;
+      onNews.run();
+    }
+  }
+
+  synchronized long reportAt() {
+    if (urgent) {
+      return reportedAt + Pacing.urgentMillis(calls, lanes.count());
+    }
+    boolean active = busy || open() > 0 || lanes.queued() > 0;
+    return reportedAt + (active ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
+  }
+
+  synchronized Report report(boolean seated, long now) {
+    reportedAt = now;
+    urgent = false;
+    busy = false;
+    // An idle node keeps a share too, so that its first calls and guesses need not ask for one.
+    double weight = seated ? 1 + demand.get(now) : 0;
+    return new Report(
+        id,
+        quota,
+        numbers++,
+        tenancy.obeyed(),
+        tenancy.isInherited(),
+        tenancy.slots(quota),
+        lanes.need(open(), weight),
+        lanes.report(weight, now),
+        symptoms.take(now));
+  }
+
+  private int open() {
+    return calls + lingering.count();
+  }
+
+  synchronized boolean isUnused() {
+    return open() == 0 && lanes.queued() == 0;
+  }
+
+  /** Whether at least so many calls wait, some for a workflow that started before {@code time}. */
+  synchronized boolean isBehind(int queued, long time) {
+    return lanes.queued() >= queued && lanes.waitingSince() < time;
+  }
+
+  synchronized Finding finding() {
+    return tenancy.finding();
+  }
+
+  synchronized Map<String, Long> fullAt() {
+    return tenancy.fullAt();
+  }
+
+  synchronized ToolStatistics statistics(long now) {
+    boolean declared = quota.concurrency() > 0;
+    return new ToolStatistics(
+        id,
+        open(),
+        lanes.queued(),
+        open() + tenancy.elsewhere(),
+        declared ? quota.concurrency() : tenancy.finding().limit(),
+        declared,
+        tally.confirmed,
+        tally.speculative,
+        tally.wasted,
+        tally.refused,
+        tally.throttled,
+        tally.waste(now),
+        tally.throttle(now));
+  }
+}

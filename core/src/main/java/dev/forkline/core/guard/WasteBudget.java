@@ -1,0 +1,56 @@
+package dev.forkline.core.guard;
+
+/**
+ * The calls that one node may still waste at one tool. A speculative call is paid for when it
+ * starts and refunded if it is needed, so the bound holds whatever the odds claimed.
+ */
+final class WasteBudget {
+  /** Wasted calls for each needed one, unless an operator says otherwise. */
+  static final double DEFAULT_RATIO = 1;
+
+  /** Lets a runbook that is seldom run, or a burst after a quiet night, guess from the start. */
+  private static final double DEFAULT_ADVANCE = 500;
+
+  /** An operator who sets a budget expects to see it kept at once. */
+  private static final double OPERATORS_ADVANCE = 16;
+
+  /** Guesses are paid for some seconds before they settle, so savings must cover that long. */
+  private static final long SAVINGS_MILLIS = 10_000;
+
+  private final double ratio;
+  private final double advance;
+  private final Fading income = new Fading(SAVINGS_MILLIS);
+  private double balance;
+
+  private WasteBudget(double ratio, double advanceCalls) {
+    this.ratio = ratio;
+    advance = ratio * advanceCalls;
+    balance = advance;
+  }
+
+  static WasteBudget byDefault() {
+    return new WasteBudget(DEFAULT_RATIO, DEFAULT_ADVANCE);
+  }
+
+  static WasteBudget of(double ratio) {
+    return new WasteBudget(ratio, OPERATORS_ADVANCE);
+  }
+
+  boolean isSpent() {
+    return balance < 1;
+  }
+
+  void charge() {
+    balance--;
+  }
+
+  void refund() {
+    balance++;
+  }
+
+  /** A call was needed, whether or not it began as a guess. */
+  void earn(long now) {
+    income.add(ratio, now);
+    balance = Math.min(balance + ratio, Math.max(1, advance + income.get(now)));
+  }
+}
