@@ -110,7 +110,6 @@ public final class Server implements AutoCloseable {
         .requestHandler(router)
         .invalidRequestHandler(Server::refuseGarbage)
         .exceptionHandler(_ -> {}) // A client that hangs up or speaks no TLS is no news.
-        .connectionHandler(connection -> connection.exceptionHandler(_ -> {}))
         .listen()
         .onSuccess(servers::add);
   }
