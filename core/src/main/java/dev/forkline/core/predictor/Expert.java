@@ -61,6 +61,11 @@ final class Expert {
     return (size * SHARES + share) * 2 + (tally.isLatest(entry.meaning()) ? 1 : 0);
   }
 
+  /** Whether its answers hardly ever repeat, so that old ones would only hide a new pattern. */
+  boolean isNoisy() {
+    return repeatRate < 0.13;
+  }
+
   /** Records by how much following this clue did better than ignoring it, or worse. */
   void credit(double gain) {
     merit = merit * MERIT_KEPT + (float) gain;

@@ -12,7 +12,7 @@ final class Tally {
   private static final int OWN_BYTES = 150;
   private static final int ENTRY_BYTES = 70;
   private static final float KEPT = 0.97f;
-  private static final float KEPT_AFTER_A_CHANGE = 0.6f;
+  private static final float KEPT_IF_FORGETFUL = 0.5f;
 
   /** An answer, known by the hash of its meaning, with its latest example as a pattern. */
   record Entry(int meaning, Json pattern, float weight) {}
@@ -22,13 +22,13 @@ final class Tally {
   private int latest;
   private int streak;
 
-  /** Counts an answer. {@code changed} says that old counts have been misleading lately. */
-  void add(int meaning, Json pattern, boolean changed) {
+  /** Counts an answer. {@code forgetful} says that old counts are of little use. */
+  void add(int meaning, Json pattern, boolean forgetful) {
     streak = isLatest(meaning) ? streak + 1 : 1;
     latest = meaning;
     // The same unusual answer several times in a row is more often drift than chance.
     boolean drifts = streak > 1 && entries.getFirst().meaning() != meaning;
-    float kept = drifts ? KEPT / streak : changed ? KEPT_AFTER_A_CHANGE : KEPT;
+    float kept = drifts ? KEPT / streak : forgetful ? KEPT_IF_FORGETFUL : KEPT;
     float weight = 1;
     total = total * kept + 1;
     for (var each = entries.listIterator(); each.hasNext(); ) {

@@ -29,6 +29,7 @@ final class TopicTables {
   private static final int MAX_TALLIES = 16_384;
   private static final int MAX_EXAMPLE_BYTES = 4_096;
   private static final double MIN_ODDS = 0.02;
+  private static final double MIN_RUNNER_UP_ODDS = 0.06;
   private static final double MAX_ODDS = 0.99;
 
   /** One clue's tally for a question, if it has one, with the odds of its first entry. */
@@ -87,7 +88,9 @@ final class TopicTables {
     for (Candidate candidate : candidates) {
       double odds = Math.min(room, candidate.odds() * factor);
       JsonNode example =
-          odds < MIN_ODDS ? null : Echoes.fill(candidate.entry().pattern().tree(), clues);
+          odds < (guesses.isEmpty() ? MIN_ODDS : MIN_RUNNER_UP_ODDS)
+              ? null
+              : Echoes.fill(candidate.entry().pattern().tree(), clues);
       if (example != null) {
         guesses.add(new Forecast.Guess(example, odds));
         room -= odds;
@@ -172,7 +175,7 @@ final class TopicTables {
       tallyBytes -= tally.bytes();
       opinion.expert().score(tally, meaning, changed);
     }
-    tally.add(meaning, pattern, changed);
+    tally.add(meaning, pattern, changed || opinion.expert().isNoisy());
     tallyBytes += tally.bytes();
     tallies.putLast(opinion.key(), tally);
     if (tallies.size() > MAX_TALLIES) {

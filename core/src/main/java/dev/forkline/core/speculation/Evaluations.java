@@ -92,6 +92,8 @@ final class Evaluations {
       }
     }
     prospects.clear();
+    values.clear();
+    unforeseen.chances.clear();
     calls.clear();
     skips.clear();
     return wasted;

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Clue;
 import dev.forkline.core.predictor.Forecast;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** One workflow's dealings with the predictor: it asks for guesses, and teaches real results. */
 final class Guesser {
   private static final int MAX_OUTPUT_CLUES = 6;
+  private static final int MAX_ARGS_BYTES = 8_192;
 
   private final Outlook outlook;
   private final RealPath real;
@@ -143,7 +145,13 @@ final class Guesser {
   }
 
   private static @Nullable List<Clue> arguments(@Nullable Json args) {
-    return args == null ? null : Clue.fieldsOf("args", args.tree());
+    if (args == null) {
+      return null;
+    }
+    // A for_each list, or anything large, is only told apart from others.
+    return args.size() > MAX_ARGS_BYTES || args.bytes()[0] != '{'
+        ? List.of(Clue.of("args", IntNode.valueOf(args.hashCode())))
+        : Clue.fieldsOf("args", args.tree());
   }
 
   private Question question(Facet facet, @Nullable List<Clue> arguments) {

@@ -81,8 +81,6 @@ final class GuessingLookahead implements Planner.Lookahead {
     if (ran && wiring.of(step.index()).holdsBack) {
       racingSince = now;
     }
-    int wasted = guesser.evaluations(step.index()).retire(outlook, calls);
-    record.ledger.add(ran && step.tool() != null ? Math.max(1, calls.size()) : 0, wasted);
     if (!real.confirm(step)) {
       guesser.reset();
     }
@@ -91,6 +89,8 @@ final class GuessingLookahead implements Planner.Lookahead {
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
+    int wasted = guesser.evaluations(step.index()).retire(outlook, calls);
+    record.ledger.add(ran && step.tool() != null ? Math.max(1, calls.size()) : 0, wasted);
   }
 
   private static long tookMillis(StepRecord.Timing timing, List<Outlook.Call> calls) {

@@ -31,8 +31,6 @@ final class Learning {
 
   private record Name(String namespace, String runbook) {}
 
-  private record News(List<Lesson> lessons) {}
-
   private record Saved(List<TrackRecord.Saved> records, List<byte[]> predictor) {}
 
   private final Predictor predictor;
@@ -117,11 +115,11 @@ final class Learning {
       news.clear();
       newsCount = 0;
     }
-    return lessons.isEmpty() ? null : Codec.encode(new News(lessons));
+    return lessons.isEmpty() ? null : News.encode(lessons);
   }
 
   void absorb(byte[] gossip) {
-    for (Lesson lesson : Codec.decode(gossip, News.class).lessons()) {
+    for (Lesson lesson : News.decode(gossip)) {
       TrackRecord record =
           switch (lesson) {
             case Lesson.Answered(var question, _) ->

@@ -24,10 +24,10 @@ final class Terms {
   private static final double BASE_PRICE = 0.09;
 
   /** Any call gets dear once this share of the budget is spent. */
-  private static final double NEARLY_SPENT = 0.76;
+  private static final double NEARLY_SPENT = 0.77;
 
   /** Past this share, hedges and long shots cost {@link #LUXURY_PRICE}. */
-  private static final double LITTLE_SPENT = 0.35;
+  private static final double LITTLE_SPENT = 0.36;
 
   private static final double LUXURY_PRICE = 0.25;
   private static final double STEEPNESS = 15;
@@ -36,6 +36,9 @@ final class Terms {
    * When first guesses miss this often, the tools are likely in trouble and need no extra calls.
    */
   private static final double MIN_ACCURACY = 0.4;
+
+  /** A fall this far below the usual accuracy is the first sign of that. */
+  private static final double MAX_FALL = 0.15;
 
   private final Catalog catalog;
   private final TrackRecord record;
@@ -89,7 +92,7 @@ final class Terms {
   }
 
   private boolean isGuessingWell() {
-    return record.accuracy() >= MIN_ACCURACY;
+    return record.accuracy() >= Math.max(MIN_ACCURACY, record.usualAccuracy() - MAX_FALL);
   }
 
   /**

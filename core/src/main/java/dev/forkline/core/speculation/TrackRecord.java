@@ -49,6 +49,7 @@ final class TrackRecord {
   private final Map<String, Timing> timings = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private volatile Rate accuracy = Rate.NONE;
+  private volatile Rate usualAccuracy = Rate.NONE;
   private volatile @Nullable Wiring wiring;
 
   TrackRecord(String namespace, String runbook, Ledger ledger) {
@@ -83,6 +84,7 @@ final class TrackRecord {
     // A topic's first result could not have been guessed, and says nothing about the next.
     if (old != null) {
       accuracy = accuracy.plus(outcome, 50);
+      usualAccuracy = usualAccuracy.plus(outcome, 1_000);
     }
   }
 
@@ -102,9 +104,13 @@ final class TrackRecord {
     return timings.getOrDefault(step, Timing.UNKNOWN);
   }
 
-  /** How often first guesses have been right, over all its steps. */
+  /** How often first guesses have just been right, over all its steps. */
   double accuracy() {
     return accuracy.mean();
+  }
+
+  double usualAccuracy() {
+    return usualAccuracy.mean();
   }
 
   double accuracy(Facet facet) {

@@ -1,0 +1,47 @@
+package dev.forkline.core.speculation;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.forkline.core.codec.Codec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One gossip message.
+ *
+ * @param answers as JSON text, since a tool may send strings that are not valid Unicode, and one of
+ *     those would make the codec refuse the whole message
+ */
+record News(byte[] answers, List<Lesson.Timed> times) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
+
+  static byte[] encode(List<Lesson> lessons) {
+    var answers = new ArrayList<Lesson.Answered>();
+    var times = new ArrayList<Lesson.Timed>();
+    for (Lesson lesson : lessons) {
+      switch (lesson) {
+        case Lesson.Answered answered -> answers.add(answered);
+        case Lesson.Timed timed -> times.add(timed);
+      }
+    }
+    try {
+      return Codec.encode(new News(JSON.writeValueAsBytes(answers), times));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static List<Lesson> decode(byte[] bytes) {
+    News news = Codec.decode(bytes, News.class);
+    var lessons = new ArrayList<Lesson>(news.times());
+    try {
+      lessons.addAll(JSON.readValue(news.answers(), ANSWERS));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return lessons;
+  }
+}

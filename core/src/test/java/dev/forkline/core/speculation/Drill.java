@@ -1,0 +1,227 @@
+package dev.forkline.core.speculation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.shard.Effect;
+import dev.forkline.core.shard.Event;
+import dev.forkline.core.shard.Leader;
+import dev.forkline.core.shard.Seat;
+import dev.forkline.core.shard.Surroundings;
+import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.state.MemoryStore;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.file.Document;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.SourceFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one runbook again and again through a real leader and planner, on scripted tools. */
+final class Drill implements Catalog, Workers {
+  private static final WorkerId WORKER = new WorkerId("w0", "1");
+  private static final String TOOLS =
+      """
+      {kind: tool, name: logs, effect: read, url: "http://127.0.0.1/"}
+      ---
+      {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/"}
+      ---
+      {kind: tool, name: users, effect: read, url: "http://127.0.0.1/",
+       never_guess: {args: [user], output: [token]}}
+      ---
+      {kind: tool, name: scale, effect: write, url: "http://127.0.0.1/"}
+      ---
+      {kind: tool, name: chat, effect: write, url: "http://127.0.0.1/", affects: []}
+      ---
+      kind: runbook
+      name: drill
+      """;
+
+  /** A call as its tool saw it. {@code at} counts from the workflow's start. */
+  record Sent(String step, String args, long at, boolean guessed) {}
+
+  /** How one workflow went. */
+  record Trace(List<Sent> calls, long waited) {
+    List<Sent> of(String step) {
+      return calls.stream().filter(call -> call.step().equals(step)).toList();
+    }
+
+    List<Sent> guessed() {
+      return calls.stream().filter(Sent::guessed).toList();
+    }
+  }
+
+  private record Reply(long at, int order, FromWorker message) {}
+
+  Speculator planner = new Speculator(this);
+  Guessing guessing = Guessing.DEFAULT;
+  Mode mode = Mode.SPECULATIVE;
+  String namespace = "default";
+  String input = "{}";
+
+  private final Map<String, Json> tools = new HashMap<>();
+  private final Json runbook;
+  private final Map<String, Function<String, String>> answers = new HashMap<>();
+  private final Map<String, LongSupplier> latencies = new HashMap<>();
+  private final PriorityQueue<Reply> replies =
+      new PriorityQueue<>(Comparator.comparingLong(Reply::at).thenComparingInt(Reply::order));
+  private final List<Sent> sent = new ArrayList<>();
+  private long now;
+  private long start;
+
+  Drill(String steps) {
+    var file = new SourceFile("drill.yaml", (TOOLS + steps).getBytes(UTF_8));
+    var reading = Documents.read(List.of(file), Map.of());
+    assertThat(reading.problems()).isEmpty();
+    List<Document> documents = reading.documents();
+    runbook = documents.getLast().source();
+    documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
+  }
+
+  /** JSON here has single quotes. Steps answer {} after a second, unless told otherwise. */
+  Drill answers(String step, Function<String, String> byArgs) {
+    answers.put(step, byArgs);
+    return this;
+  }
+
+  Drill answers(String step, String output) {
+    return answers(step, _ -> output);
+  }
+
+  Drill takes(String step, LongSupplier millis) {
+    latencies.put(step, millis);
+    return this;
+  }
+
+  Drill train(int runs) {
+    for (int i = 0; i < runs; i++) {
+      run();
+    }
+    return this;
+  }
+
+  Trace run() {
+    var store = new MemoryStore();
+    var node = new Surroundings(this, this, (_, _, _) -> null, new OpenGate(), planner, _ -> {});
+    start = now += 1_000_000;
+    sent.clear();
+    replies.clear();
+    var leader = new Leader(new Seat(0, 1, 1), store, node, now);
+    var key = new WorkflowKey(namespace, "w");
+    var submit = new Request.Submit(key, "drill", json(input), mode, false, "test", null);
+    deliver(leader, store, new Event.Asked(1, submit));
+    while (!requireNonNull(store.progress(key)).status().isEnded()) {
+      Reply next = replies.peek();
+      if (next != null && next.at() <= leader.nextWakeAt()) {
+        now = replies.remove().at();
+        deliver(leader, store, new Event.Reported(WORKER, next.message()));
+      } else {
+        now = Math.max(now, leader.nextWakeAt());
+        assertThat(now - start).as("the workflow ends").isLessThan(1_000_000);
+        deliver(leader, store, new Event.TimePassed());
+      }
+    }
+    return new Trace(List.copyOf(sent), now - start);
+  }
+
+  private void deliver(Leader leader, MemoryStore store, Event event) {
+    for (Effect effect : leader.on(event, now)) {
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _))) {
+        long took = took(call);
+        reply(took, new FromWorker.ReadEnded(call.id(), answer(call), took));
+      } else if (effect instanceof Effect.Send(_, ToWorker.Release(var call, var write, _))) {
+        long took = took(call);
+        reply(took, new FromWorker.WriteEnded(call.id(), write, answer(call), took));
+      }
+    }
+    if (leader.urgency() != Urgency.NONE) {
+      store.apply(leader.cut());
+      deliver(leader, store, new Event.Committed());
+    }
+  }
+
+  private long took(ToolCall call) {
+    return latencies.getOrDefault(call.step(), () -> 1_000).getAsLong();
+  }
+
+  private Outcome answer(ToolCall call) {
+    String args = call.args().toString().replace('"', '\'');
+    sent.add(new Sent(call.step(), args, now - start, call.speculative()));
+    return new Outcome.Succeeded(
+        json(answers.getOrDefault(call.step(), _ -> "{}").apply(args)), null);
+  }
+
+  private void reply(long took, FromWorker message) {
+    replies.add(new Reply(now + took, sent.size(), message));
+  }
+
+  private static Json json(String text) {
+    return Json.parse(text.replace('\'', '"'));
+  }
+
+  @Override
+  public Program program(String namespace, String name) {
+    return Program.of(runbook, tools);
+  }
+
+  @Override
+  public @Nullable Tool tool(String namespace, String name) {
+    return null;
+  }
+
+  @Override
+  public boolean holds(String namespace, String name, String tool) {
+    return false;
+  }
+
+  @Override
+  public Guessing guessing(String namespace, String name, String tool) {
+    return guessing;
+  }
+
+  @Override
+  public WorkerId pick() {
+    return WORKER;
+  }
+
+  @Override
+  public List<WorkerId> all() {
+    return List.of(WORKER);
+  }
+
+  @Override
+  public boolean takesCalls(WorkerId worker) {
+    return true;
+  }
+
+  @Override
+  public long clockMillis(WorkerId worker) {
+    return now;
+  }
+
+  @Override
+  public boolean hasStopped(WorkerId worker) {
+    return false;
+  }
+}

@@ -1,0 +1,257 @@
+package dev.forkline.core.speculation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.speculation.Drill.Sent;
+import dev.forkline.core.speculation.Drill.Trace;
+import dev.forkline.core.state.Mode;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GuessingTest {
+  private static final String CHAIN =
+      """
+      steps:
+        - {id: a, tool: logs}
+        - {id: b, tool: logs, args: {of: "${{ steps.a.name }}"}}
+        - {id: c, tool: logs, args: {of: "${{ steps.b.name }}"}}
+      """;
+
+  private final Random random = new Random(1);
+
+  /** Always within the time-out, so that a second call is never a retry. */
+  private long erraticMillis() {
+    return (long) Math.min(25_000, 4_000 * Math.exp(random.nextGaussian()));
+  }
+
+  private static Drill chain() {
+    return new Drill(CHAIN).answers("a", "{'name':'cart'}").answers("b", "{'name':'db'}");
+  }
+
+  @Test
+  void familiarChainRunsAllAtOnceByItsFifthRun() {
+    Drill drill = chain();
+    assertThat(drill.run().waited()).isEqualTo(3_000);
+
+    Trace trace = drill.train(3).run();
+
+    assertThat(trace.waited()).isEqualTo(1_000);
+    assertThat(trace.guessed()).extracting(Sent::step).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
+  void missKeepsTheCallThatTheCorrectedPathAlsoWants() {
+    Trace trace = chain().train(10).answers("a", "{'name':'search'}").run();
+
+    assertThat(trace.of("b"))
+        .extracting(Sent::args)
+        .containsExactly("{'of':'cart'}", "{'of':'search'}");
+    assertThat(trace.of("c")).hasSize(1);
+    assertThat(trace.waited()).isEqualTo(2_000);
+  }
+
+  @Test
+  void realResultReplacesItsGuessBeforeItsOwnArgumentsAreConfirmed() {
+    Drill drill = chain().takes("a", () -> 3_000).takes("c", () -> 3_000).train(10);
+
+    Trace trace = drill.answers("b", "{'name':'cache'}").run();
+
+    assertThat(trace.of("c")).contains(new Sent("c", "{'of':'cache'}", 1_000, true));
+  }
+
+  @Test
+  void valuesThatNeverRepeatSpoilNothingElse() {
+    Trace trace =
+        new Drill(
+                """
+                steps:
+                  - {id: a, tool: logs}
+                  - {id: byId, tool: logs, args: {id: "${{ steps.a.id }}"}}
+                  - id: byName
+                    tool: logs
+                    if: steps.a.hits > 100
+                    args: {of: "${{ steps.a.name }}", much: "${{ steps.a.hits > 500 }}"}
+                  - {id: tell, tool: chat, args: {hits: "${{ steps.a.hits }}"}}
+                """)
+            .takes("byName", () -> 3_000)
+            .answers(
+                "a",
+                _ ->
+                    "{'name':'cart','id':%d,'hits':%d}"
+                        .formatted(random.nextInt(), random.nextInt(501, 1_000_000)))
+            .train(30)
+            .run();
+
+    assertThat(trace.guessed())
+        .containsExactly(new Sent("byName", "{'much':true,'of':'cart'}", 0, true));
+  }
+
+  @Test
+  void readStartsPastAWriteThatIsUsuallySkippedAndIsMadeAgainIfItIsNot() {
+    Drill drill =
+        new Drill(
+                """
+                steps:
+                  - {id: load, tool: logs}
+                  - {id: fix, tool: scale, if: steps.load.high}
+                  - {id: after, tool: logs, args: {n: 1}}
+                """)
+            .answers("load", "{'high':false}")
+            .train(10);
+    assertThat(drill.run().waited()).isEqualTo(1_000);
+
+    assertThat(drill.answers("load", "{'high':true}").run().of("after"))
+        .extracting(Sent::at, Sent::guessed)
+        .containsExactly(tuple(0L, true), tuple(2_000L, false));
+  }
+
+  @Test
+  void secondGuessStartsWhenItWouldSaveMuch() {
+    Trace trace =
+        chain()
+            .answers("a", _ -> random.nextInt(100) < 60 ? "{'name':'cart'}" : "{'name':'search'}")
+            .train(100)
+            .run();
+
+    assertThat(trace.of("b"))
+        .extracting(Sent::args, Sent::at)
+        .containsExactlyInAnyOrder(tuple("{'of':'cart'}", 0L), tuple("{'of':'search'}", 0L));
+  }
+
+  @Test
+  void callOffTheCriticalPathWaitsUntilItIsSure() {
+    Trace trace =
+        new Drill(CHAIN + "  - {id: slow, tool: logs, args: {n: 1}}")
+            .takes("slow", () -> 20_000)
+            .answers("a", _ -> random.nextInt(100) < 80 ? "{'name':'cart'}" : "{'name':'search'}")
+            .answers("b", args -> args.replace("of", "name"))
+            .train(100)
+            .run();
+
+    assertThat(trace.guessed()).isEmpty();
+    assertThat(trace.waited()).isEqualTo(20_000);
+  }
+
+  @Test
+  void toolThatWasAlwaysInstantIsGuessedPastOnceItStalls() {
+    Drill drill = chain().takes("a", () -> 1).takes("b", () -> 1).takes("c", () -> 1).train(20);
+    assertThat(drill.run().guessed()).isEmpty();
+
+    Trace trace = drill.takes("a", () -> 5_000).run();
+
+    assertThat(trace.guessed()).extracting(Sent::step).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
+  void erraticReadIsHedgedAndASteadyOneIsNot() {
+    Drill drill = chain().takes("a", () -> erraticMillis());
+
+    Trace trace = drill.train(100).run();
+
+    assertThat(trace.of("a")).extracting(Sent::at).containsExactly(0L, 0L);
+    assertThat(trace.of("b")).hasSize(1);
+  }
+
+  @Test
+  void noiseGetsNeitherGuessesNorHedges() {
+    Drill drill =
+        chain()
+            .takes("a", () -> erraticMillis())
+            .answers("a", _ -> "{'name':'n%d'}".formatted(random.nextInt(50)))
+            .answers("b", _ -> "{'name':'n%d'}".formatted(random.nextInt(50)))
+            .train(100);
+
+    for (int run = 0; run < 100; run++) {
+      assertThat(drill.run().calls()).hasSize(3);
+    }
+    drill.guessing = new Guessing(true, null, true);
+    assertThat(drill.run().guessed()).isNotEmpty();
+  }
+
+  @Test
+  void markedArgumentsAndOutputsNeverRestOnAGuess() {
+    Drill drill =
+        new Drill(
+                """
+                steps:
+                  - {id: a, tool: users}
+                  - {id: byToken, tool: logs, args: {of: "${{ steps.a.token }}"}}
+                  - {id: byUser, tool: users, args: {user: "${{ steps.a.name }}"}}
+                  - {id: byTeam, tool: users, args: {user: me, team: "${{ steps.a.name }}"}}
+                """)
+            .takes("byTeam", () -> 2_000)
+            .answers("a", "{'name':'ann','token':'s3cret'}")
+            .train(10);
+    drill.guessing = new Guessing(true, null, true);
+
+    assertThat(drill.run().guessed()).extracting(Sent::step).containsExactly("byTeam");
+    assertThat(drill.planner.gossip()).asString().contains("ann").doesNotContain("s3cret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1e300",
+        "123456789012345678901234567890",
+        "'\\ud800'",
+        "'\\ufdd0x\\ufdd0'",
+        "[[]]",
+        "null",
+        "0.1"
+      })
+  void oddValueCostsAtMostItsGuess(String value) {
+    Drill drill = chain().answers("a", "{'name':" + value + "}").train(5);
+    Trace guessed = drill.run();
+    Drill peer = chain();
+    peer.planner.load(drill.planner.save());
+    peer.planner.absorb(requireNonNull(drill.planner.gossip()), 0);
+
+    drill.mode = Mode.SERIAL;
+    assertThat(guessed.calls()).hasSameSizeAs(drill.run().calls());
+  }
+
+  @Test
+  void switchedOffItStillLearns() {
+    Drill drill = chain();
+    drill.guessing = new Guessing(false, null, false);
+    assertThat(drill.train(10).run().guessed()).isEmpty();
+    drill.guessing = new Guessing(true, 0.0, false);
+    assertThat(drill.run().guessed()).isEmpty();
+
+    drill.guessing = Guessing.DEFAULT;
+    assertThat(drill.run().guessed()).hasSize(2);
+  }
+
+  @Test
+  void nothingCrossesANamespace() {
+    Drill drill = chain().train(10);
+    drill.namespace = "other";
+
+    assertThat(drill.planner.statistics("other")).isEmpty();
+    assertThat(drill.run().guessed()).isEmpty();
+  }
+
+  @Test
+  void otherCoordinatorAndRestartedOneStartWarm() {
+    Speculator teacher = chain().train(10).planner;
+    Drill peer = chain();
+    Drill restarted = chain();
+
+    peer.planner.absorb(requireNonNull(teacher.gossip()), 0);
+    restarted.planner.load(teacher.save());
+
+    assertThat(teacher.gossip()).isNull();
+    assertThat(peer.planner.gossip()).isNull();
+    assertThat(restarted.planner.statistics("default"))
+        .isEqualTo(peer.planner.statistics("default"))
+        .extracting(StepStatistics::step, StepStatistics::results, StepStatistics::medianMillis)
+        .containsExactly(tuple("a", 10L, 1_000L), tuple("b", 10L, 1_000L), tuple("c", 0L, 1_000L));
+    assertThat(peer.run().waited()).isEqualTo(1_000);
+    assertThat(restarted.run().waited()).isEqualTo(1_000);
+  }
+}

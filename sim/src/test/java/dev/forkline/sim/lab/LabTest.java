@@ -1,0 +1,37 @@
+package dev.forkline.sim.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.forkline.bench.workload.WorkloadFiles;
+import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.speculation.Tactics;
+import dev.forkline.core.state.Mode;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Time is virtual, so these figures are the same on every machine. */
+class LabTest {
+  private static List<Sample> run(String name, Mode mode) {
+    var workload = WorkloadFiles.load(name, Map.of("warmup", "60", "measure", "40"));
+    return Lab.run(new Setup(workload, 1, 10, mode, Guessing.DEFAULT, Tactics.ALL, 2, true));
+  }
+
+  @Test
+  void serialModeMatchesTheOracle() {
+    Figures serial = Figures.of(run("chain", Mode.SERIAL));
+
+    assertThat(serial.p50()).isCloseTo(1, within(0.005));
+    assertThat(serial.calls()).isEqualTo(1);
+  }
+
+  @Test
+  void guessingBeatsTheParallelModeAndRepeatsExactly() {
+    List<Sample> guessed = run("incident", Mode.SPECULATIVE);
+
+    assertThat(Figures.of(guessed).p50())
+        .isGreaterThan(1.2 * Figures.of(run("incident", Mode.PARALLEL)).p50());
+    assertThat(run("incident", Mode.SPECULATIVE)).isEqualTo(guessed);
+  }
+}
