@@ -1381,6 +1381,8 @@ components:
               tool_ms: {type: integer}
               open_calls: {type: integer}
               queued_calls: {type: integer}
+              speculative_calls: {type: integer, description: Guessed and hedged calls that were sent.}
+              too_many_requests: {type: integer, description: Calls that got a 429.}
               max_concurrency: {type: integer, description: As declared.}
               max_rate: {type: number, description: As declared.}
               found_concurrency: {type: number, description: As found from 429s and latency.}

@@ -2,7 +2,10 @@ package dev.forkline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +36,32 @@ class MetricsTest {
           .as(file)
           .isNotEmpty()
           .isSubsetOf(names(metrics));
+    }
+  }
+
+  @Test
+  void statisticsShowTheCallsThatQueueForATool() throws IOException {
+    Client team = Rig.shared().namespace();
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      team.put(
+              "/tools/narrow",
+              "effect: read\nmax_concurrency: 1\ntimeout: 10m\nurl: http://127.0.0.1:"
+                  + silent.getLocalPort())
+          .expect(201);
+      team.put("/runbooks/r", "steps: [{id: a, tool: narrow}]").expect(201);
+      team.put("/workflows/first", "{'runbook': 'r'}").expect(201);
+      team.put("/workflows/second", "{'runbook': 'r'}").expect(201);
+
+      Rig.until(
+          () -> {
+            JsonNode narrow = team.get("/statistics").expect(200).at("/tools/2");
+            return narrow.get("open_calls").asInt() == 1 && narrow.get("queued_calls").asInt() == 1;
+          });
+
+      assertThat(Rig.shared().root.get("/metrics").text())
+          .containsPattern("forkline_tool_queued_calls.*narrow.* 1.0");
+      team.post("/workflows/second/cancel", "").expect(200);
+      team.post("/workflows/first/cancel", "").expect(200);
     }
   }
 

@@ -110,6 +110,7 @@ public final class Metrics implements Observer, Server.Listener {
   public void watch(Coordinator coordinator) {
     registry.register(new NodeGauges(coordinator));
     DoubtGauge.register(coordinator, registry);
+    new GuardMetrics(coordinator, registry).register();
   }
 
   @Override

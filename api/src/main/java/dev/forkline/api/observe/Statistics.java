@@ -1,5 +1,6 @@
 package dev.forkline.api.observe;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.observe.Tallies.Tally;
@@ -7,6 +8,7 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.peers.Question;
+import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.speculation.StepStatistics;
 import dev.forkline.runbook.Tool;
 import java.util.List;
@@ -25,7 +27,7 @@ public final class Statistics {
 
   record Scope(String namespace) {}
 
-  record Report(List<Tally> tallies) {}
+  record Report(List<Tally> tallies, List<ToolStatistics> guarded) {}
 
   private record View(List<String> coordinators, List<RunbookRow> runbooks, List<ToolRow> tools) {}
 
@@ -50,7 +52,8 @@ public final class Statistics {
       long savedMs,
       long toolMs,
       @Nullable Integer maxConcurrency,
-      @Nullable Double maxRate) {}
+      @Nullable Double maxRate,
+      @JsonUnwrapped GuardView guard) {}
 
   private final Coordinator coordinator;
 
@@ -62,11 +65,18 @@ public final class Statistics {
         .answer(
             QUESTION,
             scope ->
-                CompletableFuture.completedFuture(
-                    new Report(
-                        tallies.read().stream()
-                            .filter(tally -> tally.level().namespace().equals(scope.namespace()))
-                            .toList())));
+                CompletableFuture.supplyAsync(
+                    () -> report(scope.namespace(), tallies), Thread::startVirtualThread));
+  }
+
+  private Report report(String namespace, Tallies tallies) {
+    return new Report(
+        tallies.read().stream()
+            .filter(tally -> tally.level().namespace().equals(namespace))
+            .toList(),
+        coordinator.toolStatistics().stream()
+            .filter(tool -> tool.tool().namespace().equals(namespace))
+            .toList());
   }
 
   public Answer show(Exchange exchange) {
@@ -79,6 +89,10 @@ public final class Statistics {
             .flatMap(report -> report.tallies().stream())
             .collect(Collectors.toMap(Tally::level, tally -> tally, Tally::plus));
     Function<Level, Tally> sum = level -> sums.getOrDefault(level, new Tally(level, Map.of()));
+    Map<String, List<ToolStatistics>> guarded =
+        reports.values().stream()
+            .flatMap(report -> report.guarded().stream())
+            .collect(Collectors.groupingBy(tool -> tool.tool().name()));
     // Predictors share what they learn, so this node's already speaks for the cluster.
     Map<String, List<StepStatistics>> learned =
         coordinator.speculator().statistics(namespace).stream()
@@ -100,7 +114,8 @@ public final class Statistics {
                         tool ->
                             tool(
                                 sum.apply(Level.tool(namespace, tool.getKey())),
-                                Tool.of(tool.getValue().current().source())))
+                                Tool.of(tool.getValue().current().source()),
+                                guarded.getOrDefault(tool.getKey(), List.of())))
                     .toList()));
   }
 
@@ -122,7 +137,7 @@ public final class Statistics {
             steps.stream().mapToLong(StepStatistics::results).sum()));
   }
 
-  private static ToolRow tool(Tally tally, Tool tool) {
+  private static ToolRow tool(Tally tally, Tool tool, List<ToolStatistics> guarded) {
     return new ToolRow(
         tool.name(),
         tally.get(Count.CALLS),
@@ -130,10 +145,11 @@ public final class Statistics {
         tally.get(Count.SAVED_MILLIS),
         tally.get(Count.TOOL_MILLIS),
         tool.maxConcurrency() == 0 ? null : tool.maxConcurrency(),
-        tool.maxRate() == 0 ? null : tool.maxRate());
+        tool.maxRate() == 0 ? null : tool.maxRate(),
+        GuardView.of(guarded));
   }
 
-  private static @Nullable Double share(double part, long whole) {
+  static @Nullable Double share(double part, long whole) {
     return whole == 0 ? null : part / (double) whole;
   }
 }
