@@ -156,12 +156,6 @@ final class Reads {
     }
   }
 
-  /** Whether a step was called early, and never with the arguments that it really has. */
-  boolean wasMisguessed(Step step, dev.forkline.runbook.Demand.Calls real) {
-    return calls.keySet().stream().anyMatch(version -> version.step() == step.index())
-        && real.items().stream().allMatch(i -> find(prefix.version(step, i.args(), 0)) == null);
-  }
-
   void forget(Attempt attempt) {
     attempts.forget(attempt.worker, attempt.id);
   }

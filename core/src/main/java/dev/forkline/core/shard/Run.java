@@ -33,7 +33,7 @@ final class Run {
   private final Context context;
   private final Prefix prefix;
   private final Reads reads;
-  private Planner.Lookahead lookahead;
+  private final Planner.Lookahead lookahead;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
 
@@ -118,13 +118,7 @@ final class Run {
           () -> new Turn.Verdict.Confirmed(entry.failed(null, error, entry.timing()));
       case Demand.Wait wait -> new WaitTurn(this, entry, wait);
       case Demand.Approval approval -> new ApprovalTurn(this, entry, approval);
-      case Demand.Calls calls when prefix.isRead(step) -> {
-        if (reads.wasMisguessed(step, calls)) {
-          reads.retire(Integer.MAX_VALUE, List.of());
-          lookahead = context.node.planner().open(new RunOutlook(prefix, reads));
-        }
-        yield new ReadTurn(this, entry, calls);
-      }
+      case Demand.Calls calls when prefix.isRead(step) -> new ReadTurn(this, entry, calls);
       case Demand.Calls calls when prefix.submission().dryRun() && !calls.items().isEmpty() ->
           () -> endDryRun(step, calls.items().getFirst());
       case Demand.Calls calls -> new WriteTurn(this, entry, calls, services.writes());
