@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
 final class Delivery {
-  /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
-  private static final long SEND_WITHIN_MILLIS = 4000;
 
   private final Context context;
   private final Write.Order order;
@@ -77,8 +75,10 @@ final class Delivery {
   }
 
   void onOutcome(CallId call, Outcome outcome, long tookMillis) {
+    if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
+      lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
+    }
     senders.onEnded(call, outcome, tookMillis);
-    lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
     change(machine -> machine.onOutcome(call, outcome, context.now()));
   }
 
@@ -199,8 +199,7 @@ final class Delivery {
 
   private void release(WorkerId worker, Gate.Permit permit) {
     long now = context.now();
-    long patience = SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
-    long within = Math.min(patience, new WriteMachine(tool, state).lastSafeAt() - now);
+    long within = new WriteMachine(tool, state).sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);

@@ -30,6 +30,9 @@ final class WriteMachine {
   /** Allows for the nodes' clocks and for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
 
+  /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
+  private static final long SEND_WITHIN_MILLIS = 4000;
+
   private final Tool tool;
   private final List<Write.Attempt> senders;
   private Write.Stage stage;
@@ -89,15 +92,30 @@ final class WriteMachine {
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
-  long lastSafeAt() {
+  private long lastSafeAt() {
     if (!isUnsure()) {
       return Alarms.NEVER;
     }
+    return tool.deduplicatesMillis() == 0 ? 0 : firstAt + usableWindowMillis();
+  }
+
+  private long usableWindowMillis() {
     long window = tool.deduplicatesMillis();
-    if (window == 0) {
-      return 0;
+    return window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
+  }
+
+  /** How long the next attempt stays valid, after so many in a row that came too late. */
+  long sendWithinMillis(int lateAttempts, long now) {
+    long patience = SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+    if (isUnsure()) {
+      return Math.min(patience, lastSafeAt() - now);
     }
-    return firstAt + window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
+    if (tool.deduplicatesMillis() == 0) {
+      return patience;
+    }
+    // If its worker falls silent, a resend may be applied first, so this one too must leave within
+    // the window. A shorter window than this is over before a worker counts as silent.
+    return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
   void release(Write.Attempt attempt, long now) {

@@ -246,4 +246,15 @@ class WriteTest {
     story.resolve("a", "act", 2, "{}", false);
     assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
   }
+
+  @Test
+  void attemptThatCouldBeOvertakenByAResendExpiresWithinTheToolsWindow() {
+    Story story = writing("ticket");
+    for (int late = 0; late < 5; late++) {
+      story.endWrite(new Outcome.NotSent());
+    }
+    long first = story.writes.getFirst().deadline();
+    assertThat(story.writes.get(1).deadline() - first).isEqualTo(4_000);
+    assertThat(story.writes.getLast().deadline() - first).isEqualTo(45_000 - 4_000);
+  }
 }

@@ -46,6 +46,11 @@ final class Coordinator extends Host {
     return world.now() + skew;
   }
 
+  /** The hostile planner takes no orders. */
+  boolean mayGuess() {
+    return catalog.definitions.guessing().enabled() || cluster.setting.hostilePlanner();
+  }
+
   Term lead(ShardLog log, Seat seat) {
     withTerm(seat.shard(), Term::resign);
     var term = new Term(cluster, this, log, seat);

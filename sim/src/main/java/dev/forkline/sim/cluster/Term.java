@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Admission;
@@ -103,6 +104,9 @@ final class Term {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
     for (Effect effect : leader.on(event, node.clock())) {
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _)) && call.speculative()) {
+        require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
+      }
       if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {
         cluster.nemesis.atBoundary(node);
       }
