@@ -7,10 +7,13 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +24,15 @@ final class Reads {
 
   static final long MAX_KEPT_MILLIS = 120_000;
   private static final int OVERHEAD_BYTES = 512;
+  private static final Comparator<CallId> ISSUED =
+      Comparator.comparingLong(CallId::term).thenComparingLong(CallId::number);
 
   private final Map<CallId, Read> open = new LinkedHashMap<>();
   private final SequencedMap<CallId, Read> finished = new LinkedHashMap<>();
+
+  /** For each shard, the last read that was forgotten. No read up to it is made any more. */
+  private final Map<Integer, CallId> floors = new HashMap<>();
+
   private final Consumer<DeskEffect> effects;
   private long keptBytes;
 
@@ -46,12 +55,18 @@ final class Reads {
       tell(from, new FromWorker.ReadEnded(call, known.outcome, known.tookMillis));
     } else if (open.containsKey(call)) {
       return;
-    } else if (draining) {
+    } else if (draining || mayBeForgotten(call)) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
       open.put(call, new Read(order.version(), order.call().speculative(), now, from));
       effects.accept(new DeskEffect.MakeRead(order.call()));
     }
+  }
+
+  /** Were a read made twice, a new leader could take the first's result with the second's age. */
+  private boolean mayBeForgotten(CallId call) {
+    CallId floor = floors.get(call.shard());
+    return floor != null && ISSUED.compare(call, floor) <= 0;
   }
 
   void ended(CallId call, Outcome outcome, long now) {
@@ -74,6 +89,7 @@ final class Reads {
   }
 
   void forget(CallId call) {
+    floors.merge(call.shard(), call, BinaryOperator.maxBy(ISSUED));
     Read kept = finished.remove(call);
     if (kept != null) {
       keptBytes -= kept.bytes();

@@ -114,6 +114,17 @@ class DeskTest {
   }
 
   @Test
+  void aReadThatWasForgottenIsNotMadeAgainUnderTheSameName() {
+    from("c0", read(CALL), 0);
+    end(CALL, PAGED, 5);
+    from("c0", new ToWorker.Forget(List.of(CALL)), 6);
+    assertThat(from("c0", read(CALL), 7))
+        .containsExactly(new Tell("c0", new ReadEnded(CALL, NOT_SENT, 0)));
+    var next = new CallId(3, 1, 2);
+    assertThat(from("c0", read(next), 8)).containsExactly(new DeskEffect.MakeRead(call(next)));
+  }
+
+  @Test
   void keptResultsAreBoundedInBytesAndAge() {
     var large = new Outcome.Succeeded(Json.parse('"' + "x".repeat(1 << 20) + '"'), null);
     for (int i = 0; i < 100; i++) {
