@@ -31,7 +31,7 @@ public final class Simulation {
 
   private Simulation(long seed, World world) {
     this.world = world;
-    Setting setting = Setting.draw(seed, world.dice());
+    Setting setting = Setting.draw(seed, world);
     world.tell("seed " + seed, () -> setting + ", faults " + world.mix());
     cluster = new Cluster(world, setting, new Oracle(world, setting.scripts()));
     clients = new Clients(cluster);

@@ -2,6 +2,7 @@ package dev.forkline.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.sim.world.Race;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -11,19 +12,21 @@ class SimulationTest {
   private static final int THREADS = Runtime.getRuntime().availableProcessors();
 
   @Test
-  void promisesHoldInAQuickShareOfSeedsThatReachesEveryRace() {
-    assertKept(Campaign.run(0, 2_000, THREADS, 5));
+  void promisesHoldInAQuickShareOfSeeds() {
+    // That one comes in about 3 seeds of 1,000, so it is left to the longer run.
+    assertThat(kept(0, 2_000).unreached()).isSubsetOf(Race.WAKES_PAST_WINDOW);
   }
 
   @Test
   @Tag("long")
-  void promisesHoldInManyMoreSeeds() {
-    assertKept(Campaign.run(2_000, 50_000, THREADS, 5));
+  void promisesHoldInManyMoreSeedsThatReachEveryRace() {
+    assertThat(kept(2_000, 50_000).unreached()).isEmpty();
   }
 
-  private static void assertKept(Campaign campaign) {
+  private static Campaign kept(long first, long count) {
+    Campaign campaign = Campaign.run(first, count, THREADS, 5);
     assertThat(campaign.failures()).as("replay one with: forkline sim --replay SEED").isEmpty();
-    assertThat(campaign.unreached()).isEmpty();
+    return campaign;
   }
 
   @Test

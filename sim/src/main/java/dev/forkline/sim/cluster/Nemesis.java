@@ -64,7 +64,9 @@ final class Nemesis {
 
   /** The worker has checked a write's deadline, and is about to send it. */
   void atLastCheck(Worker worker) {
-    strike(worker, Fault.WORKER_CRASH, Fault.WORKER_PAUSE);
+    if (world.strikes(Fault.WORKER_PAUSE)) {
+      pause(worker, dice.between(200, 30_000));
+    }
   }
 
   private void strike(Host host, Fault crash, Fault pause) {
@@ -74,10 +76,13 @@ final class Nemesis {
     if (world.strikes(crash)) {
       stop(host);
     } else if (world.strikes(pause)) {
-      long millis = dice.millis(200, 25_000);
-      host.pause(millis);
-      notice(host, millis);
+      pause(host, dice.millis(200, 25_000));
     }
+  }
+
+  private void pause(Host host, long millis) {
+    host.pause(millis);
+    notice(host, millis);
   }
 
   void stop(Host host) {

@@ -3,6 +3,8 @@ package dev.forkline.sim.cluster;
 import dev.forkline.sim.script.Playwright;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.world.Dice;
+import dev.forkline.sim.world.Fault;
+import dev.forkline.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,8 +26,12 @@ public record Setting(
 
   private static final int SCRIPTS_PER_BLOCK = 4;
 
-  public static Setting draw(long seed, Dice dice) {
+  public static Setting draw(long seed, World world) {
+    Dice dice = world.dice();
     boolean fan = dice.chance(0.02);
+    if (fan) {
+      world.mix().insistOn(Fault.WORKER_CRASH);
+    }
     var scripts = new ArrayList<Script>();
     long first = seed / SEEDS_PER_BLOCK * SCRIPTS_PER_BLOCK;
     int offset = dice.between(0, SCRIPTS_PER_BLOCK - 1);
@@ -39,7 +45,7 @@ public record Setting(
         fan ? List.of(Playwright.fan()) : scripts,
         dice.chance(0.25) ? List.of("north", "south") : List.of("north"),
         fan ? 4 : dice.between(2, 12),
-        dice.chance(fan ? 0.6 : 0.35),
+        dice.chance(fan ? 0.7 : 0.35),
         fan || dice.chance(0.5),
         !fan && dice.chance(0.3),
         dice.chance(0.03));

@@ -16,6 +16,17 @@ public final class Mix {
         rates.put(fault, fault.highestRate * dice.fraction());
       }
     }
+    // Chance alone rarely leaves a write with a sleeping worker for as long as it takes to resolve
+    // it.
+    if (!coordinatorsOnly && dice.chance(0.15)) {
+      insistOn(Fault.WORKER_PAUSE);
+      insistOn(Fault.FORCED_RESOLVE);
+    }
+  }
+
+  /** Switches a fault on at its highest rate. */
+  public void insistOn(Fault fault) {
+    rates.put(fault, fault.highestRate);
   }
 
   double rate(Fault fault) {
