@@ -2,6 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,21 @@ public sealed interface FromWorker {
     }
   }
 
-  /** Answers {@link ToWorker.Adopt} with the reads of earlier terms that are not forgotten. */
-  record Holding(int shard, long term, List<HeldRead> reads) implements FromWorker {}
+  /**
+   * Answers {@link ToWorker.Adopt} with the reads of earlier terms.
+   *
+   * @param reads those that are not forgotten
+   * @param open those that are still at their tools, forgotten or not
+   */
+  record Holding(int shard, long term, List<HeldRead> reads, List<OpenRead> open)
+      implements FromWorker {
+    public Holding(int shard, long term, List<HeldRead> reads) {
+      this(shard, term, reads, List.of());
+    }
+  }
+
+  /** A read that counts against its tool's limit, whether or not any step wants it. */
+  record OpenRead(CallId call, String namespace, Json tool, long ageMillis) {}
 
   /**
    * An open or finished read.

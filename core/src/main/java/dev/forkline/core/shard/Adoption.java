@@ -17,6 +17,7 @@ final class Adoption {
   private final long askedAt;
   private final Set<WorkerId> awaited;
   private final Alarms.Alarm patience;
+  private int unanswered;
 
   Adoption(Context context, Attempts attempts, Runs runs) {
     this.context = context;
@@ -24,6 +25,7 @@ final class Adoption {
     this.runs = runs;
     askedAt = context.now();
     awaited = new LinkedHashSet<>(context.node.workers().all());
+    unanswered = awaited.size();
     patience = context.alarms.make(this::finish);
     var adopt = new ToWorker.Adopt(context.seat.shard(), context.seat.term());
     awaited.forEach(worker -> context.send(worker, adopt));
@@ -34,6 +36,10 @@ final class Adoption {
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
   void begin() {
+    context.node.gate().seated(context.seat.shard(), context.seat.term(), context.now());
+    if (unanswered == 0 && runs.count() == 0) {
+      context.node.gate().tookOver(context.seat.shard(), context.now());
+    }
     if (attempts.isAdopting()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
@@ -50,6 +56,10 @@ final class Adoption {
       if (run == null || run.isOver() || !run.reads().adopt(worker, held, sentAt)) {
         attempts.forget(worker, held.call());
       }
+    }
+    holding.open().forEach(read -> attempts.countStray(read, askedAt - read.ageMillis()));
+    if (--unanswered == 0) {
+      context.node.gate().tookOver(context.seat.shard(), context.now());
     }
     expectNothingFrom(worker);
   }

@@ -2,10 +2,13 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -21,6 +24,10 @@ final class Attempts {
 
   private final Context context;
   private final Map<CallId, Open> open = new LinkedHashMap<>();
+
+  /** Earlier leaders' reads that no step wants, but that still hold a place at their tools. */
+  private final Map<CallId, Lease> strays = new LinkedHashMap<>();
+
   private final Map<WorkerId, List<CallId>> toForget = new LinkedHashMap<>();
   private final Alarms.Alarm forgetting;
   private boolean adopting;
@@ -45,6 +52,18 @@ final class Attempts {
     open.put(attempt.id, new Open(attempt, lease));
   }
 
+  /** Counts an earlier leader's read against its tool, unless a step has adopted it. */
+  void countStray(FromWorker.OpenRead read, long sentAt) {
+    CallId id = read.call();
+    if (!open.containsKey(id)) {
+      var target = new Gate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
+      Gate.Permit permit = context.node.gate().adopted(target, context.now());
+      var lease = new Lease(context, permit, () -> strays.remove(id));
+      lease.expireAfter(sentAt, target.tool());
+      strays.put(id, lease);
+    }
+  }
+
   void onEnded(CallId id, Outcome outcome, long tookMillis) {
     Attempt attempt = close(id, outcome, tookMillis);
     if (attempt != null) {
@@ -65,6 +84,10 @@ final class Attempts {
   }
 
   private @Nullable Attempt close(CallId id, Outcome outcome, long tookMillis) {
+    Lease stray = strays.remove(id);
+    if (stray != null) {
+      stray.end(outcome, tookMillis);
+    }
     Open ended = open.remove(id);
     if (ended == null) {
       return null;
@@ -96,6 +119,7 @@ final class Attempts {
 
   void resign() {
     open.values().forEach(each -> each.lease().end(null, 0));
+    strays.values().forEach(lease -> lease.end(null, 0));
   }
 
   int count() {

@@ -126,6 +126,7 @@ public final class Leader {
     List.copyOf(context.leases).forEach(lease -> lease.end(null, 0));
     writes.resign();
     runs.resign();
+    context.node.gate().resigned(context.seat.shard(), context.now());
   }
 
   /** Counts what it holds. */

@@ -108,6 +108,10 @@ final class Requests {
             .node
             .admission()
             .refusal(key.namespace(), runs.countIn(key.namespace()), runs.count());
+    if (refusal == null) {
+      refusal =
+          context.node.gate().refusal(key.namespace(), program.tools().keySet(), context.now());
+    }
     if (refusal != null) {
       return new Reply.Refused(Reply.Cause.OVERLOADED, refusal);
     }

@@ -1,6 +1,5 @@
 package dev.forkline.core.worker;
 
-import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,8 +66,9 @@ public final class Desk {
   private void obey(String from, ToWorker message, long now) {
     switch (message) {
       case ToWorker.Read read -> {
-        leaders.heard(read.call().id().shard(), read.call().id().term(), from);
-        reads.asked(from, read, draining, now);
+        // A deposed leader's read would count against no tool's limit.
+        boolean current = leaders.heard(read.call().id().shard(), read.call().id().term(), from);
+        reads.asked(from, read, draining || !current, now);
       }
       case ToWorker.Forget(var calls) -> calls.forEach(reads::forget);
       case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
@@ -88,8 +88,7 @@ public final class Desk {
 
   private void adopt(String from, int shard, long term, long now) {
     if (leaders.heard(shard, term, from)) {
-      var held = reads.handOver(shard, term, from, now);
-      effects.add(new DeskEffect.Tell(from, new FromWorker.Holding(shard, term, held)));
+      effects.add(new DeskEffect.Tell(from, reads.handOver(shard, term, from, now)));
     }
   }
 

@@ -48,17 +48,17 @@ final class Reads {
     return open.size() + finished.size();
   }
 
-  void asked(String from, ToWorker.Read order, boolean draining, long now) {
+  void asked(String from, ToWorker.Read order, boolean refused, long now) {
     CallId call = order.call().id();
     Read known = finished.get(call);
     if (known != null && known.outcome != null) {
       tell(from, new FromWorker.ReadEnded(call, known.outcome, known.tookMillis));
     } else if (open.containsKey(call)) {
       return;
-    } else if (draining || mayBeForgotten(call)) {
+    } else if (refused || mayBeForgotten(call)) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
-      open.put(call, new Read(order.version(), order.call().speculative(), now, from));
+      open.put(call, new Read(order, now, from));
       effects.accept(new DeskEffect.MakeRead(order.call()));
     }
   }
@@ -75,6 +75,7 @@ final class Reads {
       return;
     }
     read.tookMillis = now - read.askedAt;
+    read.tool = null;
     if (read.forgotten) {
       tell(read.leader, new FromWorker.ReadDropped(call, withoutOutput(outcome), read.tookMillis));
       return;
@@ -101,8 +102,9 @@ final class Reads {
   }
 
   /** Gives the shard's reads of earlier terms to a new leader. */
-  List<FromWorker.HeldRead> handOver(int shard, long term, String leader, long now) {
+  FromWorker.Holding handOver(int shard, long term, String leader, long now) {
     var held = new ArrayList<FromWorker.HeldRead>();
+    var atTools = new ArrayList<FromWorker.OpenRead>();
     for (Map<CallId, Read> reads : List.of(finished, open)) {
       reads.forEach(
           (call, read) -> {
@@ -111,10 +113,15 @@ final class Reads {
               if (!read.forgotten) {
                 held.add(read.held(call, now));
               }
+              if (read.tool != null) {
+                String namespace = read.version.workflow().namespace();
+                atTools.add(
+                    new FromWorker.OpenRead(call, namespace, read.tool, now - read.askedAt));
+              }
             }
           });
     }
-    return held;
+    return new FromWorker.Holding(shard, term, held, atTools);
   }
 
   void sweep(long now) {
@@ -140,9 +147,13 @@ final class Reads {
     @Nullable Outcome outcome;
     long tookMillis;
 
-    Read(Version version, boolean speculative, long askedAt, String leader) {
-      this.version = version;
-      this.speculative = speculative;
+    /** Kept only while the read is open. */
+    @Nullable Json tool;
+
+    Read(ToWorker.Read order, long askedAt, String leader) {
+      version = order.version();
+      speculative = order.call().speculative();
+      tool = order.call().tool();
       this.askedAt = askedAt;
       this.leader = leader;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.FromWorker.HeldRead;
 import dev.forkline.core.protocol.FromWorker.Holding;
+import dev.forkline.core.protocol.FromWorker.OpenRead;
 import dev.forkline.core.protocol.FromWorker.ReadDropped;
 import dev.forkline.core.protocol.FromWorker.ReadEnded;
 import dev.forkline.core.protocol.FromWorker.WriteEnded;
@@ -95,8 +96,15 @@ class DeskTest {
         List.of(
             new HeldRead(CALL, VERSION, false, 101, PAGED, 50),
             new HeldRead(open, VERSION, false, 101, null, 0));
+    var atTools =
+        List.of(
+            new OpenRead(open, "default", Json.NULL, 100),
+            new OpenRead(forgotten, "default", Json.NULL, 100));
     assertThat(from("c2", new ToWorker.Adopt(3, 3), 200))
-        .containsExactly(new Tell("c2", new Holding(3, 3, held)));
+        .containsExactly(new Tell("c2", new Holding(3, 3, held, atTools)));
+    var deposed = new CallId(3, 1, 9);
+    assertThat(from("c0", read(deposed), 205))
+        .containsExactly(new Tell("c0", new ReadEnded(deposed, new Outcome.NotSent(), 0)));
     assertThat(from("c1", new ToWorker.Adopt(3, 2), 210)).isEmpty();
     assertThat(end(open, PAGED, 300))
         .containsExactly(new Tell("c2", new ReadEnded(open, PAGED, 200)));
