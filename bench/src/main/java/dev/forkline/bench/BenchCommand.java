@@ -3,6 +3,7 @@ package dev.forkline.bench;
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.oracle.SerialLoad;
 import dev.forkline.bench.report.ReportText;
+import dev.forkline.bench.report.Trace;
 import dev.forkline.bench.run.Benchmark;
 import dev.forkline.bench.run.Plan;
 import dev.forkline.bench.tools.ToolsCommand;
@@ -67,6 +68,12 @@ public final class BenchCommand implements Callable<Integer> {
   @Nullable Path json;
 
   @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Write a line of JSON here for each workflow, with its calls.")
+  @Nullable Path traceFile;
+
+  @Option(
       names = "--prefix",
       description = "Start of the workflow ids; give each load generator its own.")
   String prefix = "w";
@@ -112,8 +119,11 @@ public final class BenchCommand implements Callable<Integer> {
       // Better to fail now than after a run of many minutes.
       Files.createDirectories(json.toAbsolutePath().getParent());
     }
-    try (var http = new Http(where.authority)) {
-      var benchmark = new Benchmark(http, plan, site, spec.commandLine().getErr());
+    try (var http = new Http(where.authority);
+        var trace = traceFile == null ? null : new Trace(traceFile, timeScale)) {
+      var benchmark =
+          new Benchmark(
+              http, plan, site, spec.commandLine().getErr(), trace == null ? (_, _) -> {} : trace);
       var report = benchmark.run(together, changes.overrides());
       spec.commandLine().getOut().println(ReportText.of(report));
       if (json != null) {

@@ -4,6 +4,7 @@ import dev.forkline.bench.cluster.Cluster;
 import dev.forkline.bench.cluster.LocalCluster;
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.report.ModeReport;
+import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.report.Report;
 import dev.forkline.bench.tools.ToolProcess;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A whole run: every mode of a plan, one after another or together. */
@@ -22,13 +24,16 @@ public final class Benchmark {
   private final Plan plan;
   private final Site site;
   private final PrintWriter log;
+  private final BiConsumer<String, Outcome> observer;
   private final String name;
   private final List<ModeReport> reports = new ArrayList<>();
   private Report.@Nullable Probes probes;
   private String clusterDescription = "";
   private double nextProgress;
 
-  public Benchmark(Http http, Plan plan, Site site, PrintWriter log) {
+  public Benchmark(
+      Http http, Plan plan, Site site, PrintWriter log, BiConsumer<String, Outcome> observer) {
+    this.observer = observer;
     this.http = http;
     this.plan = plan;
     this.site = site;
@@ -80,7 +85,9 @@ public final class Benchmark {
         probes = new Prober(rig, name + "-" + plan.prefix(), servers).run(plan.workload().probes());
       }
       var setup = plan.setup(servers.size(), false);
-      trials.add(rig.prepare(mode, name + "-" + mode, servers, setup, _ -> {}));
+      trials.add(
+          rig.prepare(
+              mode, name + "-" + mode, servers, setup, outcome -> observer.accept(mode, outcome)));
     }
     nextProgress = 0;
     reports.addAll(new Round(rig, trials).run(progress -> show(modes, progress)));
