@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,10 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -174,10 +179,19 @@ class WorkflowsTest {
   }
 
   @Test
-  void aLongPollThatOutlastsItsTokenIsRefused() {
+  void aClientThatLeavesOrLosesItsTokenStopsWaiting() throws IOException {
     team.put("/runbooks/r", GATED).expect(201);
     team.run("w", "r");
     String path = "/workflows/w?wait=10m&while=waiting";
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), RIG.port)) {
+      socket
+          .getOutputStream()
+          .write(
+              "GET %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n"
+                  .formatted(URI.create(team.base()).getPath() + path, Rig.ROOT_TOKEN)
+                  .getBytes(UTF_8));
+      Rig.until(() -> watchers() == 1);
+    }
     Client reader = team.as("leaver", "read");
     Rig.until(() -> watchers() == 0);
 

@@ -83,7 +83,13 @@ final class Term {
     long id = requestIds.incrementAndGet();
     var reply = new CompletableFuture<Reply>();
     requests.put(id, reply);
-    reply.whenComplete((_, _) -> requests.remove(id));
+    reply.whenComplete(
+        (_, failure) -> {
+          requests.remove(id);
+          if (failure != null) {
+            post(new Event.Abandoned(id, request.key()));
+          }
+        });
     loop.execute(
         () -> {
           if (over) {

@@ -4,11 +4,15 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
 
 /** Something that happened to a leader. */
 public sealed interface Event {
   /** A client asked. {@code id} is the shell's, and comes back in the one answer. */
   record Asked(long id, Request request) implements Event {}
+
+  /** A client has stopped waiting for its answer, and may get none. */
+  record Abandoned(long id, WorkflowKey workflow) implements Event {}
 
   /** The batch in flight is committed, and the store holds it. */
   record Committed() implements Event {}

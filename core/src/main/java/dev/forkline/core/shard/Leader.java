@@ -48,6 +48,7 @@ public final class Leader {
     }
     switch (event) {
       case Event.Asked(long id, var request) -> requests.handle(id, request);
+      case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
       case Event.Committed() -> context.journal.committed();
       case Event.TimePassed() -> context.alarms.ring(context.now());
       case Event.Reported(var worker, var message) -> onReport(worker, message);

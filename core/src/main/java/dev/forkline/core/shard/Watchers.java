@@ -46,21 +46,26 @@ final class Watchers {
         || progress.committed() > get.afterSteps();
   }
 
+  void drop(long id, WorkflowKey key) {
+    unpark(key, watcher -> watcher.id() == id);
+  }
+
   private void release(WorkflowKey key, Predicate<Watcher> due) {
+    unpark(key, due).forEach(watcher -> answer(watcher.id(), key, watcher.get().fromStep(), false));
+  }
+
+  private List<Watcher> unpark(WorkflowKey key, Predicate<Watcher> which) {
     List<Watcher> watchers = parked.get(key);
-    if (watchers == null) {
-      return;
+    if (watchers == null || watchers.stream().noneMatch(which)) {
+      return List.of();
     }
-    for (Watcher watcher : watchers) {
-      if (due.test(watcher)) {
-        watcher.alarm().clear();
-        answer(watcher.id(), key, watcher.get().fromStep(), false);
-      }
-    }
-    watchers.removeIf(due);
+    List<Watcher> leaving = watchers.stream().filter(which).toList();
+    leaving.forEach(watcher -> watcher.alarm().clear());
+    watchers.removeIf(which);
     if (watchers.isEmpty()) {
       parked.remove(key);
     }
+    return leaving;
   }
 
   /** Answers with what the store holds once everything decided so far is committed. */
