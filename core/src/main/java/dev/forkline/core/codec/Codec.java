@@ -33,6 +33,8 @@ public final class Codec {
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          // JSON can spell half a surrogate pair, and a tool's text can end up in an error.
+          .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
           .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
