@@ -227,6 +227,11 @@ public final class Tool {
     return affects == null || affects.contains(readTool);
   }
 
+  /** The names under {@code affects}, if it has any. */
+  public Set<String> affectedTools() {
+    return affects == null ? Set.of() : affects;
+  }
+
   /** Whether this status means that nothing happened, and the call may be made again. */
   public boolean notApplied(int status) {
     return notApplied.contains(status);

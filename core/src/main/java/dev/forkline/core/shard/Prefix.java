@@ -30,7 +30,7 @@ final class Prefix {
   private final Program program;
   private final Runbook runbook;
 
-  /** The confirmed writes, waits and approvals that were not skipped. */
+  /** The confirmed writes, waits, approvals and polls that were not skipped. */
   private final List<Step> barriers = new ArrayList<>(0);
 
   private Scope scope;
@@ -60,7 +60,7 @@ final class Prefix {
     } else {
       scope = scope.with(length, view != null ? view : step.view(output));
     }
-    if (record.result() != StepRecord.Result.SKIPPED && !isRead(step)) {
+    if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
     }
     bytes += record.bytes();
@@ -85,11 +85,19 @@ final class Prefix {
       return length - 1;
     }
     for (Step barrier : barriers.reversed()) {
-      if (barrier.tool() == null || tool(barrier).affects(read.name())) {
+      if (barrier.tool() == null || barrier.poll() != null || affects(tool(barrier), read)) {
         return barrier.index();
       }
     }
     return -1;
+  }
+
+  /** A name that no tool has may be this read's, misspelled, so such a list excuses nothing. */
+  private boolean affects(Tool write, Tool read) {
+    String namespace = submission.key().namespace();
+    return write.affects(read.name())
+        || write.affectedTools().stream()
+            .anyMatch(name -> context.node.catalog().tool(namespace, name) == null);
   }
 
   boolean isRead(Step step) {

@@ -101,14 +101,25 @@ class CommitRuleTest {
 
   @Test
   void readMadeBeforeAWriteCountsOnlyIfTheWriteCannotAffectIt() {
-    for (String write : List.of("page", "chat")) {
+    for (String write : List.of("page", "chat", "scale")) {
       var story = new Story("steps: [{id: fix, tool: " + write + "}, {id: check, tool: logs}]");
       story.submit("a");
       story.guess("a", "check", "{}");
       story.reply("check", "{'broken':true}");
       story.endWrite(Story.success("{}"));
-      assertThat(story.readsOf("check")).hasSize(write.equals("page") ? 2 : 1);
+      assertThat(story.readsOf("check")).hasSize(write.equals("chat") ? 1 : 2);
     }
+  }
+
+  @Test
+  void readMadeBeforeAPollHasEndedDoesNotCount() {
+    var story =
+        new Story("steps: [{id: up, tool: logs, until: output.ok}, {id: check, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "check", "{}");
+    story.reply("check", "{'broken':true}");
+    story.reply("up", "{'ok':true}");
+    assertThat(story.readsOf("check")).hasSize(2);
   }
 
   @Test

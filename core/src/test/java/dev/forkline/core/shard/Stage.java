@@ -1,7 +1,5 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
@@ -78,8 +76,9 @@ final class Stage implements Catalog, Workers, Planner {
   }
 
   @Override
-  public Tool tool(String namespace, String name) {
-    return Tool.of(requireNonNull(tools.get(name)));
+  public @Nullable Tool tool(String namespace, String name) {
+    Json source = tools.get(name);
+    return source == null ? null : Tool.of(source);
   }
 
   @Override

@@ -52,6 +52,8 @@ final class Story {
       ---
       {kind: tool, name: ticket, effect: write, url: "http://127.0.0.1/ticket", deduplicates: 1m}
       ---
+      {kind: tool, name: scale, effect: write, url: "https://127.0.0.1/scale", affects: [lgos]}
+      ---
       kind: runbook
       name: story
       """;
