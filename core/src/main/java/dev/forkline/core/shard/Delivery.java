@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -34,6 +35,7 @@ final class Delivery {
   private Write.State state;
   private Runnable onChange = () -> {};
   private Context.@Nullable Ticket ticket;
+  private @Nullable WorkerId preferred;
   private int lateAttempts;
   private long reportAt;
   private boolean held;
@@ -68,6 +70,11 @@ final class Delivery {
     return state.stage() instanceof Write.Stage.InDoubt(String reason)
         ? new Doubt(order.id(), state.attempts(), state.senders().isEmpty(), reason)
         : null;
+  }
+
+  /** Names the worker to use for the first attempt, if it is still there. */
+  void prefer(@Nullable WorkerId worker) {
+    preferred = worker;
   }
 
   void onChange(Runnable listener) {
@@ -186,7 +193,10 @@ final class Delivery {
     if (!ticket.isGranted()) {
       return;
     }
-    WorkerId worker = context.node.workers().pick();
+    Workers workers = context.node.workers();
+    boolean first = state.attempts() == 0;
+    WorkerId worker =
+        first && preferred != null && workers.takesCalls(preferred) ? preferred : workers.pick();
     if (worker == null) {
       leaveQueue();
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);

@@ -10,6 +10,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
@@ -33,6 +34,7 @@ final class Run {
   private final Context context;
   private final Prefix prefix;
   private final Reads reads;
+  private final Warming warming;
   private final Planner.Lookahead lookahead;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
@@ -59,6 +61,7 @@ final class Run {
     noticed = progress.doubt();
     numbering = progress.numbering();
     alarm = context.alarms.make(this::wake);
+    warming = new Warming(context);
     reads = new Reads(this, services, prefix);
     lookahead = context.node.planner().open(new RunOutlook(prefix, reads));
   }
@@ -84,6 +87,9 @@ final class Run {
     if (!over && progress.stop() == null && !services.attempts().isAdopting()) {
       Planner.Plan plan = lookahead.plan(context.now());
       plan.wants().forEach(reads::start);
+      if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {
+        warming.prepare(prefix);
+      }
       wakeAt(Math.max(plan.againAt(), context.now() + 1));
     }
   }
@@ -307,6 +313,10 @@ final class Run {
 
   @Nullable KeyClaim claim() {
     return turn instanceof WriteTurn write ? write.claim() : null;
+  }
+
+  @Nullable WorkerId warmWorker() {
+    return warming.worker();
   }
 
   boolean isOver() {

@@ -105,6 +105,7 @@ final class WriteTurn implements Turn {
         }
         claim = null;
         delivery = writes.begin(order, false);
+        delivery.prefer(run.warmWorker());
       }
       delivery.onChange(run::wake);
     }

@@ -36,6 +36,21 @@ class WriteTest {
   }
 
   @Test
+  void connectionToASecureToolIsOpenedWhileTheReadsRun() {
+    var story = new Story("steps: [{id: look, tool: logs}, {id: act, tool: scale}]");
+    story.submit("a");
+    assertThat(story.otherOrders).filteredOn(ToWorker.Warm.class::isInstance).hasSize(1);
+    assertThat(story.writes).isEmpty();
+  }
+
+  @Test
+  void reasonWithHalfASurrogatePairIsStillLogged() {
+    Story story = writing("page");
+    story.endWrite(new Outcome.Rejected("400 " + (char) 0xD800, false));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
   void outcomeIsAcknowledgedOnlyOnceItIsCommitted() {
     Story story = writing("page");
     story.replicating = false;
