@@ -1,6 +1,7 @@
 package dev.forkline.cli;
 
 import dev.forkline.bench.BenchCommand;
+import dev.forkline.faults.FaultsCommand;
 import dev.forkline.bench.DemoCommand;
 import dev.forkline.cli.access.AuditCommand;
 import dev.forkline.cli.access.NamespacesCommand;
@@ -105,6 +106,7 @@ public final class Forkline {
           RestoreCommand.class,
           LabCommand.class,
           BenchCommand.class,
+          FaultsCommand.class,
           SimCommand.class);
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")

@@ -1,0 +1,124 @@
+package dev.forkline.faults;
+
+import dev.forkline.faults.check.Checker;
+import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.clients.Client;
+import dev.forkline.faults.clients.Inspector;
+import dev.forkline.faults.clients.Load;
+import dev.forkline.faults.cluster.FaultKind;
+import dev.forkline.faults.cluster.LocalCluster;
+import dev.forkline.faults.cluster.Nemesis;
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.tools.ToolServer;
+import dev.forkline.faults.tools.World;
+import dev.forkline.faults.workload.Draws;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One run: load and faults, then calm, then a last look at everything. */
+final class FaultRun {
+  private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(2);
+  private static final int RESTORED_PORT_OFFSET = 20;
+
+  /** What a run does, wherever its cluster comes from. */
+  record Plan(
+      Path directory, long seed, double rate, Duration duration, String toolHost, int toolPort) {}
+
+  private final Plan plan;
+  private final Recorder recorder;
+  private final Consumer<String> log;
+
+  // Ids and keys stay taken, so each run on one cluster needs a namespace of its own.
+  private final String namespace = "faults-" + Clock.started().toEpochMilli();
+
+  FaultRun(Plan plan, Recorder recorder, Consumer<String> log) {
+    this.plan = plan;
+    this.recorder = recorder;
+    this.log = log;
+  }
+
+  void onOwnCluster(String launcher, int workers, int port, Set<FaultKind> kinds)
+      throws IOException {
+    Path backup = plan.directory().resolve("backup.zip");
+    Load load;
+    try (var cluster =
+        new LocalCluster(
+            launcher,
+            plan.directory().resolve("cluster"),
+            kinds.stream().anyMatch(FaultKind::isPartition))) {
+      cluster.found(workers, port);
+      try (var api = new Api(cluster::apis, cluster.token(), null)) {
+        var nemesis = new Nemesis(cluster, api, recorder, log);
+        load = drive(api, () -> nemesis.run(kinds, plan.seed(), plan.duration()));
+        new Inspector(api, recorder).scanLogs(cluster.logs());
+      }
+      if (!attempt(() -> cluster.backUp(backup))) {
+        return;
+      }
+    }
+    log.accept("Restoring a backup into a second cluster.");
+    try (var restored = new LocalCluster(launcher, plan.directory().resolve("restored"), false)) {
+      if (attempt(() -> restored.found(1, port + RESTORED_PORT_OFFSET, "--restore=" + backup))) {
+        try (var api = new Api(restored::apis, restored.token(), null)) {
+          load.readAll(new Client(api, namespace, recorder), Ask.RESTORED);
+        }
+      }
+    }
+  }
+
+  void onOtherCluster(Api api) {
+    // Anything may be done to it at any time, which excuses every doubt.
+    recorder.add(new Fault(Checker.OUTSIDE, "any", 0, Long.MAX_VALUE, true));
+    drive(api, () -> {});
+  }
+
+  private Load drive(Api api, Runnable faults) {
+    var draws = new Draws(plan.seed());
+    var world = new World();
+    var client = new Client(api, namespace, recorder);
+    var load = new Load(client, draws, world);
+    var inspector = new Inspector(api, recorder);
+    try (var tools =
+            new ToolServer(
+                plan.toolHost(), plan.toolPort(), draws, world, recorder, load::onWrite);
+        var background = Executors.newScheduledThreadPool(3)) {
+      client.define(tools.url());
+      log.accept(
+          "Load starts, in namespace %s. Times count from %s."
+              .formatted(namespace, Clock.started()));
+      background.scheduleWithFixedDelay(inspector::scanMetrics, 5, 5, TimeUnit.SECONDS);
+      background.scheduleWithFixedDelay(
+          () -> log.accept(load.progress()), 30, 30, TimeUnit.SECONDS);
+      var injecting = CompletableFuture.runAsync(faults, background);
+      load.run(plan.rate(), plan.duration());
+      injecting.join();
+      log.accept("Load and faults are over: " + load.progress());
+      load.drain(DRAIN_PATIENCE);
+      log.accept("Reading every workflow again.");
+      load.readAll(new Client(api, namespace, recorder), Ask.AUDIT);
+      inspector.expectIdle();
+    }
+    return load;
+  }
+
+  /** A backup or restore that fails is a finding, and the rest of the record is still checked. */
+  private boolean attempt(Runnable command) {
+    try {
+      command.run();
+      return true;
+    } catch (IllegalStateException e) {
+      recorder.probe(Rule.RESTORE_KEEPS_ALL, false, String.valueOf(e.getMessage()));
+      return false;
+    }
+  }
+}

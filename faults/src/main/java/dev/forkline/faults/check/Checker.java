@@ -1,0 +1,74 @@
+package dev.forkline.faults.check;
+
+import dev.forkline.faults.record.Entry;
+import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Probe;
+import dev.forkline.faults.record.Recorder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+
+/** Checks a whole record, a few cohorts at a time. */
+public final class Checker {
+  /** The kind of the one fault that stands for whatever is done to a cluster from outside. */
+  public static final String OUTSIDE = "FROM_OUTSIDE";
+
+  private static final int COHORTS_AT_ONCE = 6;
+
+  private final Verdict verdict = new Verdict();
+  private final List<Fault> faults = new ArrayList<>();
+
+  Checker(List<Entry> clusterEntries) {
+    for (Entry entry : clusterEntries) {
+      if (entry instanceof Fault fault) {
+        faults.add(fault);
+        verdict.tally("faults");
+        verdict.tally("faults: " + fault.kind());
+      } else if (entry instanceof Probe probe) {
+        verdict.check(
+            probe.rule(),
+            probe.held(),
+            () -> "at %.1f s: %s".formatted(probe.at() / 1e6, probe.detail()));
+      }
+    }
+  }
+
+  public static Verdict check(Path record) throws IOException {
+    Path clusterFile = record.resolve(Recorder.CLUSTER_FILE);
+    var checker = new Checker(Recorder.read(clusterFile));
+    try (var files = Files.list(record);
+        var threads = Executors.newFixedThreadPool(COHORTS_AT_ONCE)) {
+      files
+          .filter(file -> !file.equals(clusterFile))
+          .sorted()
+          .map(
+              file ->
+                  CompletableFuture.runAsync(
+                      () -> checker.checkCohort(Recorder.read(file)), threads))
+          .toList()
+          .forEach(done -> done.join());
+    }
+    return checker.verdict;
+  }
+
+  Verdict verdict() {
+    return verdict;
+  }
+
+  void checkCohort(List<Entry> entries) {
+    var cohort = new Cohort(entries, verdict);
+    for (History history : cohort.histories()) {
+      new AnswerRules(history, cohort).check();
+      var run = new SerialRun(history, cohort);
+      new StepRules(history, cohort, run).check();
+      new ReadRules(history, run).check();
+      new WriteRules(history, cohort, run, faults).check();
+      new DoubtRules(history, cohort, run, faults).check();
+    }
+    new KeyRules(cohort).check();
+  }
+}

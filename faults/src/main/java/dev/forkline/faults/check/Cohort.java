@@ -1,0 +1,88 @@
+package dev.forkline.faults.check;
+
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Entry;
+import dev.forkline.faults.record.Exchange;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.record.WorkflowIds;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The workflows of one file of the record. Only they can share keys. */
+final class Cohort {
+  private final Map<String, History> histories = new TreeMap<>();
+  private final Map<String, List<Exchange>> resolves = new HashMap<>();
+
+  Cohort(List<Entry> entries, Verdict verdict) {
+    var calls =
+        only(Call.class, entries)
+            .sorted(Comparator.comparingLong(Call::arrived))
+            .collect(Collectors.groupingBy(Call::workflow));
+    var exchanges =
+        only(Exchange.class, entries)
+            .sorted(Comparator.comparingLong(Exchange::answered))
+            .collect(Collectors.groupingBy(Exchange::workflow));
+    exchanges.forEach(
+        (id, own) -> {
+          var submission =
+              exchanges.getOrDefault(WorkflowIds.original(id), List.of()).stream()
+                  .filter(exchange -> exchange.ask() == Ask.SUBMIT)
+                  .findFirst();
+          submission.ifPresent(
+              submit ->
+                  histories.put(
+                      id,
+                      new History(
+                          id, submit.request(), own, calls.getOrDefault(id, List.of()), verdict)));
+        });
+    calls.forEach(
+        (id, own) ->
+            verdict.check(
+                Rule.SERIAL_STEPS,
+                histories.containsKey(id),
+                () -> "Nobody submitted the workflow of " + own.getFirst()));
+    only(Exchange.class, entries)
+        .filter(exchange -> exchange.ask() == Ask.RESOLVE && exchange.mayHaveActed())
+        .forEach(
+            resolve ->
+                resolves
+                    .computeIfAbsent(
+                        resolve.request().path("sender").asText(), _ -> new ArrayList<>())
+                    .add(resolve));
+  }
+
+  Collection<History> histories() {
+    return histories.values();
+  }
+
+  Optional<History> history(String id) {
+    return Optional.ofNullable(histories.get(id));
+  }
+
+  List<Call> calls(String id, String step) {
+    return history(id).map(history -> history.calls(step)).orElse(List.of());
+  }
+
+  /** The resolves of a write that may have been accepted, from any workflow that shares it. */
+  List<Exchange> resolves(String sender, String step, String outcome) {
+    return resolves.getOrDefault(sender, List.of()).stream()
+        .filter(
+            resolve ->
+                resolve.request().path("step").asText().equals(step)
+                    && resolve.request().path("outcome").asText().equals(outcome))
+        .toList();
+  }
+
+  private static <T> Stream<T> only(Class<T> type, List<Entry> entries) {
+    return entries.stream().filter(type::isInstance).map(type::cast);
+  }
+}

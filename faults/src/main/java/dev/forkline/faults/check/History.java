@@ -1,0 +1,69 @@
+package dev.forkline.faults.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Exchange;
+import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.workload.Runbook;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All that was recorded of one workflow: exchanges in the order answered, calls as they arrived.
+ */
+record History(
+    String id, JsonNode submission, List<Exchange> exchanges, List<Call> calls, Verdict verdict) {
+  Runbook runbook() {
+    return Runbook.named(submission.path("runbook").asText());
+  }
+
+  String mode() {
+    return submission.path("mode").asText();
+  }
+
+  List<Call> calls(String step) {
+    return calls.stream().filter(call -> call.step().equals(step)).toList();
+  }
+
+  List<Exchange> asked(Ask ask) {
+    return exchanges.stream().filter(exchange -> exchange.ask() == ask).toList();
+  }
+
+  List<Exchange> states() {
+    return exchanges.stream().filter(Exchange::showsState).toList();
+  }
+
+  /** The answer that showed the most. */
+  Optional<Exchange> fullest() {
+    return states().stream()
+        .max(
+            Comparator.comparing(Exchange::showsEnd)
+                .thenComparingInt(state -> state.steps().size()));
+  }
+
+  /** The committed steps, as the fullest answer has them. */
+  JsonNode steps() {
+    return fullest().map(Exchange::steps).orElse(Json.array());
+  }
+
+  /** When an answer first held a step, which was committed by then. */
+  long shownAt(int index) {
+    return states().stream()
+        .filter(state -> state.steps().size() > index)
+        .mapToLong(Exchange::answered)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void check(Rule rule, boolean held, Object... evidence) {
+    verdict.check(
+        rule,
+        held,
+        () -> id + " " + Stream.of(evidence).map(String::valueOf).collect(Collectors.joining(" ")));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.forkline.faults.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.workload.Step;
+import dev.forkline.faults.workload.Tool;
+import dev.forkline.faults.workload.ToolStep;
+
+/** Promise 1: a read that was made early is as good as one made in its turn. */
+record ReadRules(History history, SerialRun run) {
+  /** The cluster counts time in whole milliseconds. */
+  private static final long ROUNDING_MICROS = 2000;
+
+  void check() {
+    for (Turn turn : run.own()) {
+      if (turn.step() instanceof ToolStep step && !step.tool().writes()) {
+        turn.used().forEach(call -> checkCommitted(turn, step.tool(), call));
+        history.calls(step.id()).forEach(call -> checkSent(turn, step.tool(), call));
+      }
+    }
+    for (Call call : history.calls()) {
+      history.verdict().tally("calls");
+      if (call.speculative()) {
+        Tool tool = Tool.named(call.tool());
+        history.check(
+            Rule.GUESS_IS_ALLOWED,
+            history.mode().equals("speculative") && !tool.writes() && tool != Tool.HEALTH,
+            history.mode(),
+            call);
+      }
+      if (call.tool().equals(Tool.NARROW.id())) {
+        history.check(Rule.CONCURRENCY_LIMIT, call.open() <= Tool.NARROW_CONCURRENCY, call);
+      }
+    }
+  }
+
+  private void checkCommitted(Turn turn, Tool tool, Call call) {
+    history.check(
+        Rule.READ_IS_FRESH,
+        turn.came() - call.arrived() <= Clock.micros(tool.freshFor()) + ROUNDING_MICROS,
+        "its turn came at",
+        turn.came(),
+        "or later, for",
+        call);
+    for (Turn earlier : run.ownBefore(turn)) {
+      if (earlier.is("completed")
+          && (!(earlier.step() instanceof ToolStep step) || step.tool().affects(tool))) {
+        long slack = earlier.step() instanceof Step.Wait ? ROUNDING_MICROS : 0;
+        history.check(
+            Rule.READ_AFTER_BARRIER,
+            call.arrived() + slack >= earlier.finished(),
+            earlier.step().id(),
+            "finished at",
+            earlier.finished(),
+            "or later, after",
+            call);
+      }
+    }
+    if (tool == Tool.LEDGER) {
+      var written =
+          run.ownBefore(turn).stream()
+              .filter(
+                  earlier ->
+                      earlier.is("completed")
+                          && earlier.step() instanceof ToolStep step
+                          && step.tool().writes())
+              .map(earlier -> earlier.step().id())
+              .sorted()
+              .toList();
+      var seen = call.reply().path("applied").valueStream().map(JsonNode::asText).toList();
+      history.check(Rule.READ_SEES_WRITES, seen.equals(written), "wrote", written, "before", call);
+    }
+  }
+
+  // What later steps use of a read is the same in every reply, so this holds across failovers.
+  private void checkSent(Turn turn, Tool tool, Call call) {
+    boolean real = turn.arguments().contains(call.args());
+    if (!call.speculative()) {
+      history.check(
+          Rule.GUESS_IS_MARKED, real, "the serial run sends", turn.arguments(), "and not", call);
+    } else if (!real) {
+      history
+          .verdict()
+          .tally(
+              call.rejected()
+                  ? "calls on a wrong guess that the tool refused"
+                  : "calls on a wrong guess");
+    }
+    if (tool == Tool.HEALTH || history.mode().equals("serial")) {
+      for (Turn earlier : run.ownBefore(turn)) {
+        history.check(
+            Rule.IN_TURN,
+            firstConfirmable(earlier) <= call.arrived() + ROUNDING_MICROS,
+            earlier.step().id(),
+            "had not finished before",
+            call);
+      }
+    }
+  }
+
+  /** A leader that was lost may have confirmed an earlier reply than the one committed. */
+  private long firstConfirmable(Turn turn) {
+    if (turn.step() instanceof ToolStep step && !step.tool().writes()) {
+      return history.calls(step.id()).stream()
+          .filter(call -> turn.arguments().contains(call.args()))
+          .mapToLong(Call::replied)
+          .min()
+          .orElse(0);
+    }
+    return turn.finished();
+  }
+}

@@ -1,0 +1,109 @@
+package dev.forkline.faults.clients;
+
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.tools.World;
+import dev.forkline.faults.workload.Draws;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** Starts workflows at a steady rate, whether or not the cluster keeps up. */
+public final class Load {
+  /** Past this, arrivals are dropped and counted, so that a dead cluster cannot fill the heap. */
+  private static final int MAX_OPEN_WORKFLOWS = 20_000;
+
+  private static final int READERS = 48;
+
+  private final Client client;
+  private final Draws draws;
+  private final World world;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Queue<String> started = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger open = new AtomicInteger();
+  private final AtomicInteger ended = new AtomicInteger();
+  private final AtomicInteger dropped = new AtomicInteger();
+
+  public Load(Client client, Draws draws, World world) {
+    this.client = client;
+    this.draws = draws;
+    this.world = world;
+  }
+
+  public void run(double perSecond, Duration duration) {
+    long start = Clock.now();
+    for (int number = 0; number < perSecond * duration.toSeconds(); number++) {
+      LockSupport.parkNanos((start + (long) (number * 1e6 / perSecond) - Clock.now()) * 1000);
+      if (open.get() < MAX_OPEN_WORKFLOWS) {
+        start(number);
+      } else {
+        dropped.incrementAndGet();
+      }
+    }
+  }
+
+  private void start(int number) {
+    open.incrementAndGet();
+    String id = WorkflowIds.of(number);
+    var operator = new Operator(client, world, threads, draws.about("operator " + id));
+    threads.execute(
+        () -> {
+          try {
+            started.addAll(operator.run(id, draws.submission(number)));
+          } finally {
+            open.decrementAndGet();
+            ended.incrementAndGet();
+          }
+        });
+  }
+
+  /** Races some writes with a cancel, and others with a read that must show the steps before. */
+  public void onWrite(String id) {
+    int roll = ThreadLocalRandom.current().nextInt(100);
+    if (roll < 12 && !client.isStopped()) {
+      threads.execute(() -> client.read(id, roll < 2 ? Ask.CANCEL : Ask.GET));
+    }
+  }
+
+  /** Waits for the open workflows, for as long as some end within each {@code patience}. */
+  public void drain(Duration patience) {
+    boolean moving = true;
+    while (open.get() > 0 && moving) {
+      int before = open.get();
+      moving = Clock.await(patience, () -> open.get() < before);
+    }
+    Clock.sleep(2000); // The last workflows' watchers and late requests.
+    client.stop();
+    threads.close();
+  }
+
+  /** Reads every workflow once more, or as many as the cluster answers in time. */
+  public void readAll(Client reader, Ask ask) {
+    var left = new ConcurrentLinkedQueue<>(started);
+    try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < READERS; i++) {
+        readers.execute(
+            () -> {
+              for (String id = left.poll(); id != null && !reader.isStopped(); id = left.poll()) {
+                reader.insist(id, ask, Json.object());
+              }
+            });
+      }
+      readers.shutdown();
+      Clock.await(Duration.ofSeconds(60 + started.size() / 300), readers::isTerminated);
+      reader.stop();
+    }
+  }
+
+  public String progress() {
+    return "%d workflows ended, %d open, %d not started"
+        .formatted(ended.get(), open.get(), dropped.get());
+  }
+}

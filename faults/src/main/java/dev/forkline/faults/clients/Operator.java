@@ -1,0 +1,150 @@
+package dev.forkline.faults.clients;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Exchange;
+import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.tools.World;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+
+/** The person who sees one workflow through: submits, watches, approves, resolves and resumes. */
+final class Operator {
+  private static final int WAIT_MILLIS = 3000;
+
+  /** A sender on a machine that is gone can never be proved to have stopped. */
+  private static final Duration FORCE_AFTER = Duration.ofSeconds(60);
+
+  private final Client client;
+  private final World world;
+  private final ExecutorService threads;
+  private final SplittableRandom random;
+  private final Map<String, Long> doubtsSince = new HashMap<>();
+
+  Operator(Client client, World world, ExecutorService threads, SplittableRandom random) {
+    this.client = client;
+    this.world = world;
+    this.threads = threads;
+    this.random = random;
+  }
+
+  /** Returns the ids of the workflows that it started. */
+  List<String> run(String id, ObjectNode submission) {
+    if (!client.insist(id, Ask.SUBMIT, submission).succeeded()) {
+      return List.of();
+    }
+    meddle(id, submission);
+    boolean failed = follow(id).equals("failed");
+    String resumed = WorkflowIds.resumed(id);
+    if (failed && chance(50) && client.insist(resumed, Ask.RESUME, Json.object()).succeeded()) {
+      follow(resumed);
+      return List.of(id, resumed);
+    }
+    return List.of(id);
+  }
+
+  private void meddle(String id, ObjectNode submission) {
+    if (chance(15)) {
+      threads.execute(() -> client.watch(id));
+    }
+    if (chance(8)) {
+      var reordered = Json.object();
+      List.of("input", "mode", "runbook")
+          .forEach(field -> reordered.set(field, submission.get(field)));
+      later(() -> client.insist(id, Ask.REPEAT, reordered));
+    }
+    if (chance(4)) {
+      var other = submission.deepCopy();
+      other.withObjectProperty("input").put("big", 7);
+      later(() -> client.insist(id, Ask.CONFLICT, other));
+    }
+    if (chance(5)) {
+      later(() -> client.insist(id, Ask.CANCEL, Json.object()));
+    }
+    if (chance(5)) {
+      later(() -> client.read(id, Ask.TIMELINE));
+    }
+  }
+
+  /** Returns the status that the workflow ended with, or nothing if it was not seen to end. */
+  private String follow(String id) {
+    boolean stepByStep = chance(15);
+    int shown = 0;
+    int idle = 0;
+    while (!client.isStopped()) {
+      var wait = Json.object().put("wait_ms", WAIT_MILLIS);
+      Exchange state = client.insist(id, Ask.GET, stepByStep ? wait.put("after", shown) : wait);
+      if (!state.succeeded()) {
+        break;
+      }
+      if (state.showsEnd()) {
+        client.read(id, Ask.GET); // Most likely at another node, which must know as much.
+        return state.workflowStatus();
+      }
+      idle = state.steps().size() > shown ? 0 : idle + 1;
+      shown = state.steps().size();
+      attend(id, state.body(), idle);
+    }
+    return "";
+  }
+
+  private void attend(String id, JsonNode state, int idle) {
+    JsonNode waiting = state.path("waiting");
+    if (state.has("in_doubt")) {
+      resolve(id, state.path("in_doubt"));
+      Client.backOff(idle + 1);
+    } else if (waiting.path("for").asText().equals("approval")) {
+      client.ask(
+          id,
+          chance(5) ? Ask.REFUSE : Ask.APPROVE,
+          Json.object().put("step", waiting.path("step").asText()));
+    } else if (!waiting.isMissingNode()) {
+      Clock.sleep(200);
+    }
+  }
+
+  private void resolve(String id, JsonNode doubt) {
+    String step = doubt.path("step").asText();
+    String sender = doubt.path("shared_from").asText(id);
+    int attempt = doubt.path("attempt").asInt();
+    var request = Json.object().put("sender", sender).put("step", step).put("attempt", attempt);
+    if (chance(20)) {
+      client.ask(
+          id,
+          Ask.MISRESOLVE,
+          request.deepCopy().put("attempt", attempt + 1000).put("outcome", "applied"));
+    }
+    // A stopped sender's last request may still be in a socket. This also lets late replies race.
+    Clock.sleep(random.nextLong(700, 1200));
+    long since = doubtsSince.computeIfAbsent(sender + " " + step + " " + attempt, _ -> Clock.now());
+    Optional<JsonNode> effect = world.effect(sender, step);
+    if (effect.isPresent()) {
+      client.ask(id, Ask.RESOLVE, request.put("outcome", "applied").set("output", effect.get()));
+    } else if (doubt.path("sender_stopped").asBoolean()) {
+      client.ask(id, Ask.RESOLVE, request.put("outcome", "not_applied"));
+    } else if (Clock.now() - since > Clock.micros(FORCE_AFTER)) {
+      client.ask(id, Ask.RESOLVE, request.put("outcome", "not_applied").put("force", true));
+    }
+  }
+
+  private void later(Runnable action) {
+    long delay = random.nextLong(1500);
+    threads.execute(
+        () -> {
+          Clock.sleep(delay);
+          action.run();
+        });
+  }
+
+  private boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.forkline.faults.cluster;
+
+import dev.forkline.faults.record.Clock;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Drops packets between nodes with nftables, inside a network namespace of the run's own. Clients
+ * and tools stay reachable, so a node that is cut off is still asked, and can still send a write.
+ */
+public final class Firewall {
+  /** Which of a node's connections go silent. */
+  enum Cut {
+    DIALLED,
+    ACCEPTED,
+    BOTH
+  }
+
+  private final LocalCluster cluster;
+
+  Firewall(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Runs a command in a new network namespace, which ends with it, and returns its exit code. */
+  public static int runConfined(List<String> command) throws IOException {
+    var confined =
+        new ArrayList<>(
+            List.of("unshare", "--net", "sh", "-c", "ip link set lo up && exec \"$@\"", "sh"));
+    confined.addAll(command);
+    Process run = new ProcessBuilder(confined).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(run::destroy));
+    return run.onExit().join().exitValue();
+  }
+
+  /**
+   * Whether this process has a network that its parent has not, so that no rule can reach others.
+   */
+  public static boolean isConfined() throws IOException {
+    long parent = ProcessHandle.current().parent().orElseThrow().pid();
+    return !Files.readSymbolicLink(Path.of("/proc/self/ns/net"))
+        .equals(Files.readSymbolicLink(Path.of("/proc/" + parent + "/ns/net")));
+  }
+
+  /** Cuts a node off, and returns once the kernel's counters show whether anything was dropped. */
+  void cut(Node node, Cut cut, long millis) {
+    var rules = new StringBuilder();
+    if (cut != Cut.ACCEPTED) {
+      var others = cluster.coordinators().stream().filter(other -> !other.equals(node));
+      rules.append(
+          "meta skgid %d tcp dport {%s} counter drop; "
+              .formatted(
+                  node.group(), others.map(Firewall::ports).collect(Collectors.joining(","))));
+    }
+    if (cut != Cut.DIALLED && node.isCoordinator()) {
+      rules.append(
+          "tcp dport {%1$s} counter drop; tcp sport {%1$s} counter drop; ".formatted(ports(node)));
+    }
+    String table = "inet cut_" + node.id();
+    Shell.run(
+        "nft",
+        "table %s { chain out { type filter hook output priority 0; %s}; }"
+            .formatted(table, rules));
+    try {
+      Clock.sleep(millis);
+      Shell.run("sh", "-c", "nft list table " + table + " | grep -q 'packets [1-9]'");
+    } finally {
+      Shell.run("nft", "delete table " + table);
+    }
+  }
+
+  /** A coordinator takes three ports. The first is for clients, and the others are for nodes. */
+  private static String ports(Node coordinator) {
+    int api = URI.create(coordinator.api()).getPort();
+    return (api + 1) + "," + (api + 2);
+  }
+}

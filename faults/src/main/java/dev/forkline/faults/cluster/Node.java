@@ -1,0 +1,136 @@
+package dev.forkline.faults.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.faults.record.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** One node's process. A signal counts only once the kernel shows its effect. */
+final class Node {
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(90);
+
+  private final JsonNode description;
+  private final Path log;
+  private final OptionalLong group;
+  private volatile Optional<ProcessHandle> process = Optional.empty();
+  private volatile boolean inGroup;
+
+  /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
+  Node(JsonNode description, Path logs, OptionalLong group) {
+    this.description = description;
+    this.log = logs.resolve(description.path("id").asText() + ".log");
+    this.group = group;
+  }
+
+  String id() {
+    return description.path("id").asText();
+  }
+
+  boolean isCoordinator() {
+    return description.has("api");
+  }
+
+  String api() {
+    return description.path("api").asText();
+  }
+
+  Path data() {
+    return Path.of(description.path("data").asText());
+  }
+
+  long group() {
+    return group.orElseThrow();
+  }
+
+  boolean isInGroup() {
+    return inGroup;
+  }
+
+  /** Takes over a process that {@code up} started. */
+  void adopt(long pid) {
+    if (!isRunning()) {
+      process = ProcessHandle.of(pid);
+      inGroup = false;
+    }
+  }
+
+  void start() {
+    var command = new ArrayList<String>();
+    group.ifPresent(gid -> command.addAll(List.of("setpriv", "--clear-groups", "--regid=" + gid)));
+    description.path("command").forEach(word -> command.add(word.asText()));
+    try {
+      process =
+          Optional.of(
+              new ProcessBuilder(command)
+                  .redirectErrorStream(true)
+                  .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+                  .start()
+                  .toHandle());
+      inGroup = group.isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Sends SIGKILL, and does not wait. */
+  void strike() {
+    process.ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  void kill() {
+    strike();
+    awaitExit("SIGKILL");
+  }
+
+  void terminate() {
+    process.ifPresent(ProcessHandle::destroy);
+    awaitExit("SIGTERM");
+  }
+
+  void pause() {
+    signal("STOP");
+    if (!Clock.await(EXIT_LIMIT, () -> status().contains("State:\tT"))) {
+      throw new IllegalStateException(id() + " did not stop on SIGSTOP.");
+    }
+  }
+
+  void resume() {
+    signal("CONT");
+  }
+
+  /** A zombie is dead, but only once its last thread has let go of the files and ports. */
+  boolean isRunning() {
+    String status = status();
+    return !status.isEmpty() && !(status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+  }
+
+  private void awaitExit(String signal) {
+    if (!Clock.await(EXIT_LIMIT, () -> !isRunning())) {
+      throw new IllegalStateException(id() + " outlived " + signal + ".");
+    }
+  }
+
+  private void signal(String name) {
+    process
+        .filter(ProcessHandle::isAlive)
+        .ifPresent(alive -> Shell.run("sh", "-c", "kill -" + name + " " + alive.pid()));
+  }
+
+  private String status() {
+    Optional<ProcessHandle> alive = process.filter(ProcessHandle::isAlive);
+    try {
+      return alive.isEmpty()
+          ? ""
+          : Files.readString(Path.of("/proc/" + alive.get().pid() + "/status"));
+    } catch (IOException gone) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package dev.forkline.faults.record;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One line of the record. Times are {@link Clock}'s. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Call.class),
+  @JsonSubTypes.Type(Exchange.class),
+  @JsonSubTypes.Type(Fault.class),
+  @JsonSubTypes.Type(Probe.class)
+})
+public sealed interface Entry permits Call, Exchange, Fault, Probe {}

@@ -1,0 +1,77 @@
+package dev.forkline.faults.record;
+
+import java.util.EnumSet;
+
+/** Everything that a fault run checks, under the number of the promise that it belongs to. */
+public enum Rule {
+  SERIAL_STEPS("1", "Steps, conditions and arguments are those of the serial run"),
+  REAL_OUTPUT("1", "An output is the tool's reply to this workflow, for those arguments"),
+  REAL_FAILURE("1", "A step fails only on a real refusal"),
+  RIGHT_END("1", "The status and output follow from the steps"),
+  READ_AFTER_BARRIER("1", "A read is sent after earlier writes, waits and approvals"),
+  READ_SEES_WRITES("1", "A read sees its workflow's earlier writes"),
+  READ_IS_FRESH("1", "A read is no older than fresh_for at its turn"),
+  IN_TURN("1", "Live reads, and calls in serial mode, wait for their turn"),
+  GUESS_IS_MARKED("1", "A call without Forkline-Speculative has the real arguments"),
+  GUESS_IS_ALLOWED("1", "Only plain reads in speculative mode rest on a guess"),
+  APPROVAL_IS_REAL("1", "An approval passes only after a person gave it"),
+  RESUME_KEEPS_STEPS("1", "A resumed workflow keeps the earlier steps, and repeats none"),
+  WRITE_IS_REAL("2", "A write has the serial run's arguments, and is sent in its turn"),
+  WRITE_AFTER_COMMIT("2", "Once a write has arrived, every earlier step is shown"),
+  AT_MOST_ONCE("2", "A write takes effect at most once"),
+  SAME_ATTEMPTS("2", "A write's attempts have one key and one body, and the key is its own"),
+  NO_BLIND_RESEND("2", "A plain write of unknown outcome is resent only once resolved"),
+  EFFECT_IS_SHOWN("2", "A write that took effect is committed, and has not failed"),
+  SHARED_KEY_HOLDS("2", "A shared key has one effect in its window"),
+  SHARED_KEY_EXPIRES("2", "A shared key does not outlast its window"),
+  CANCEL_STOPS_WRITES("2", "No write is released after a cancel is answered"),
+  RESOLVE_IS_FENCED("2", "A resolve of another attempt gets 409"),
+  DOUBT_HAS_CAUSE("2", "A doubt comes from a tool or a lost worker"),
+  COORDINATOR_LOSS_NO_DOUBT(
+      "2", "Losing a coordinator, or draining a node, puts no write in doubt"),
+  SUBMISSION_SURVIVES("3", "An accepted workflow is never unknown"),
+  STEPS_SURVIVE("3", "After the faults, every step ever shown is there"),
+  SUBMIT_ONCE("3", "One 201 for an id, 200 for a repeat, 409 for a conflict"),
+  RESTORE_KEEPS_ALL("3", "A cluster made from a backup gives the same answers"),
+  PREFIX_GROWS("4", "An answer has no fewer steps than any before it, on any node"),
+  ENTRIES_NEVER_CHANGE("4", "A step's entry, and an ended state, never change"),
+  EVENTS_IN_ORDER("4", "A stream has each step once, in order, and resumes"),
+  NO_GUESS_IN_ANSWERS("4", "No guessed value is in an answer, event or timeline"),
+  NO_GUESS_IN_LOGS("4", "No guessed value is in a log or a metric"),
+  ALL_FINISH("5", "Every workflow ends once the faults stop"),
+  NOTHING_LEFT("5", "Live workflows, open calls and watchers return to zero"),
+  CONCURRENCY_LIMIT("5", "A tool never has more than max_concurrency calls open"),
+  RETRY_AFTER("-", "A write's retry waits for Retry-After"),
+  WAIT_IS_KEPT("-", "A waiting read does not return early with no news"),
+  KNOWN_ANSWERS("-", "Only documented statuses, and Retry-After with 429 and 503"),
+  NODES_STAY_UP("-", "No node exits unless it is told to"),
+  NODES_RECOVER("-", "After each fault, the cluster becomes ready by itself");
+
+  private final String promise;
+  private final String text;
+
+  Rule(String promise, String text) {
+    this.promise = promise;
+    this.text = text;
+  }
+
+  public String promise() {
+    return promise;
+  }
+
+  public String text() {
+    return text;
+  }
+
+  /** Whether it can be checked only by a run that starts the cluster and knows each fault. */
+  public boolean needsOwnCluster() {
+    return EnumSet.of(
+            DOUBT_HAS_CAUSE,
+            COORDINATOR_LOSS_NO_DOUBT,
+            RESTORE_KEEPS_ALL,
+            RETRY_AFTER,
+            NODES_STAY_UP,
+            NODES_RECOVER)
+        .contains(this);
+  }
+}

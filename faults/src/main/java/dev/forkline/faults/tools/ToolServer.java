@@ -1,0 +1,101 @@
+package dev.forkline.faults.tools;
+
+import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.workload.Draws;
+import dev.forkline.faults.workload.Tool;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Serves every tool, and records each call when it is over. */
+public final class ToolServer implements AutoCloseable {
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final Map<Tool, Integer> open = new EnumMap<>(Tool.class);
+  private final Behaviour behaviour;
+  private final Recorder recorder;
+  private final Consumer<String> onWrite;
+  private final String url;
+
+  /** {@code onWrite} hears the workflow of each write as it arrives, and must not block. */
+  public ToolServer(
+      String host,
+      int port,
+      Draws draws,
+      World world,
+      Recorder recorder,
+      Consumer<String> onWrite) {
+    this.behaviour = new Behaviour(draws, world);
+    this.recorder = recorder;
+    this.onWrite = onWrite;
+    var server =
+        vertx.createHttpServer(
+            new HttpServerOptions().setAcceptBacklog(4096).setHttp2ClearTextEnabled(false));
+    server.requestHandler(
+        request -> request.body().onSuccess(body -> serve(request, body.toString())));
+    this.url = "http://" + host + ":" + server.listen(port, host).await().actualPort();
+  }
+
+  public String url() {
+    return url;
+  }
+
+  private void serve(HttpServerRequest request, String body) {
+    long arrived = Clock.now();
+    Tool tool = Tool.named(Objects.requireNonNull(request.path()).substring(1));
+    String workflow = Objects.requireNonNull(request.getHeader("Forkline-Workflow"));
+    String step = Objects.requireNonNull(request.getHeader("Forkline-Step"));
+    String key = Objects.requireNonNullElse(request.getHeader("Idempotency-Key"), "");
+    boolean speculative = request.getHeader("Forkline-Speculative") != null;
+    int openNow = open.merge(tool, 1, Integer::sum);
+    Reply reply = behaviour.to(tool, workflow, step, key, Json.parse(body));
+    if (tool.writes()) {
+      onWrite.accept(workflow);
+    }
+    vertx.setTimer(
+        reply.delayMillis(),
+        _ -> {
+          open.merge(tool, -1, Integer::sum);
+          recorder.add(
+              new Call(
+                  workflow,
+                  step,
+                  tool.id(),
+                  body,
+                  key,
+                  speculative,
+                  arrived,
+                  Clock.now(),
+                  reply.status(),
+                  reply.body(),
+                  reply.applied(),
+                  openNow));
+          send(request, reply);
+        });
+  }
+
+  private static void send(HttpServerRequest request, Reply reply) {
+    if (reply.status() == 0) {
+      request.response().reset();
+      return;
+    }
+    var response = request.response().setStatusCode(reply.status());
+    if (reply.status() == 429) {
+      response.putHeader("Retry-After", "1");
+    }
+    response.putHeader("Content-Type", "application/json").end(reply.body().toString());
+  }
+
+  @Override
+  public void close() {
+    Clock.sleep(Reply.LATE_MILLIS); // Calls that are still open belong in the record.
+    vertx.close().await();
+  }
+}

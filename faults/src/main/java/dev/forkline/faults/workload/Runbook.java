@@ -1,0 +1,113 @@
+package dev.forkline.faults.workload;
+
+import static dev.forkline.faults.workload.Tool.BRIEF;
+import static dev.forkline.faults.workload.Tool.BROKEN;
+import static dev.forkline.faults.workload.Tool.FLAKY;
+import static dev.forkline.faults.workload.Tool.HEALTH;
+import static dev.forkline.faults.workload.Tool.LEDGER;
+import static dev.forkline.faults.workload.Tool.LOOKUP;
+import static dev.forkline.faults.workload.Tool.NARROW;
+import static dev.forkline.faults.workload.Tool.NOTE;
+import static dev.forkline.faults.workload.Tool.PAGE;
+import static dev.forkline.faults.workload.Tool.PICKY;
+import static dev.forkline.faults.workload.Tool.RESTART;
+import static dev.forkline.faults.workload.Tool.ROLLOUT;
+import static dev.forkline.faults.workload.Tool.SLOW;
+import static dev.forkline.faults.workload.Tool.TICKET;
+import static dev.forkline.faults.workload.ToolStep.Trait.CARRIES_ON;
+import static dev.forkline.faults.workload.ToolStep.Trait.CONDITIONAL;
+import static dev.forkline.faults.workload.ToolStep.Trait.FOR_EACH;
+import static dev.forkline.faults.workload.ToolStep.Trait.OPTIONAL_SOURCE;
+import static dev.forkline.faults.workload.ToolStep.Trait.POLLS;
+import static dev.forkline.faults.workload.ToolStep.call;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Json;
+import java.time.Duration;
+import java.util.List;
+
+/** A runbook of a fault run. Its output is its last step's. */
+public record Runbook(String name, List<Step> steps) {
+  public static final List<Runbook> ALL = List.of(triage(), mitigate(), escalate(), rollout());
+
+  public static Runbook named(String name) {
+    return ALL.stream().filter(runbook -> runbook.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  public ObjectNode document() {
+    var document = Json.object();
+    var list = document.putArray("steps");
+    steps.forEach(step -> list.add(step.document()));
+    document.putObject("output").put("last", "${{ steps." + steps.getLast().id() + " }}");
+    return document;
+  }
+
+  private static Runbook triage() {
+    return new Runbook(
+        "triage",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("culprit", LOOKUP, "errors"),
+            call("owner", PICKY, "culprit"),
+            call("upstream", LOOKUP, "owner", CONDITIONAL),
+            call("deploys", FLAKY, "upstream", OPTIONAL_SOURCE),
+            call("traces", SLOW, "deploys"),
+            call("load", BRIEF, "errors"),
+            call("pods", LOOKUP, "owner", FOR_EACH),
+            call("file", TICKET, "traces"),
+            call("filed", LEDGER, "owner")));
+  }
+
+  private static Runbook mitigate() {
+    return new Runbook(
+        "mitigate",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("metrics", NARROW, "errors"),
+            call("before", LEDGER, "metrics"),
+            call("bounce", RESTART, "metrics"),
+            call("after", LEDGER, "metrics"),
+            call("healthy", HEALTH, "after"),
+            call("remark", NOTE, "healthy"),
+            call("unaffected", LOOKUP, "errors"),
+            call("affected", LEDGER, "errors"),
+            call("config", BROKEN, "unaffected"),
+            call("again", RESTART, "config", CONDITIONAL),
+            call("verify", PICKY, "config")));
+  }
+
+  private static Runbook escalate() {
+    return new Runbook(
+        "escalate",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("owner", PICKY, "errors"),
+            call("wake", PAGE, "owner").sharedFor(Duration.ofMinutes(10)),
+            call("history", BROKEN, "owner", CARRIES_ON),
+            call("related", LOOKUP, "history", OPTIONAL_SOURCE),
+            call("nudge", PAGE, "related").sharedFor(Duration.ofMillis(150)),
+            call("file", TICKET, "related").sharedFor(Duration.ofMinutes(10)),
+            call("summary", LOOKUP, "related")));
+  }
+
+  private static Runbook rollout() {
+    return new Runbook(
+        "rollout",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("version", LOOKUP, "errors"),
+            call("diff", FLAKY, "version", CONDITIONAL),
+            new Step.Approval("consent"),
+            call("current", LOOKUP, "version"),
+            call("revert", RESTART, "current"),
+            new Step.Wait("settle", Duration.ofMillis(200)),
+            call("load", BRIEF, "errors"),
+            call("rolled", ROLLOUT, "version", POLLS),
+            call("healthy", HEALTH, "load"),
+            call("remark", NOTE, "healthy", CARRIES_ON),
+            call("cause", LOOKUP, "healthy"),
+            call("owner", PICKY, "cause"),
+            call("file", TICKET, "owner"),
+            call("summary", LOOKUP, "owner")));
+  }
+}

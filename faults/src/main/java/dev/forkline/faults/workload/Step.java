@@ -1,0 +1,28 @@
+package dev.forkline.faults.workload;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Json;
+import java.time.Duration;
+
+/** A step of a fault run's runbook. */
+public sealed interface Step permits ToolStep, Step.Wait, Step.Approval {
+  String id();
+
+  ObjectNode document();
+
+  record Wait(String id, Duration duration) implements Step {
+    @Override
+    public ObjectNode document() {
+      return Json.object().put("id", id).put("wait", duration.toMillis() + "ms");
+    }
+  }
+
+  record Approval(String id) implements Step {
+    @Override
+    public ObjectNode document() {
+      var document = Json.object().put("id", id);
+      document.putObject("approval").put("message", "Go on?");
+      return document;
+    }
+  }
+}

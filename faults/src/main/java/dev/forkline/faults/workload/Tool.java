@@ -1,0 +1,90 @@
+package dev.forkline.faults.workload;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Json;
+import java.time.Duration;
+import java.util.Locale;
+
+/** The tools of a fault run, and what is declared about each. */
+public enum Tool {
+  /** A read that always answers. */
+  LOOKUP("read", 120),
+  /** Slow enough to make an early call of {@link #BRIEF} too old. */
+  SLOW("read", 500),
+  /** Has a short {@code fresh_for}. */
+  BRIEF("read", 20),
+  /** Refuses any argument but the real one, so it fails on wrong guesses alone. */
+  PICKY("read", 60),
+  /** Hangs, hangs up, and answers 429 and 503. */
+  FLAKY("read", 60),
+  /** Refuses some workflows for good. */
+  BROKEN("read", 40),
+  /** Has a {@code max_concurrency}. */
+  NARROW("read", 60),
+  /** Lists the workflow's writes that have taken effect. */
+  LEDGER("read", 30),
+  /** Is ready after a few reads. */
+  ROLLOUT("read", 20),
+  HEALTH("live-read", 30),
+  /** Deduplicates. */
+  TICKET("write", 60),
+  /** Affects only {@link #LEDGER}. */
+  NOTE("write", 60),
+  RESTART("write", 80),
+  PAGE("write", 60);
+
+  public static final Duration TIMEOUT = Duration.ofSeconds(3);
+  public static final int NARROW_CONCURRENCY = 5;
+
+  /** Starts every value that can be guessed, and nothing else, so that a leak can be found. */
+  public static final String GUESSABLE = "gv~";
+
+  private final String effect;
+  private final int meanMillis;
+
+  Tool(String effect, int meanMillis) {
+    this.effect = effect;
+    this.meanMillis = meanMillis;
+  }
+
+  public static Tool named(String id) {
+    return valueOf(id.toUpperCase(Locale.ROOT));
+  }
+
+  public String id() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public int meanMillis() {
+    return meanMillis;
+  }
+
+  public boolean writes() {
+    return effect.equals("write");
+  }
+
+  public boolean deduplicates() {
+    return this == TICKET;
+  }
+
+  public boolean affects(Tool read) {
+    return writes() && (this != NOTE || read == LEDGER);
+  }
+
+  public Duration freshFor() {
+    return this == BRIEF ? Duration.ofMillis(200) : Duration.ofMinutes(1);
+  }
+
+  public ObjectNode document(String server) {
+    var document = Json.object().put("effect", effect).put("url", server + "/" + id());
+    document.put("timeout", TIMEOUT.toMillis() + "ms");
+    switch (this) {
+      case BRIEF -> document.put("fresh_for", freshFor().toMillis() + "ms");
+      case NARROW -> document.put("max_concurrency", NARROW_CONCURRENCY);
+      case TICKET -> document.put("deduplicates", "5m");
+      case NOTE -> document.putArray("affects").add(LEDGER.id());
+      default -> {}
+    }
+    return document;
+  }
+}
