@@ -71,6 +71,8 @@ final class Call implements Outlook.Call {
       return;
     }
     if (context.now() < retryAt) {
+      // If its tool is redefined meanwhile, no step comes back for a permit that it holds.
+      leaveQueue();
       reads.wakeAt(retryAt);
       return;
     }

@@ -17,6 +17,7 @@ final class Coordinator extends Host {
 
   final CatalogCopy catalog;
   final Links links;
+  final Limiter limiter;
   final CountedGate gate;
   final CountedPlanner planner;
 
@@ -35,7 +36,8 @@ final class Coordinator extends Host {
     skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
     catalog = new CatalogCopy(cluster.definitions);
     links = new Links(cluster, this);
-    gate = new CountedGate(world, new OpenGate());
+    limiter = new Limiter(cluster, this);
+    gate = new CountedGate(world, cluster.setting.guarded() ? limiter.guard : new OpenGate());
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;
@@ -66,6 +68,7 @@ final class Coordinator extends Host {
   }
 
   void lost(WorkerId worker) {
+    limiter.guard.workerLost(clock());
     terms.values().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }
 
@@ -96,6 +99,6 @@ final class Coordinator extends Host {
       return "%s has %d permits not given back and %d lookaheads not closed"
           .formatted(name, gate.outstanding(), planner.open());
     }
-    return null;
+    return isDead() ? null : limiter.leftovers();
   }
 }

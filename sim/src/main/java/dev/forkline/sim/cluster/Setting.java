@@ -18,6 +18,7 @@ public record Setting(
     int workflows,
     boolean hostilePlanner,
     boolean unlimitedGuessing,
+    boolean guarded,
     boolean declaredLimits,
     boolean throughCodec) {
 
@@ -32,6 +33,7 @@ public record Setting(
     if (fan) {
       world.mix().insistOn(Fault.WORKER_CRASH);
     }
+    boolean guarded = !fan && dice.chance(0.5);
     var scripts = new ArrayList<Script>();
     long first = seed / SEEDS_PER_BLOCK * SCRIPTS_PER_BLOCK;
     int offset = dice.between(0, SCRIPTS_PER_BLOCK - 1);
@@ -47,7 +49,8 @@ public record Setting(
         fan ? 4 : dice.between(2, 12),
         dice.chance(fan ? 0.7 : 0.35),
         fan || dice.chance(0.5),
-        !fan && dice.chance(0.3),
+        guarded,
+        guarded && dice.chance(0.6),
         dice.chance(0.03));
   }
 
@@ -60,6 +63,6 @@ public record Setting(
             workers,
             workflows,
             hostilePlanner ? "hostile" : "real",
-            declaredLimits ? ", declared limits" : "");
+            declaredLimits ? ", declared limits" : guarded ? ", guarded" : ", unguarded");
   }
 }

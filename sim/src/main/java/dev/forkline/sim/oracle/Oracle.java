@@ -93,6 +93,7 @@ public final class Oracle {
     var exchange = new Exchange(history.exchanges.size(), call, worker, world.now());
     exchange.overdue = overdue;
     history.exchanges.add(exchange);
+    checkLimit(exchange);
     if (call.idempotencyKey() != null) {
       writes.checkSent(exchange);
     } else {
@@ -100,6 +101,20 @@ public final class Oracle {
       history.dossier(call.workflow()).reads.add(exchange);
     }
     return exchange;
+  }
+
+  /** A paused worker or a late order can make a call that its leader has stopped counting. */
+  private void checkLimit(Exchange sent) {
+    int limit = sent.tool.maxConcurrency();
+    if (limit > 0 && world.mix().harmsOnlyCoordinators()) {
+      String namespace = sent.call.workflow().namespace();
+      long open =
+          history.exchanges.stream()
+              .filter(each -> each.outcome == null && each.tool.equals(sent.tool))
+              .filter(each -> each.call.workflow().namespace().equals(namespace))
+              .count();
+      require(open <= limit, "a tool has no more calls open than it declares", sent);
+    }
   }
 
   /** A tool makes a reply's body. For a write, that is its effect on the world. */
