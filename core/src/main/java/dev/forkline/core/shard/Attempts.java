@@ -117,11 +117,6 @@ final class Attempts {
     toForget.clear();
   }
 
-  void resign() {
-    open.values().forEach(each -> each.lease().end(null, 0));
-    strays.values().forEach(lease -> lease.end(null, 0));
-  }
-
   int count() {
     return open.size();
   }

@@ -123,7 +123,7 @@ public final class Leader {
   /** Gives back all that this leader holds of its node. It takes no event afterwards. */
   public void resign(long now) {
     context.advanceTo(now);
-    attempts.resign();
+
     List.copyOf(context.leases).forEach(lease -> lease.end(null, 0));
     writes.resign();
     runs.resign();

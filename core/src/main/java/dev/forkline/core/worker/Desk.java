@@ -67,13 +67,13 @@ public final class Desk {
     switch (message) {
       case ToWorker.Read read -> {
         // A deposed leader's read would count against no tool's limit.
-        boolean current = leaders.heard(read.call().id().shard(), read.call().id().term(), from);
+        boolean current = leaders.heard(read.call().id().shard(), read.call().id().term());
         reads.asked(from, read, draining || !current, now);
       }
       case ToWorker.Forget(var calls) -> calls.forEach(reads::forget);
       case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
       case ToWorker.Release release -> {
-        leaders.heard(release.call().id().shard(), release.call().id().term(), from);
+        leaders.heard(release.call().id().shard(), release.call().id().term());
         attempts.released(from, release, draining, now);
       }
       case ToWorker.Inquire inquiry -> attempts.inquired(from, inquiry, now);
@@ -87,7 +87,7 @@ public final class Desk {
   }
 
   private void adopt(String from, int shard, long term, long now) {
-    if (leaders.heard(shard, term, from)) {
+    if (leaders.heard(shard, term)) {
       effects.add(new DeskEffect.Tell(from, reads.handOver(shard, term, from, now)));
     }
   }

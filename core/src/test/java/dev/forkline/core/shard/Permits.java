@@ -6,41 +6,65 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A gate that admits every call, and remembers what it is told about each. */
+/** A gate that remembers what it is told about each call. */
 final class Permits implements Gate {
   /** For each speculative call that is settled, whether it was needed. */
   final List<Boolean> needed = new ArrayList<>();
 
+  /** While true, confirmed calls queue. */
+  boolean full;
+
+  /** Permits that have not ended, queued or granted. */
   int open;
+
+  private final List<Runnable> queue = new ArrayList<>();
+
+  void grantAll() {
+    queue.forEach(Runnable::run);
+    queue.clear();
+  }
 
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
-    return adopted(target, now);
+    var permit = new Counted(!full);
+    if (full) {
+      queue.add(() -> permit.granted = true);
+      queue.add(onGrant);
+    }
+    return permit;
   }
 
   @Override
   public Permit speculative(Target target, Bid bid, long now) {
-    return adopted(target, now);
+    return new Counted(true);
   }
 
   @Override
   public Permit adopted(Target target, long now) {
-    open++;
-    return new Permit() {
-      @Override
-      public boolean isGranted() {
-        return true;
-      }
+    return new Counted(true);
+  }
 
-      @Override
-      public void settle(boolean wasNeeded, long at) {
-        needed.add(wasNeeded);
-      }
+  private final class Counted implements Permit {
+    boolean granted;
 
-      @Override
-      public void end(@Nullable Outcome outcome, long tookMillis, long at) {
-        open--;
-      }
-    };
+    Counted(boolean granted) {
+      this.granted = granted;
+      open++;
+    }
+
+    @Override
+    public boolean isGranted() {
+      return granted;
+    }
+
+    @Override
+    public void settle(boolean wasNeeded, long now) {
+      needed.add(wasNeeded);
+    }
+
+    @Override
+    public void end(@Nullable Outcome outcome, long tookMillis, long now) {
+      open--;
+    }
   }
 }

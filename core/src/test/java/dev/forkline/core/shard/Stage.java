@@ -1,6 +1,8 @@
 package dev.forkline.core.shard;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.speculation.Outlook;
@@ -21,12 +23,19 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node around a story's leader: its definitions, one worker, and a planner that obeys. */
-final class Stage implements Catalog, Workers, Planner {
+final class Stage implements Catalog, Workers, Planner, Admission {
   private record Guess(WorkflowKey workflow, String step, Json args) {}
+
+  /** While true, the planner wakes each workflow every millisecond. */
+  boolean planning = true;
 
   boolean holding;
   boolean workerStopped;
   @Nullable String refusal;
+  int liveInNamespace;
+
+  /** Of the workflow that was opened last. */
+  @Nullable Outlook outlook;
 
   private final Map<String, Json> tools = new HashMap<>();
   private final List<Guess> guesses = new ArrayList<>();
@@ -39,12 +48,25 @@ final class Stage implements Catalog, Workers, Planner {
     documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
   }
 
+  /** Changes one field of a tool. */
+  void redefine(String tool, String field, String value) {
+    tools.computeIfPresent(
+        tool, (_, source) -> Json.of(((ObjectNode) source.tree()).put(field, value)));
+  }
+
+  @Override
+  public @Nullable String refusal(String namespace, int liveHere, int live) {
+    liveInNamespace = liveHere;
+    return refusal;
+  }
+
   void guess(WorkflowKey workflow, String step, Json args) {
     guesses.add(new Guess(workflow, step, args));
   }
 
   @Override
   public Lookahead open(Outlook outlook) {
+    this.outlook = outlook;
     return new Lookahead() {
       @Override
       public Plan plan(long now) {
@@ -59,7 +81,7 @@ final class Stage implements Catalog, Workers, Planner {
             }
           }
         }
-        return new Plan(wants, now + 1);
+        return new Plan(wants, planning ? now + 1 : Long.MAX_VALUE);
       }
 
       @Override

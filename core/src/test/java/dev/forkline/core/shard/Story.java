@@ -11,6 +11,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
@@ -30,6 +31,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,8 @@ final class Story {
   final List<ToWorker.Read> reads = new ArrayList<>();
   final List<ToWorker.Release> writes = new ArrayList<>();
   final List<ToWorker> otherOrders = new ArrayList<>();
+  final List<Effect> forOperators = new ArrayList<>();
+  final List<Batch> batches = new ArrayList<>();
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
   final Permits permits = new Permits();
@@ -72,6 +76,7 @@ final class Story {
   boolean deliveringKeyMail = true;
 
   final Deque<KeyMessage> keyMail = new ArrayDeque<>();
+  private final Deque<Event> posted = new ArrayDeque<>();
   private final Store store = new MemoryStore();
   private Leader leader;
   private long term;
@@ -88,7 +93,7 @@ final class Story {
   }
 
   private Leader elect() {
-    var node = new Surroundings(stage, stage, (_, _, _) -> stage.refusal, permits, stage, _ -> {});
+    var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
     return new Leader(new Seat(0, 1, ++term), store, node, now);
   }
 
@@ -197,6 +202,22 @@ final class Story {
     }
   }
 
+  /** The gate grants every call that is queued. */
+  void admit() {
+    permits.grantAll();
+    while (!posted.isEmpty()) {
+      on(posted.remove());
+    }
+  }
+
+  /** The reads that workers were told to drop. */
+  List<CallId> forgotten() {
+    return otherOrders.stream()
+        .flatMap(
+            order -> order instanceof ToWorker.Forget(var calls) ? calls.stream() : Stream.of())
+        .toList();
+  }
+
   Census census() {
     return leader.census();
   }
@@ -208,11 +229,12 @@ final class Story {
             assertThat(answers.put(id, wire(reply, Reply.class))).isNull();
         case Effect.Send(_, var message) -> take(wire(message, ToWorker.class));
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
-        case Effect.Observe _, Effect.NoticeLost _ -> {}
+        case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
       }
     }
     if (replicating && leader.urgency() != Urgency.NONE) {
-      store.apply(wire(leader.cut(), Batch.class));
+      batches.add(wire(leader.cut(), Batch.class));
+      store.apply(batches.getLast());
       on(new Event.Committed());
     }
     if (deliveringKeyMail && !keyMail.isEmpty()) {

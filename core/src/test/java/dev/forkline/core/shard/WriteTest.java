@@ -7,7 +7,9 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -271,5 +273,50 @@ class WriteTest {
     long first = story.writes.getFirst().deadline();
     assertThat(story.writes.get(1).deadline() - first).isEqualTo(4_000);
     assertThat(story.writes.getLast().deadline() - first).isEqualTo(45_000 - 4_000);
+  }
+
+  @Test
+  void conflictOnAFirstAttemptFailsEvenIfTheToolDeduplicates() {
+    Story story = writing("ticket");
+    story.endWrite(new Outcome.Rejected("409", true));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void stepShowsThatAPersonSettledOneOfItsItems() {
+    var story = new Story("steps: [{id: act, tool: page, for_each: [1, 2]}]");
+    story.submit("a");
+    story.endWrite(TIMED_OUT);
+    story.resolve("a", "act", 1, null, false);
+    story.endWrite(Story.success("{}"));
+    story.endWrite(Story.success("{}"));
+    StepRecord step = story.get("a").steps().getFirst();
+    assertThat(step.resolved()).extracting(Resolution::applied).isEqualTo(false);
+    assertThat(step.timing().attempts()).isEqualTo(3);
+    assertThat(step.error()).isNull();
+  }
+
+  @Test
+  void senderWhoseLinkBreaksIsAskedAtOnce() {
+    Story story = writing("page");
+    story.on(new Event.WorkerLost(Story.WORKER));
+    assertThat(story.otherOrders).anyMatch(ToWorker.Inquire.class::isInstance);
+  }
+
+  @Test
+  void queuedWriteLeavesTheQueueWhenItIsHeldCancelledOrLeftToTheNextLeader() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.permits.full = true;
+    story.submit("a");
+    story.failOver();
+    assertThat(story.permits.open).isOne();
+    story.stage.holding = true;
+    story.admit();
+    assertThat(story.permits.open).isZero();
+    story.stage.holding = false;
+    story.pass(1000);
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    assertThat(story.permits.open).isZero();
+    assertThat(story.writes).isEmpty();
   }
 }

@@ -114,6 +114,23 @@ class DeskTest {
   }
 
   @Test
+  void aTimedOutWriteIsRememberedForAsLongAsItsReplyMayCome() {
+    from("c0", release(CALL), 0);
+    from("c0", read(new CallId(3, 1, 2)), 0);
+    assertThat(desk.openCalls()).isEqualTo(2);
+    end(CALL, TIMED_OUT, 30_000);
+    end(new CallId(3, 1, 2), PAGED, 30_000);
+    assertThat(desk.openCalls()).isZero();
+    assertThat(desk.remembered()).isEqualTo(2);
+    from("c0", new ToWorker.Acknowledge(CALL, false), 30_010);
+    assertThat(desk.isSettled()).isTrue();
+
+    long last = 30_000 + Desk.LATE_REPLY_MILLIS;
+    tick(last);
+    assertThat(end(CALL, PAGED, last)).hasSize(1);
+  }
+
+  @Test
   void aDoubledReadIsMadeOnce() {
     assertThat(from("c0", read(CALL), 0)).containsExactly(new DeskEffect.MakeRead(call(CALL)));
     assertThat(from("c0", read(CALL), 1)).isEmpty();

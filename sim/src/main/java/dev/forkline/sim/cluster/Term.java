@@ -41,6 +41,7 @@ final class Term {
   private final MemoryStore store = new MemoryStore();
   private final Leader leader;
   private final Map<Long, Consumer<Reply>> askers = new HashMap<>();
+  private final Set<Long> abandoned = new HashSet<>();
   private final Set<CallId> cancelled = new HashSet<>();
   private final Set<CallId> ended = new HashSet<>();
   private int applied;
@@ -77,8 +78,19 @@ final class Term {
 
   void ask(Request request, Consumer<Reply> asker) {
     world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_ASKED);
-    askers.put(++requests, asker);
-    handle(new Event.Asked(requests, request));
+    long id = ++requests;
+    askers.put(id, asker);
+    handle(new Event.Asked(id, request));
+    if (request instanceof Request.Get && world.strikes(Fault.CLIENT_HANGS_UP)) {
+      node.after(world.dice().millis(1, 3_000), () -> abandon(id, request));
+    }
+  }
+
+  private void abandon(long id, Request request) {
+    if (askers.containsKey(id)) {
+      abandoned.add(id);
+      handle(new Event.Abandoned(id, request.key()));
+    }
   }
 
   void onReport(WorkerId worker, FromWorker report) {
@@ -191,7 +203,7 @@ final class Term {
   }
 
   boolean isIdle() {
-    return census().equals(NOTHING) && askers.isEmpty();
+    return census().equals(NOTHING) && abandoned.containsAll(askers.keySet());
   }
 
   Census census() {

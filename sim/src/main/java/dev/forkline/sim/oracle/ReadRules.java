@@ -71,6 +71,7 @@ record ReadRules(World world, History history) {
     for (int index = course.steps.size() - 1; index >= 0; index--) {
       boolean holdsBack =
           !(course.script.steps().get(index).action() instanceof ScriptStep.Use use)
+              || use.pollMillis() > 0
               || (Toolbox.WRITES.contains(use.tool()) && Toolbox.affects(use.tool(), tool));
       if (holdsBack && course.steps.get(index).result() != StepRecord.Result.SKIPPED) {
         return course.committedAt.get(index);

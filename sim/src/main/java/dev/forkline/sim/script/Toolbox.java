@@ -38,7 +38,7 @@ public final class Toolbox {
             .objectNode()
             .put("kind", "tool")
             .put("name", name)
-            .put("url", "http://127.0.0.1/" + name)
+            .put("url", (name.equals(PAGE) ? "https" : "http") + "://127.0.0.1/" + name)
             .put("timeout", dice.oneOf("2s", "5s"))
             .put("retry_for", dice.oneOf("1s", "20s"));
     if (READS.contains(name)) {

@@ -30,6 +30,7 @@ public enum Fault {
   GUESSING_OFF(0.15),
   GUESS_SHED(0.8),
   SUBMISSION_REFUSED(0.4),
+  CLIENT_HANGS_UP(0.5),
   FORCED_RESOLVE(1);
 
   /** Whatever a seed draws from these, no write may ever be in doubt. */

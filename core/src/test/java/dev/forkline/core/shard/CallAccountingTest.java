@@ -1,0 +1,140 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.speculation.Outlook;
+import org.junit.jupiter.api.Test;
+
+/** What a leader owes the gate, the workers and the planner for each read. */
+class CallAccountingTest {
+  private final Story story =
+      new Story(
+          """
+          steps:
+            - {id: first, tool: logs}
+            - {id: second, tool: owners, args: {of: "${{ steps.first.culprit }}"}}
+            - {id: check, tool: health}
+          """);
+
+  private void guessTwice() {
+    story.submit("a");
+    story.guess("a", "second", "{'of':'cart'}");
+    story.guess("a", "second", "{'of':'auth'}");
+  }
+
+  @Test
+  void gateLearnsWhichGuessWasNeededAndGetsEachPermitBackAtItsReply() {
+    guessTwice();
+    assertThat(story.census()).isEqualTo(new Census(1, 3, 3, 0, 0, 0));
+    story.end(story.readsOf("second").getFirst(), Story.success("{}"));
+    assertThat(story.permits.open).isEqualTo(2);
+
+    story.reply("first", "{'culprit':'cart'}");
+
+    assertThat(story.permits.needed).containsExactly(true, false);
+    assertThat(story.get("a").steps())
+        .extracting(step -> step.timing().guessed())
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void workersKeepAStepsReadsUntilItIsCommittedAndNoLonger() {
+    guessTwice();
+    var made = story.reads.stream().map(read -> read.call().id()).toList();
+    story.replicating = false;
+    story.end(story.readsOf("second").getFirst(), Story.success("{}"));
+    story.reply("first", "{'culprit':'cart'}");
+    story.pass(1000);
+    assertThat(story.forgotten()).isEmpty();
+
+    story.replicating = true;
+    story.pass(1000);
+    assertThat(story.forgotten()).containsExactlyInAnyOrderElementsOf(made);
+  }
+
+  @Test
+  void newLeaderCancelsAReadOfAStepThatIsCommitted() {
+    story.submit("a");
+    ToWorker.Read read = story.reads.getFirst();
+    story.reply("first", "{'culprit':'cart'}");
+    story.failOver(new FromWorker.HeldRead(read.call().id(), read.version(), false, 1, null, 0));
+    story.pass(1000);
+    assertThat(story.forgotten()).containsExactly(read.call().id());
+  }
+
+  @Test
+  void plannerSeesEachEarlyResultAndFailure() {
+    guessTwice();
+    Outlook outlook = requireNonNull(story.stage.outlook);
+    ToWorker.Read cart = story.readsOf("second").getFirst();
+    ToWorker.Read auth = story.readsOf("second").getLast();
+    story.end(cart, Story.success("{'team':'shop'}"));
+    story.end(auth, new Outcome.Rejected("400", false));
+
+    Outlook.Call answered = requireNonNull(outlook.call(cart.version()));
+    assertThat(answered.output()).isEqualTo(Story.json("{'team':'shop'}"));
+    assertThat(answered.view()).isNotNull();
+    assertThat(answered.tookMillis()).isOne();
+    assertThat(answered.hasFailed()).isFalse();
+    assertThat(requireNonNull(outlook.call(auth.version())).hasFailed()).isTrue();
+  }
+
+  @Test
+  void plannerThatAsksForALiveReadEarlyStopsTheNode() {
+    story.submit("a");
+    assertThatThrownBy(() -> story.guess("a", "check", "{}"))
+        .hasMessageContaining("only a plain read starts early");
+    assertThat(story.readsOf("check")).isEmpty();
+  }
+
+  @Test
+  void pauseThatAToolAskedOfAGuessStillHoldsAtItsTurn() {
+    story.submit("a");
+    story.guess("a", "second", "{'of':'cart'}");
+    story.end(story.reads.getLast(), new Outcome.NotApplied("429", 3000, true));
+    story.reply("first", "{'culprit':'cart'}");
+    story.pass(2900);
+    assertThat(story.readsOf("second")).hasSize(1);
+    story.pass(200);
+    assertThat(story.readsOf("second")).hasSize(2);
+  }
+
+  @Test
+  void redefinedToolIsUsedAtOnceUnlessItsEffectHasChanged() {
+    story.submit("a");
+    story.stage.redefine("owners", "url", "http://127.0.0.1/fixed");
+    story.stage.redefine("health", "effect", "write");
+    story.reply("first", "{'culprit':'cart'}");
+    story.reply("second", "{}");
+    assertThat(story.readsOf("second").getFirst().call().tool().toString()).contains("/fixed");
+    assertThat(story.readsOf("check").getFirst().call().tool().toString()).contains("live-read");
+  }
+
+  @Test
+  void queuedReadStartsWhenItIsAdmittedAndLeavesTheQueueWhenItIsCancelled() {
+    story.permits.full = true;
+    story.submit("a");
+    story.submit("b");
+    story.ask(new Request.Cancel(Story.key("b"), "test"));
+    assertThat(story.permits.open).isOne();
+    assertThat(story.reads).isEmpty();
+    story.admit();
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void readThatIsBackingOffHoldsNoPermit() {
+    story.submit("a");
+    story.permits.full = true;
+    story.on(new Event.WorkerLost(Story.WORKER));
+    story.end(story.reads.getFirst(), new Outcome.Unknown("500", 1000));
+    story.admit();
+    assertThat(story.permits.open).isZero();
+  }
+}
