@@ -20,9 +20,20 @@ final class Echoes {
 
   private Echoes() {}
 
+  /** Whether an output repeats a clue anywhere. */
+  static boolean repeats(JsonNode output, Clue clue) {
+    for (JsonNode part : output) {
+      if (repeats(part, clue)) {
+        return true;
+      }
+    }
+    return output.isValueNode() && !toPatternLeaf(output, List.of(clue)).equals(output);
+  }
+
   /** Replaces each echo of a clue with the clue's name. The first clue that fits wins. */
   static JsonNode toPattern(JsonNode output, List<Clue> clues) {
-    JsonNode pattern = mapLeaves(output, leaf -> toPatternLeaf(leaf, clues));
+    JsonNode pattern =
+        clues.isEmpty() ? null : mapLeaves(output, leaf -> toPatternLeaf(leaf, clues));
     return pattern == null ? output : pattern;
   }
 

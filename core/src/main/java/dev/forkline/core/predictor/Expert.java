@@ -1,6 +1,7 @@
 package dev.forkline.core.predictor;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /**
  * Knows how far one clue's tallies can be believed, for one topic.
@@ -20,6 +21,7 @@ final class Expert {
   private static final float MAX_TRIALS_AFTER_A_CHANGE = 16;
   private static final float MERIT_KEPT = 0.995f;
   private static final float MERIT_NEEDED = 1;
+  private static final float MIN_ECHO_RATE = 0.15f;
   private static final int PROBATION_LESSONS = 500;
   private static final int MAX_NEW_IN_A_ROW = 50;
 
@@ -30,6 +32,9 @@ final class Expert {
   private float repeatRate = 0.6f;
 
   private float repeatTrials = 3;
+  private long latestKey;
+  private float echoRate;
+  private float echoTrials;
   private float merit;
   private int lessons;
   private int newInARow;
@@ -64,6 +69,22 @@ final class Expert {
   /** Whether its answers hardly ever repeat, so that old ones would only hide a new pattern. */
   boolean isNoisy() {
     return repeatRate < 0.13;
+  }
+
+  /**
+   * Looks for an echo of this clue in an answer, and says whether its echoes are more than chance.
+   * Only a change tells: two values that are usually the same need not follow each other.
+   */
+  boolean isEchoed(Clue clue, JsonNode meaning, boolean answerChanged) {
+    if (clue.key() != latestKey) {
+      boolean echo = Echoes.repeats(meaning, clue);
+      if (answerChanged || !echo) {
+        echoTrials = Math.min(echoTrials + 1, MAX_TRIALS);
+        echoRate += ((echo ? 1 : 0) - echoRate) / echoTrials;
+      }
+      latestKey = clue.key();
+    }
+    return echoRate > MIN_ECHO_RATE;
   }
 
   /** Records by how much following this clue did better than ignoring it, or worse. */

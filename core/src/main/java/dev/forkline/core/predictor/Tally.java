@@ -27,7 +27,7 @@ final class Tally {
     streak = isLatest(meaning) ? streak + 1 : 1;
     latest = meaning;
     // The same unusual answer several times in a row is more often drift than chance.
-    boolean drifts = streak > 1 && entries.getFirst().meaning() != meaning;
+    boolean drifts = streak > 2 && entries.getFirst().meaning() != meaning;
     float kept = drifts ? KEPT / streak : forgetful ? KEPT_IF_FORGETFUL : KEPT;
     float weight = 1;
     total = total * kept + 1;

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +45,11 @@ final class TopicTables {
 
   private record Candidate(Tally.Entry entry, double odds) {}
 
-  private final Map<String, Expert> experts = new TreeMap<>();
+  private final Map<String, Expert> experts = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Tally> tallies = new LinkedHashMap<>();
   private final transient Trust trust = new Trust();
   private long tallyBytes;
+  private int latestMeaning;
 
   Forecast guess(Question question, Trust runbook) {
     Opinion general = opinion(STEP, 0);
@@ -127,11 +127,13 @@ final class TopicTables {
 
   boolean learn(Question question, Answer answer, Trust runbook) {
     List<Clue> clues = cluesOf(question);
-    Json pattern = Json.of(Echoes.toPattern(answer.example(), clues));
+    clues.removeIf(clue -> !admits(clue));
+    List<Clue> echoed = echoed(clues, answer.meaning());
+    Json pattern = Json.of(Echoes.toPattern(answer.example(), echoed));
     if (pattern.size() > MAX_EXAMPLE_BYTES) {
       return false;
     }
-    int meaning = Echoes.toPattern(answer.meaning(), clues).hashCode();
+    int meaning = Echoes.toPattern(answer.meaning(), echoed).hashCode();
     boolean changed = runbook.isShaken() || trust.isShaken();
 
     Opinion general = opinion(STEP, 0);
@@ -140,13 +142,11 @@ final class TopicTables {
     Opinion best = plain;
     var lessons = new ArrayList<>(List.of(general));
     for (Clue clue : clues) {
-      if (experts.size() < MAX_EXPERTS || experts.containsKey(clue.name())) {
-        Opinion opinion = opinion(clue.name(), clue.key());
-        best = opinion.expert().matters() ? surer(best, opinion) : best;
-        credit(opinion, plain, meaning);
-        if (opinion.expert().keeps(clue.key(), opinion.tally() != null)) {
-          lessons.add(opinion);
-        }
+      Opinion opinion = opinion(clue.name(), clue.key());
+      best = opinion.expert().matters() ? surer(best, opinion) : best;
+      credit(opinion, plain, meaning);
+      if (opinion.expert().keeps(clue.key(), opinion.tally() != null)) {
+        lessons.add(opinion);
       }
     }
     boolean right = best.isRight(meaning);
@@ -158,6 +158,29 @@ final class TopicTables {
     }
     lessons.forEach(opinion -> count(opinion, meaning, pattern, changed));
     return right;
+  }
+
+  private boolean admits(Clue clue) {
+    if (experts.size() < MAX_EXPERTS) {
+      expert(clue.name());
+    }
+    return experts.containsKey(clue.name());
+  }
+
+  private List<Clue> echoed(List<Clue> clues, JsonNode meaning) {
+    boolean changed = meaning.hashCode() != latestMeaning;
+    latestMeaning = meaning.hashCode();
+    var echoed = new ArrayList<Clue>(0);
+    for (Clue clue : clues) {
+      if (expert(clue.name()).isEchoed(clue, meaning, changed)) {
+        echoed.add(clue);
+      }
+    }
+    return echoed;
+  }
+
+  private Expert expert(String clue) {
+    return experts.computeIfAbsent(clue, _ -> new Expert());
   }
 
   /** A clue is judged only where it would have been followed. */
@@ -207,7 +230,7 @@ final class TopicTables {
   }
 
   private Opinion opinion(String clue, long key) {
-    Expert expert = experts.computeIfAbsent(clue, _ -> new Expert());
+    Expert expert = expert(clue);
     Tally tally = tallies.get(key);
     double odds = tally == null ? 0 : expert.odds(tally, tally.entries().getFirst());
     return new Opinion(expert, key, tally, odds);

@@ -128,6 +128,19 @@ class TablePredictorTest {
   }
 
   @Test
+  void answerThatOftenEqualsAClueByChanceIsNotTakenForAnEcho() {
+    repeat(
+        1_000,
+        _ ->
+            learn(
+                about("cart", clue("steps.a", usually("timeout", 0.7))), usually("timeout", 0.9)));
+
+    Question question = about("cart", clue("steps.a", "refused"));
+    assertThat(firstGuess(question)).isEqualTo("timeout");
+    assertThat(firstOdds(question)).isCloseTo(0.9, within(0.06));
+  }
+
+  @Test
   void followsOneAnswerThatDrifts() {
     repeat(200, _ -> learn(about("cart"), "alice"));
     learn(about("cart"), "bob");
