@@ -1,0 +1,130 @@
+// Nodes, leaders, lag and disks, as this coordinator sees them.
+
+import { get } from "./api.js";
+import { headingControls } from "./controls.js";
+import { h, update } from "./dom.js";
+import { bytes, count, duration, NONE, plural } from "./format.js";
+import { keepCurrent } from "./live.js";
+import { badge, callout, card, empty, figure, heading, note, table } from "./widgets.js";
+
+/** @type {Record<Coordinator["state"], [Tone, string]>} */
+const STATES = { ready: ["good", "Ready"], not_ready: ["warn", "Not ready"], unreachable: ["bad", "Unreachable"] };
+
+/** @param {Visit} visit */
+export function clusterPage(visit) {
+  const top = h("div", {}, heading("Cluster"));
+  const body = h("div", "stack");
+  // Asked apart, so that neither waits for the other while the cluster is in trouble.
+  keepCurrent(visit.signal, async (signal) => {
+    const controls = await get("/v1/cluster/controls", signal);
+    update(top, heading("Cluster", headingControls(visit, controls, { level: "cluster" })));
+  });
+  const notice = keepCurrent(visit.signal, async (signal) => {
+    /** @type {Cluster} */
+    const cluster = await get("/v1/cluster", signal);
+    update(
+      body,
+      h("div", "notice", warning(cluster)),
+      totals(cluster),
+      coordinators(cluster),
+      h("div", "columns", shards(cluster), workers(cluster)),
+    );
+  });
+  return [top, notice, body];
+}
+
+/** @param {Cluster} cluster */
+function warning({ coordinators, metadata, shards, workers }) {
+  const leaderless = shards.filter(({ leader }) => !leader).length;
+  const lines = [
+    leaderless > 0 &&
+      `${plural(leaderless, "shard")} without a leader. Their workflows wait until a majority of replicas is back.`,
+    !metadata?.leader && "The metadata group has no leader, so definitions, holds and tokens cannot change.",
+    workers.length === 0 && "No worker is connected, so no tool is called. Start one.",
+    ...coordinators.map(({ id, state, waiting_for, refusing }) => {
+      if (state === "unreachable")
+        return `${id} does not answer. Start it again, or replace it. Stop no other coordinator meanwhile.`;
+      if (state === "not_ready") return `${id} is not ready: ${waiting_for}`;
+      return refusing && `${id} takes no new workflow: ${refusing}`;
+    }),
+  ].filter(Boolean);
+  return (
+    lines.length > 0 &&
+    callout(
+      leaderless > 0 ? "bad" : "warn",
+      "The cluster needs attention",
+      lines.map((line) => h("p", {}, line)),
+    )
+  );
+}
+
+/** @param {Cluster} cluster */
+function totals({ coordinators, shards, workers }) {
+  /** @param {string} label @param {number} well @param {number} all */
+  const outOf = (label, well, all) => figure(label, `${well} of ${all}`, null, well === all ? "good" : "bad");
+  return h(
+    "section",
+    "card figures",
+    outOf("Coordinators ready", coordinators.filter(({ state }) => state === "ready").length, coordinators.length),
+    outOf("Shards with a leader", shards.filter(({ leader }) => leader).length, shards.length),
+    figure("Workers", count(workers.length)),
+    figure("Live workflows", count(shards.reduce((sum, shard) => sum + shard.live_workflows, 0))),
+  );
+}
+
+/** @param {Cluster} cluster */
+function coordinators({ coordinators }) {
+  const rows = table(coordinators, ({ id }) => id, [
+    ["Node", (node) => [node.id, note([node.address, node.zone].filter(Boolean).join(", "))], "name"],
+    ["State", (node) => [badge(...STATES[node.state]), node.leaving && badge("plain", "Leaving")]],
+    ["Leads", (node) => count(node.leads), "number"],
+    ["Replicas", (node) => count(node.replicas), "number"],
+    ["Up for", (node) => duration(node.uptime_ms), "number"],
+    ["Data", (node) => bytes(node.store_bytes), "number"],
+    [
+      "Disk",
+      ({ disk_free_bytes: free = 0, disk_total_bytes: total = 0 }) => gauge("Disk", total - free, total),
+      "gauge",
+    ],
+    ["Heap", (node) => gauge("Heap", node.heap_used_bytes ?? 0, node.heap_max_bytes ?? 0), "gauge"],
+  ]);
+  return card("Coordinators", rows);
+}
+
+/** @param {string} label @param {number} used @param {number} max */
+function gauge(label, used, max) {
+  if (max === 0) return NONE;
+  return [
+    h("meter", { max, high: max * 0.85, value: used, "aria-label": `${label} in use` }),
+    note(`${bytes(max - used)} free of ${bytes(max)}`),
+  ];
+}
+
+/** @param {Cluster} cluster */
+function shards({ metadata, shards }) {
+  const name = (/** @type {Group} */ group) => (group === metadata ? "metadata" : String(group.group));
+  const rows = table(metadata ? [metadata, ...shards] : shards, name, [
+    ["Shard", (group) => [name(group), note(group.waiting_for)], "name"],
+    ["Leader", (group) => group.leader ?? badge("bad", "None")],
+    ["Replicas", (group) => [group.replicas.join(", "), group.moving && note("moving")]],
+    ["Term", (group) => count(group.term), "number"],
+    ["Lag (entries)", (group) => count(group.lag), "number"],
+    ["Live", (group) => count(group === metadata ? undefined : group.live_workflows), "number"],
+  ]);
+  return card("Shards", rows);
+}
+
+/** @param {Cluster} cluster */
+function workers({ workers }) {
+  const rows = table(workers, ({ id }) => id, [
+    ["Node", ({ id }) => id, "name"],
+    ["State", ({ draining }) => (draining ? badge("warn", "Draining") : badge("good", "Connected"))],
+    ["Open calls", ({ open_calls }) => count(open_calls), "number"],
+  ]);
+  return card(
+    "Workers",
+    workers.length > 0
+      ? rows
+      : empty("None is connected", "Start one with ", h("code", {}, "forkline node CONFIG"), "."),
+  );
+}

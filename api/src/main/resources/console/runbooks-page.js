@@ -1,0 +1,48 @@
+// What guessing saves and costs for each runbook.
+
+import { controlBadges, guessingButton, holdButton } from "./controls.js";
+import { h } from "./dom.js";
+import { count, duration, percent } from "./format.js";
+import { sectionLink } from "./place.js";
+import { statisticsPage, waste } from "./statistics.js";
+import { link, note, table } from "./widgets.js";
+
+/** @param {Visit} visit */
+export function runbooksPage(visit) {
+  /** @param {Figures} runbook @returns {Level} */
+  const level = ({ name }) => ({ level: "runbook", name });
+  return statisticsPage(visit, "runbooks", "Runbooks", ({ runbooks, tools }, controls, definitions) => {
+    const throttled = new Map(tools.map(({ name, throttled }) => [name, throttled ?? []]));
+    /** @param {Figures} runbook */
+    const reasons = ({ name }) =>
+      definitions.get(name)?.tools?.map((tool) => throttled.get(tool)?.map((why) => note(`${tool}: ${why}`)));
+    return table(runbooks, ({ name }) => name, [
+      [
+        "Runbook",
+        ({ name }) => [
+          link(sectionLink(visit.namespace, "workflows", { runbook: name }), name),
+          note(`version ${count(definitions.get(name)?.version)}`),
+        ],
+        "name",
+      ],
+      ["Completed", (row) => [count(row.completed), row.failed > 0 && note(`${count(row.failed)} failed`)], "number"],
+      [
+        "Time saved",
+        (row) => [
+          duration(row.saved_ms),
+          row.serial_ms > 0 && note(`${percent(row.saved_ms / row.serial_ms)} of serial`),
+        ],
+        "number",
+      ],
+      ["Accuracy", (row) => percent(row.accuracy), "number"],
+      ["Waste", waste, "number"],
+      ["Held back now", (row) => [controlBadges(controls, level(row)), reasons(row)], "wide reasons"],
+      [
+        "Controls",
+        (row) =>
+          h("div", "actions", holdButton(visit, controls, level(row)), guessingButton(visit, controls, level(row))),
+        "controls",
+      ],
+    ]);
+  });
+}

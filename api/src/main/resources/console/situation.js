@@ -1,0 +1,115 @@
+// What a workflow is waiting for, and what to do about it.
+
+import { h } from "./dom.js";
+import { dateAndClock } from "./format.js";
+import { sectionLink, workflowLink } from "./place.js";
+import { may } from "./session.js";
+import { callout, link, note, when } from "./widgets.js";
+import { decisionButtons, resolveButtons, resumeButton } from "./workflow-actions.js";
+
+/** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
+export function situation(visit, workflow) {
+  const { status, waiting, in_doubt, cancelled } = workflow;
+  if (in_doubt) return doubt(visit, workflow, in_doubt);
+  if (waiting) return wait(visit, workflow, waiting);
+  if (status === "failed") return failure(visit, workflow);
+  if (workflow.would_write) return callout("plain", "The dry run stopped at its first write", p("Nothing was sent."));
+  if (cancelled) {
+    const rest =
+      status === "cancelled"
+        ? "Its committed writes stay in effect."
+        : "It ends once the write that was already released is settled.";
+    return callout("plain", `Cancelled by ${cancelled.by}`, p(`${dateAndClock(cancelled.at)}. ${rest}`));
+  }
+  const tools = link(sectionLink(visit.namespace, "tools"), "tools' queues");
+  return (
+    status === "running" &&
+    callout(
+      "busy",
+      "Waiting for a tool's reply",
+      p("There is nothing to do. If it seems stuck, look at the ", tools, "."),
+    )
+  );
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Waiting} waiting */
+function wait(visit, workflow, waiting) {
+  const { step, until } = waiting;
+  switch (waiting.for) {
+    case "approval":
+      return callout(
+        "warn",
+        `Step ${step} needs approval`,
+        h("blockquote", { tabIndex: 0 }, waiting.message),
+        p(
+          "No later write is sent until someone decides. ",
+          until && ["If nobody does, the step fails ", when(until), "."],
+        ),
+        actions(visit, "approve", decisionButtons(visit, workflow, waiting)),
+      );
+    case "hold":
+      return callout(
+        "warn",
+        `The write of step ${step} is held`,
+        p(
+          `Nothing has been sent to ${waiting.tool}. It goes out once an admin releases the hold, at the top of this page. To drop it, cancel the workflow.`,
+        ),
+      );
+    case "timer":
+      return callout(
+        "busy",
+        `Step ${step} is waiting for a timer`,
+        until && p("It goes on by itself ", when(until), `, at ${dateAndClock(until)}.`),
+      );
+  }
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
+function doubt(visit, workflow, doubt) {
+  const { step, attempt, reason, shared_from, sender_stopped } = doubt;
+  return callout(
+    "bad",
+    `Did the write of step ${step} take effect?`,
+    h("blockquote", { tabIndex: 0 }, reason),
+    p(
+      `The outcome of attempt ${attempt} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
+      !sender_stopped && "Its worker might still send it. ",
+      shared_from && [
+        "It was sent by ",
+        link(workflowLink(visit.namespace, shared_from), shared_from),
+        ", and your answer settles both. ",
+      ],
+      workflow.cancelled && `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
+    ),
+    actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
+  );
+}
+
+/** @param {Visit} visit @param {Workflow} workflow */
+function failure(visit, workflow) {
+  const last = workflow.steps?.at(-1);
+  return callout(
+    "bad",
+    last?.status === "failed" && !last.carried_on ? `Step ${last.id} failed` : "The workflow failed",
+    h("blockquote", { tabIndex: 0 }, workflow.error),
+    p("Once the cause is fixed, resume it. The steps before the failure are not run again."),
+    actions(visit, "run", [resumeButton(visit, workflow)]),
+  );
+}
+
+/** @param {Visit} visit @param {Role} role @param {HTMLButtonElement[]} buttons */
+function actions({ caller }, role, buttons) {
+  const allowed = may(caller, role);
+  for (const button of buttons) button.disabled = !allowed;
+  return h(
+    "div",
+    "actions",
+    buttons,
+    !allowed && note(`This needs the role ${role}, and your token has ${caller.role}.`),
+  );
+}
+
+/** @param {Child[]} text */
+function p(...text) {
+  return h("p", {}, text);
+}

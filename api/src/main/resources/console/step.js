@@ -1,0 +1,48 @@
+// One committed step. It never changes, and its values are laid out only when it is opened.
+
+import { h } from "./dom.js";
+import { clip, dateAndClock } from "./format.js";
+import { payload } from "./payload.js";
+import { workflowLink } from "./place.js";
+import { statusBadge } from "./status.js";
+import { badge, link } from "./widgets.js";
+
+/** @param {string} namespace @param {Step} step */
+export function stepEntry(namespace, step) {
+  const summary = h(
+    "summary",
+    {},
+    h("strong", {}, step.id),
+    h("code", {}, clip(step.error ?? step.output ?? "", 120)),
+    step.resolved && badge("warn", "Resolved"),
+    step.shared_from && badge("plain", "Shared"),
+    step.carried_on && badge("warn", "Carried on"),
+    statusBadge(step),
+  );
+  const entry = h("details", { open: step.status === "failed" }, summary);
+  entry.addEventListener("toggle", () => entry.append(contents(namespace, step)), { once: true });
+  return h("li", {}, entry);
+}
+
+/** @param {string} namespace @param {Step} step */
+function contents(namespace, { id, status, args, output, error, resolved, shared_from, carried_on }) {
+  const remarks = [
+    status === "skipped" && "Its condition was false.",
+    carried_on && "The runbook says to go on, so later steps read its output as null.",
+    shared_from && [
+      "This write was sent by ",
+      link(workflowLink(namespace, shared_from), shared_from),
+      ", which has the same key.",
+    ],
+    resolved &&
+      `${resolved.by} resolved it as ${resolved.outcome.replace("_", " ")}${resolved.forced ? ", by force," : ""} on ${dateAndClock(resolved.at)}.`,
+  ];
+  return h(
+    "div",
+    "contents",
+    remarks.map((remark) => remark && h("p", {}, remark)),
+    error && [h("h3", {}, "Error"), h("blockquote", { tabIndex: 0 }, error)],
+    args && [h("h3", {}, "Arguments"), payload(args, `${id}-arguments`)],
+    output && [h("h3", {}, "Output"), payload(output, `${id}-output`)],
+  );
+}

@@ -1,0 +1,131 @@
+// Where a workflow's time went, beside where it would have gone one step at a time.
+
+import { h } from "./dom.js";
+import { count, duration, NONE, plural } from "./format.js";
+import { card, figure, note } from "./widgets.js";
+
+const MAX_DISCARDED_LANES = 4;
+const TICKS_MS = [
+  1, 2, 5, 10, 20, 50, 100, 200, 500, 1e3, 2e3, 5e3, 1e4, 3e4, 6e4, 12e4, 3e5, 6e5, 18e5, 36e5, 72e5, 216e5, 864e5,
+];
+const KINDS = {
+  tool: "Tool call",
+  guessed: "Call on a right guess",
+  discarded: "Discarded call",
+  queue: "Queued or waiting",
+  commit: "Commit",
+  serial: "Serial run",
+};
+
+/** @param {Timeline} timeline */
+export function timelineCard(timeline) {
+  const { steps, discarded = [], wait_ms, serial_ms } = timeline;
+  if (steps.length === 0 && discarded.length === 0) return null;
+  const calls = Map.groupBy(discarded, (call) => call.step ?? `step ${call.index + 1}`);
+  const reached = new Set(steps.map(({ id }) => id));
+  const span = Math.max(1, serial_ms, wait_ms);
+  const tick = TICKS_MS.find((ms) => span / ms <= 6) ?? span / 5;
+  const rows = [
+    steps.map((step) => stepRow(step, calls.get(step.id) ?? [], wait_ms)),
+    [...calls].map(([id, wasted]) => !reached.has(id) && row(id, "never reached", discardedLanes(wasted, wait_ms), [])),
+  ];
+  const columns = ["Queue", "Tool", "Commit"].map((title) => h("th", { scope: "col", className: "number" }, title));
+  return card(
+    "Timeline",
+    figures(timeline),
+    h(
+      "table",
+      { className: "timeline", style: `--span: ${span}; --tick: ${tick}; --wait: ${wait_ms}` },
+      h("thead", {}, h("tr", {}, h("th", { scope: "col" }, "Step"), h("td", "axis", ticks(span, tick)), columns)),
+      h("tbody", {}, rows),
+    ),
+    h(
+      "ul",
+      "legend",
+      Object.entries(KINDS).map(([kind, label]) => h("li", {}, h("i", `span ${kind}`), label)),
+    ),
+  );
+}
+
+/** @param {Timeline} timeline */
+function figures({ steps, discarded, wait_ms, serial_ms }) {
+  const saved = serial_ms - wait_ms;
+  const guessed = steps.filter((step) => step.guessed).length;
+  return h(
+    "div",
+    "figures",
+    figure(discarded ? "This workflow took" : "Committed steps took", duration(wait_ms), plural(steps.length, "step")),
+    figure("One step at a time", duration(serial_ms), "with the same tool times"),
+    saved > 0
+      ? figure("Saved", duration(saved), `${(serial_ms / Math.max(1, wait_ms)).toFixed(1)}× as fast`, "good")
+      : figure("Saved", NONE, "no call was made early"),
+    figure(
+      "Calls on right guesses",
+      count(guessed),
+      discarded ? `${plural(discarded.length, "call")} discarded` : "discarded calls show at the end",
+    ),
+  );
+}
+
+/** @param {number} span @param {number} tick */
+function ticks(span, tick) {
+  return Array.from({ length: Math.ceil((span * 0.95) / tick) }, (_, index) =>
+    h("span", { style: `--from: ${index * tick}` }, index === 0 ? "0" : duration(index * tick).replace(/ 0 \w+$/, "")),
+  );
+}
+
+/** @param {TimedStep} step @param {DiscardedCall[]} discarded @param {number} end */
+function stepRow(step, discarded, end) {
+  const called = step.attempts > 0;
+  const real = called
+    ? [
+        span("queue", step.turn_at_ms, step.sent_at_ms),
+        span(step.guessed ? "guessed" : "tool", step.sent_at_ms, step.replied_at_ms),
+      ]
+    : span("queue", step.turn_at_ms, step.confirmed_at_ms);
+  const lanes = [
+    discardedLanes(discarded, end),
+    h("div", "lane", real, span("commit", step.confirmed_at_ms, step.confirmed_at_ms + (step.commit_ms ?? 0))),
+    h("div", "lane thin", span("serial", step.serial_start_at_ms, step.serial_end_at_ms)),
+  ];
+  const remarks = [
+    step.status !== "completed" && step.status.replace("_", " "),
+    step.guessed && "on a guess",
+    step.attempts > 1 && plural(step.attempts, "attempt"),
+    discarded.length > 0 && `${discarded.length} discarded`,
+  ];
+  const times = called ? [step.queue_ms, step.tool_ms, step.commit_ms] : [undefined, undefined, step.commit_ms];
+  return row(step.id, remarks.filter(Boolean).join(", "), lanes, times);
+}
+
+/** @param {string} name @param {string} remark @param {Child} lanes @param {(number | undefined)[]} times */
+function row(name, remark, lanes, [queue, tool, commit]) {
+  return h(
+    "tr",
+    { "data-key": name },
+    h("th", { scope: "row" }, name, note(remark)),
+    h("td", "lanes", lanes),
+    Object.entries({ Queue: queue, Tool: tool, Commit: commit }).map(([label, ms]) =>
+      h("td", { className: ms ? "number" : "number zero", "data-label": label }, duration(ms)),
+    ),
+  );
+}
+
+/** Past a few, the calls share lanes. @param {DiscardedCall[]} calls @param {number} end */
+function discardedLanes(calls, end) {
+  const lanes = Map.groupBy(calls, (_, index) => index % MAX_DISCARDED_LANES);
+  return [...lanes.values()].map((lane) =>
+    h(
+      "div",
+      "lane thin",
+      lane.map((call) => span("discarded", call.sent_at_ms, Math.min(end, call.replied_at_ms ?? end))),
+    ),
+  );
+}
+
+/** @param {keyof typeof KINDS} kind @param {number} from @param {number} to */
+function span(kind, from, to) {
+  if (to <= from) return null;
+  const title = `${KINDS[kind]}: ${duration(to - from)}, from ${duration(from)} to ${duration(to)}`;
+  return h("i", { className: `span ${kind}`, role: "img", title, style: `--from: ${from}; --to: ${to}` });
+}

@@ -1,0 +1,60 @@
+// What guessing saves and costs for each tool, and how near the tool is to its limits.
+
+import { controlBadges, guessingButton, holdButton } from "./controls.js";
+import { count, duration, percent } from "./format.js";
+import { statisticsPage, waste } from "./statistics.js";
+import { note, table } from "./widgets.js";
+
+/** @param {Visit} visit */
+export function toolsPage(visit) {
+  /** @param {Figures} tool @returns {Level} */
+  const level = ({ name }) => ({ level: "tool", name });
+  return statisticsPage(visit, "tools", "Tools", ({ tools }, controls, definitions) => {
+    const effect = (/** @type {Figures} */ tool) => definitions.get(tool.name)?.effect;
+    // A read is never held, and a write is never sent on a guess.
+    const bearing = (/** @type {Figures} */ tool) => ({
+      ...controls,
+      [effect(tool) === "write" ? "guessing" : "holds"]: [],
+    });
+    return table(tools, ({ name }) => name, [
+      ["Tool", (row) => [row.name, note(effect(row))], "name"],
+      [
+        "Calls",
+        (row) => [count(row.calls), row.calls > 0 && note(`${duration(row.tool_ms / row.calls)} each`)],
+        "number",
+      ],
+      ["Time saved", (row) => duration(row.saved_ms), "number"],
+      ["Accuracy", (row) => percent(row.accuracy), "number"],
+      ["Waste", waste, "number"],
+      [
+        "Open",
+        (row) => [count(row.open_calls), Boolean(row.queued_calls) && note(`${count(row.queued_calls)} queued`)],
+        "number",
+      ],
+      ["Limits", limits, "limits"],
+      [
+        "Held back now",
+        (row) => [controlBadges(bearing(row), level(row)), row.throttled?.map((why) => note(why))],
+        "wide reasons",
+      ],
+      [
+        "Controls",
+        (row) => (effect(row) === "write" ? holdButton : guessingButton)(visit, controls, level(row)),
+        "controls",
+      ],
+    ]);
+  });
+}
+
+/** @param {ToolFigures} tool */
+function limits({ max_concurrency, max_rate, found_concurrency, too_many_requests }) {
+  const known = [
+    max_concurrency && `${count(max_concurrency)} open`,
+    max_rate && `${count(max_rate)} a second`,
+    found_concurrency && `${count(found_concurrency)} open (found)`,
+  ].filter(Boolean);
+  return [
+    known.join(", ") || note("none known"),
+    Boolean(too_many_requests) && note(`${count(too_many_requests)} answered 429`),
+  ];
+}

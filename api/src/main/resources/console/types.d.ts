@@ -1,0 +1,202 @@
+// The parts of openapi.yaml that the console reads. Only the type check uses this file.
+
+/** A user's value, as the JSON text that the API sent. */
+type Payload = string;
+type Role = "read" | "run" | "approve" | "admin";
+type Status = "running" | "waiting" | "in_doubt" | "completed" | "failed" | "cancelled";
+type StepStatus = "completed" | "skipped" | "failed" | "in_doubt";
+type Tone = "good" | "busy" | "warn" | "bad" | "plain";
+type Child = Node | string | false | null | undefined | Child[];
+
+interface Caller {
+  name: string;
+  role: Role;
+  namespace?: string;
+}
+interface Place {
+  namespace: string;
+  section: string;
+  id?: string;
+  query: URLSearchParams;
+}
+
+/** What a page is given. `signal` aborts when the reader leaves it. */
+interface Visit extends Place {
+  caller: Caller;
+  signal: AbortSignal;
+}
+
+interface Waiting {
+  for: "approval" | "timer" | "hold";
+  step: string;
+  message?: string;
+  tool?: string;
+  since?: string;
+  until?: string;
+}
+interface Doubt {
+  step: string;
+  attempt: number;
+  sender_stopped: boolean;
+  reason: string;
+  shared_from?: string;
+}
+interface Summary {
+  id: string;
+  runbook: string;
+  status: Status;
+  started_at: string;
+  ended_at?: string;
+  waiting?: Waiting;
+  in_doubt?: Doubt;
+}
+interface ListedWorkflow extends Summary {
+  committed_steps: number;
+}
+interface WorkflowPage {
+  workflows: ListedWorkflow[];
+  next?: string;
+}
+interface Workflow extends Summary {
+  namespace: string;
+  mode: string;
+  started_by: string;
+  input: Payload;
+  steps?: Step[];
+  dry_run?: true;
+  resumed_from?: string;
+  trace_id?: string;
+  cancelled?: { by: string; at: string };
+  output?: Payload;
+  error?: string;
+  would_write?: Payload;
+}
+interface Step {
+  id: string;
+  status: StepStatus;
+  args?: Payload;
+  output?: Payload;
+  error?: string;
+  shared_from?: string;
+  carried_on?: true;
+  resolved?: { by: string; at: string; outcome: "applied" | "not_applied"; forced: boolean };
+}
+
+interface Timeline {
+  wait_ms: number;
+  serial_ms: number;
+  steps: TimedStep[];
+  discarded?: DiscardedCall[];
+}
+interface TimedStep {
+  id: string;
+  status: StepStatus;
+  attempts: number;
+  guessed: boolean;
+  turn_at_ms: number;
+  sent_at_ms: number;
+  replied_at_ms: number;
+  confirmed_at_ms: number;
+  queue_ms: number;
+  tool_ms: number;
+  commit_ms?: number;
+  serial_start_at_ms: number;
+  serial_end_at_ms: number;
+}
+interface DiscardedCall {
+  index: number;
+  step?: string;
+  sent_at_ms: number;
+  replied_at_ms?: number;
+}
+
+interface Level {
+  level: "cluster" | "namespace" | "runbook" | "tool";
+  name?: string;
+}
+interface Control extends Level {
+  by: string;
+  at: string;
+  reason?: string;
+  enabled?: boolean;
+  budget?: number;
+  unlimited?: boolean;
+}
+interface Controls {
+  holds: Control[];
+  guessing: Control[];
+}
+interface Definition {
+  name: string;
+  version: number;
+  effect?: string;
+  tools?: string[];
+}
+interface Figures {
+  name: string;
+  calls: number;
+  guessed_calls: number;
+  saved_ms: number;
+  wasted_calls?: number;
+  waste?: number;
+  accuracy?: number;
+}
+interface RunbookFigures extends Figures {
+  completed: number;
+  failed: number;
+  serial_ms: number;
+}
+interface ToolFigures extends Figures {
+  tool_ms: number;
+  open_calls?: number;
+  queued_calls?: number;
+  too_many_requests?: number;
+  max_concurrency?: number;
+  max_rate?: number;
+  found_concurrency?: number;
+  throttled?: string[];
+}
+interface Statistics {
+  coordinators: string[];
+  runbooks: RunbookFigures[];
+  tools: ToolFigures[];
+}
+
+interface Coordinator {
+  id: string;
+  zone: string;
+  address: string;
+  state: "ready" | "not_ready" | "unreachable";
+  leaving: boolean;
+  waiting_for?: string;
+  refusing?: string;
+  replicas?: number;
+  leads?: number;
+  uptime_ms?: number;
+  heap_used_bytes?: number;
+  heap_max_bytes?: number;
+  disk_free_bytes?: number;
+  disk_total_bytes?: number;
+  store_bytes?: number;
+}
+interface Group {
+  group: number;
+  leader?: string;
+  term: number;
+  replicas: string[];
+  moving: boolean;
+  lag: number;
+  live_workflows: number;
+  waiting_for?: string;
+}
+interface WorkerNode {
+  id: string;
+  open_calls: number;
+  draining: boolean;
+}
+interface Cluster {
+  coordinators: Coordinator[];
+  metadata?: Group;
+  shards: Group[];
+  workers: WorkerNode[];
+}

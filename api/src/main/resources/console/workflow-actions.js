@@ -1,0 +1,116 @@
+// What a person can do to one workflow.
+
+import { path, send } from "./api.js";
+import { ask } from "./dialog.js";
+import { h } from "./dom.js";
+import { workflowLink } from "./place.js";
+import { button, field, needing } from "./widgets.js";
+
+/** @param {Visit} visit @param {Workflow} workflow @param {string} action @param {object | string} [body] @returns {Promise<Workflow>} */
+function post({ namespace }, { id }, action, body) {
+  return send("POST", path(namespace, "workflows", id, action), body);
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Waiting} waiting */
+export function decisionButtons(visit, workflow, { step, message }) {
+  /** @param {string} verb @param {string} consequence */
+  const decide = (verb, consequence) => {
+    const comment = h("input", { maxLength: 4096, autofocus: true });
+    ask({
+      title: `${verb} step ${step}?`,
+      body: [h("blockquote", {}, message), h("p", {}, consequence), field("Comment (optional)", comment)],
+      verb,
+      danger: verb === "Refuse",
+      act: () => post(visit, workflow, verb.toLowerCase(), { step, comment: comment.value || undefined }),
+    });
+  };
+  return [
+    button(
+      "Approve…",
+      () => decide("Approve", `The workflow goes on, with ${visit.caller.name} on record.`),
+      "primary",
+    ),
+    button("Refuse…", () => decide("Refuse", `The step fails, with ${visit.caller.name} on record.`)),
+  ];
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
+export function resolveButtons(visit, workflow, { step, attempt, sender_stopped }) {
+  function applied() {
+    const output = h("textarea", { rows: 5, spellcheck: false, value: "null" });
+    ask({
+      title: `Record the write of ${step} as applied?`,
+      body: [
+        h("p", {}, "It is not sent again. Later steps read this as the tool's reply."),
+        field("Output, as JSON", output),
+      ],
+      verb: "Record as applied",
+      act: async () => {
+        JSON.parse(output.value);
+        // The text goes as it was typed, because parsing rounds large integers.
+        const known = JSON.stringify({ step, attempt, outcome: "applied" });
+        await post(visit, workflow, "resolve", `${known.slice(0, -1)},"output":${output.value}}`);
+      },
+    });
+  }
+
+  function notApplied() {
+    const force = h("input", { type: "checkbox" });
+    const verb = workflow.cancelled ? "Record as not applied" : "Send again";
+    ask({
+      title: workflow.cancelled ? `Record the write of ${step} as not applied?` : `Send the write of ${step} again?`,
+      body: [
+        h(
+          "p",
+          {},
+          workflow.cancelled
+            ? "The workflow then ends as cancelled."
+            : `If attempt ${attempt} did take effect, it will have happened twice.`,
+        ),
+        !sender_stopped &&
+          h("label", "choice", force, "Go ahead even if its worker might still send the first attempt"),
+      ],
+      verb,
+      danger: true,
+      act: () => post(visit, workflow, "resolve", { step, attempt, outcome: "not_applied", force: force.checked }),
+    });
+  }
+
+  return [button("It took effect…", applied), button("It did not…", notApplied)];
+}
+
+/** @param {Visit} visit @param {Workflow} workflow */
+export function resumeButton(visit, workflow) {
+  const question = {
+    title: `Resume ${workflow.id}?`,
+    body: h(
+      "p",
+      {},
+      "A new workflow starts at the failed step. If this one was resumed before, you are taken there instead.",
+    ),
+    verb: "Resume",
+    act: async () => location.assign(workflowLink(visit.namespace, (await post(visit, workflow, "resume")).id)),
+  };
+  return button("Resume…", () => ask(question), "primary");
+}
+
+/** @param {Visit} visit @param {Workflow} workflow */
+export function cancelButton(visit, workflow) {
+  if (workflow.ended_at || workflow.cancelled) return null;
+  const question = {
+    title: `Cancel ${workflow.id}?`,
+    body: h(
+      "p",
+      {},
+      "No further write is released. One that is already on its way is not called back. This cannot be undone.",
+    ),
+    verb: "Cancel workflow",
+    danger: true,
+    act: () => post(visit, workflow, "cancel"),
+  };
+  return needing(
+    visit.caller,
+    "run",
+    button("Cancel…", () => ask(question)),
+  );
+}

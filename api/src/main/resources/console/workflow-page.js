@@ -1,0 +1,87 @@
+// One workflow, followed live. The API sends committed steps only, so no guess can reach this page.
+
+import { events, get, path } from "./api.js";
+import { h, update } from "./dom.js";
+import { dateAndClock } from "./format.js";
+import { keepCurrent } from "./live.js";
+import { payload } from "./payload.js";
+import { sectionLink, workflowLink } from "./place.js";
+import { situation } from "./situation.js";
+import { statusBadge } from "./status.js";
+import { stepEntry } from "./step.js";
+import { timelineCard } from "./timeline.js";
+import { card, heading, link } from "./widgets.js";
+import { cancelButton } from "./workflow-actions.js";
+
+/** @param {Visit} visit @param {string} id */
+export function workflowPage(visit, id) {
+  const url = path(visit.namespace, "workflows", id);
+  const top = h("div", "stack", heading(id));
+  const advice = h("div", { className: "notice", "aria-live": "polite" });
+  const timeline = h("div", "notice");
+  const steps = h("ol", "steps");
+  const values = h("div", "stack");
+  const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
+  let timed = -1;
+  let ended = false;
+
+  /** @param {Workflow} workflow */
+  function show(workflow) {
+    update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow)), facts(workflow));
+    update(advice, situation(visit, workflow));
+    if (body.hidden) values.append(card("Input", payload(workflow.input, `${id}-input`)));
+    body.hidden = false;
+  }
+
+  /** @param {Workflow} workflow */
+  function end(workflow) {
+    ended = true;
+    if (workflow.output) values.prepend(card("Output", payload(workflow.output, `${id}-output`)));
+    if (workflow.would_write) values.prepend(card("It would write", payload(workflow.would_write, `${id}-write`)));
+  }
+
+  const notice = keepCurrent(visit.signal, async (signal, reached) => {
+    for await (const { name, data } of events(`${url}/events?statuses=true`, steps.childElementCount, signal)) {
+      reached();
+      if (name === "step") steps.append(stepEntry(visit.namespace, data));
+      else show(data);
+      if (name === "end") end(data);
+      if (name === "end" || timed < 0) dispatchEvent(new Event("acted"));
+    }
+    return ended ? "ended" : undefined;
+  });
+
+  keepCurrent(visit.signal, async (signal) => {
+    const [last, committed] = [ended, steps.childElementCount];
+    if (!last && committed === timed) return;
+    /** @type {Timeline} */
+    const times = await get(`${url}/timeline`, signal);
+    update(timeline, timelineCard(times));
+    timed = committed;
+    return times.discarded ? "ended" : undefined;
+  });
+
+  return [
+    h("nav", "crumbs", link(sectionLink(visit.namespace, "workflows"), "← Workflows")),
+    top,
+    notice,
+    advice,
+    timeline,
+    body,
+  ];
+}
+
+/** @param {Workflow} workflow */
+function facts({ namespace, runbook, mode, dry_run, started_at, started_by, resumed_from, trace_id }) {
+  /** @param {string} name @param {Child} value */
+  const fact = (name, value) => value && h("div", {}, h("dt", {}, name), h("dd", {}, value));
+  return h(
+    "dl",
+    "facts",
+    fact("Runbook", link(sectionLink(namespace, "workflows", { runbook }), runbook)),
+    fact("Mode", dry_run ? `${mode}, dry run` : mode),
+    fact("Started", `${dateAndClock(started_at)} by ${started_by}`),
+    fact("Resumed from", resumed_from && link(workflowLink(namespace, resumed_from), resumed_from)),
+    fact("Trace", trace_id),
+  );
+}
