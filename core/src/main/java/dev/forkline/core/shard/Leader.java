@@ -3,9 +3,12 @@ package dev.forkline.core.shard;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WorkflowKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader of one shard for one term. It is pure: the same events give the same effects.
@@ -32,7 +35,7 @@ public final class Leader {
     attempts = new Attempts(context);
     writes = new Writes(context);
     keys = new KeyGuard(context);
-    watchers = new Watchers(context);
+    watchers = new Watchers(context, this::progress);
     runs = new Runs(new Services(context, attempts, writes, watchers));
     adoption = new Adoption(context, attempts, runs);
     requests = new Requests(context, runs, writes, watchers);
@@ -63,6 +66,10 @@ public final class Leader {
     context.runChores();
     context.journal.boundary();
     return context.takeEffects();
+  }
+
+  private @Nullable Progress progress(WorkflowKey key) {
+    return runs.progress(key);
   }
 
   private void onReport(WorkerId worker, FromWorker message) {

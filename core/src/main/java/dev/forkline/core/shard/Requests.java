@@ -35,11 +35,11 @@ final class Requests {
 
   void handle(long id, Request request) {
     WorkflowKey key = request.key();
-    Progress before = runs.progress(key);
     if (request instanceof Request.Get get) {
-      watchers.watch(id, get, before);
+      watchers.watch(id, get);
       return;
     }
+    Progress before = runs.progress(key);
     Reply other = act(request, before);
     if (other == null) {
       watchers.answer(id, key, 0, before == null);

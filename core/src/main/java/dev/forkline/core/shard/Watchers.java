@@ -10,30 +10,55 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients from committed state, at once or when what they wait for has happened. */
 final class Watchers {
-  private record Watcher(long id, Request.Get get, Alarms.Alarm alarm) {}
+  private record Watcher(long id, Request.Get get, long until, Alarms.Alarm alarm) {}
 
   private final Context context;
+  private final Function<WorkflowKey, @Nullable Progress> latest;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
 
-  Watchers(Context context) {
+  /** {@code latest} gives the leader's own progress, which may not be committed yet. */
+  Watchers(Context context, Function<WorkflowKey, @Nullable Progress> latest) {
     this.context = context;
+    this.latest = latest;
   }
 
-  /** {@code progress} is the leader's latest, which may not be committed yet. */
-  void watch(long id, Request.Get get, @Nullable Progress progress) {
-    if (progress == null || get.waitMillis() <= 0 || isMet(get, progress)) {
-      answer(id, get.key(), get.fromStep(), false);
-      return;
-    }
+  void watch(long id, Request.Get get) {
     Alarms.Alarm alarm = context.alarms.make(() -> release(get.key(), each -> each.id() == id));
-    alarm.ringBy(context.now() + get.waitMillis());
-    parked.computeIfAbsent(get.key(), _ -> new ArrayList<>(1)).add(new Watcher(id, get, alarm));
+    watch(new Watcher(id, get, context.now() + get.waitMillis(), alarm));
+  }
+
+  private void watch(Watcher watcher) {
+    WorkflowKey key = watcher.get().key();
+    if (isOver(watcher, latest.apply(key))) {
+      answer(watcher);
+    } else {
+      watcher.alarm().ringBy(watcher.until());
+      parked.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(watcher);
+    }
+  }
+
+  private boolean isOver(Watcher watcher, @Nullable Progress progress) {
+    return progress == null || context.now() >= watcher.until() || isMet(watcher.get(), progress);
+  }
+
+  /** A status can change and change back within one batch, and then the client goes on waiting. */
+  private void answer(Watcher watcher) {
+    context.journal.then(
+        () -> {
+          Reply reply = read(watcher.get().key(), watcher.get().fromStep(), false);
+          if (reply instanceof Reply.Found found && !isOver(watcher, found.progress())) {
+            watch(watcher);
+          } else {
+            context.emit(new Effect.Answer(watcher.id(), reply));
+          }
+        });
   }
 
   void onChange(WorkflowKey key, Progress progress) {
@@ -51,7 +76,7 @@ final class Watchers {
   }
 
   private void release(WorkflowKey key, Predicate<Watcher> due) {
-    unpark(key, due).forEach(watcher -> answer(watcher.id(), key, watcher.get().fromStep(), false));
+    unpark(key, due).forEach(this::answer);
   }
 
   private List<Watcher> unpark(WorkflowKey key, Predicate<Watcher> which) {

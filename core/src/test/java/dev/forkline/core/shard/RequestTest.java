@@ -59,6 +59,22 @@ class RequestTest {
         .containsExactly("two");
   }
 
+  @Test
+  void statusThatPassesBeforeItIsCommittedDoesNotEndAWait() {
+    var brief =
+        new Story("steps: [{id: one, tool: logs}, {id: nap, wait: 5ms}, {id: two, tool: logs}]");
+    brief.submit("a");
+    long wait = brief.send(new Request.Get(Story.key("a"), 0, 9000, Status.RUNNING, 9));
+    brief.replicating = false;
+    brief.reply("one", "1");
+    brief.pass(10);
+    brief.replicating = true;
+    brief.pass(10);
+    assertThat(brief.answers).doesNotContainKey(wait);
+    brief.reply("two", "2");
+    assertThat(brief.answers).containsKey(wait);
+  }
+
   private static Reply.Cause cause(Reply reply) {
     return ((Reply.Refused) reply).cause();
   }
