@@ -11,6 +11,8 @@ import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request about one workflow to its shard's leader, and on to any that one names. */
@@ -56,12 +58,45 @@ public final class Router {
     } catch (UnavailableException e) {
       return failedFuture(e);
     }
+    if (refusesItsRepeat(request)) {
+      return askOnceForSure(shard, request, patienceMillis);
+    }
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
       return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
     }
     long until = ClusterClock.monotonicMillis() + get.waitMillis();
     return peers.askLeader(
         shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
+  }
+
+  private static boolean refusesItsRepeat(Request request) {
+    return request instanceof Request.Decide
+        || request instanceof Request.Resolve
+        || request instanceof Request.ResolveShared;
+  }
+
+  /**
+   * A conflict that meets our own second try may be the work of the first, so it proves nothing.
+   */
+  private CompletableFuture<Reply> askOnceForSure(int shard, Request request, long patienceMillis) {
+    var tries = new AtomicInteger();
+    Supplier<Request> counted =
+        () -> {
+          tries.incrementAndGet();
+          return request;
+        };
+    return peers
+        .askLeader(shard, Shards.REQUEST, counted, 0, patienceMillis)
+        .thenApply(
+            reply -> {
+              if (tries.get() > 1
+                  && reply instanceof Reply.Refused refused
+                  && refused.cause() == Reply.Cause.CONFLICT) {
+                throw new UnavailableException(
+                    "Its leader changed meanwhile, so this may have taken effect.");
+              }
+              return reply;
+            });
   }
 
   /** A new leader waits only for what is left of the client's wait. */
