@@ -78,7 +78,7 @@ final class FaultRun {
 
   void onOtherCluster(Api api) {
     // Anything may be done to it at any time, which excuses every doubt.
-    recorder.add(new Fault(Checker.OUTSIDE, "any", 0, Long.MAX_VALUE, true));
+    recorder.add(new Fault(Checker.OUTSIDE, "any", 0, Long.MAX_VALUE, true, true));
     drive(api, () -> {});
   }
 

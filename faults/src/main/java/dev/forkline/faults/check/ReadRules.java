@@ -46,7 +46,9 @@ record ReadRules(History history, SerialRun run) {
         call);
     for (Turn earlier : run.ownBefore(turn)) {
       if (earlier.is("completed")
-          && (!(earlier.step() instanceof ToolStep step) || step.tool().affects(tool))) {
+          && (!(earlier.step() instanceof ToolStep step)
+              || step.tool().affects(tool)
+              || step.has(ToolStep.Trait.POLLS))) {
         long slack = earlier.step() instanceof Step.Wait ? ROUNDING_MICROS : 0;
         history.check(
             Rule.READ_AFTER_BARRIER,
@@ -90,9 +92,10 @@ record ReadRules(History history, SerialRun run) {
     }
     if (tool == Tool.HEALTH || history.mode().equals("serial")) {
       for (Turn earlier : run.ownBefore(turn)) {
+        long finished = tool == Tool.HEALTH ? earlier.finished() : firstConfirmable(earlier);
         history.check(
             Rule.IN_TURN,
-            firstConfirmable(earlier) <= call.arrived() + ROUNDING_MICROS,
+            finished <= call.arrived() + ROUNDING_MICROS,
             earlier.step().id(),
             "had not finished before",
             call);

@@ -84,7 +84,9 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
       Call earlier = attempts.get(i - 1);
       Call later = attempts.get(i);
       if (earlier.status() == 429) {
+        // A new leader knows that an attempt was refused, but not what the refusal said.
         if (faults.stream()
+            .filter(Fault::movesLeaders)
             .noneMatch(fault -> fault.overlaps(earlier.arrived(), later.arrived()))) {
           history.check(
               Rule.RETRY_AFTER,

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -20,6 +22,8 @@ public final class Firewall {
     ACCEPTED,
     BOTH
   }
+
+  private static final Pattern DROPPED = Pattern.compile("packets [1-9]");
 
   private final LocalCluster cluster;
 
@@ -47,7 +51,7 @@ public final class Firewall {
         .equals(Files.readSymbolicLink(Path.of("/proc/" + parent + "/ns/net")));
   }
 
-  /** Cuts a node off, and returns once the kernel's counters show whether anything was dropped. */
+  /** Cuts a node off for a time, which counts from the first packet that the kernel drops. */
   void cut(Node node, Cut cut, long millis) {
     var rules = new StringBuilder();
     if (cut != Cut.ACCEPTED) {
@@ -67,8 +71,12 @@ public final class Firewall {
         "table %s { chain out { type filter hook output priority 0; %s}; }"
             .formatted(table, rules));
     try {
+      if (!Clock.await(
+          Duration.ofMinutes(1),
+          () -> DROPPED.matcher(Shell.run("nft", "list table " + table)).find())) {
+        throw new IllegalStateException("No packet of " + node.id() + " was dropped.");
+      }
       Clock.sleep(millis);
-      Shell.run("sh", "-c", "nft list table " + table + " | grep -q 'packets [1-9]'");
     } finally {
       Shell.run("nft", "delete table " + table);
     }

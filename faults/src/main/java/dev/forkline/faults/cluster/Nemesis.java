@@ -102,9 +102,9 @@ public final class Nemesis {
     if (!kind.sparesReplicas()) {
       recover(kind + " " + node);
     }
+    long ended = Clock.now() + (kind.losesWorkers() ? Clock.micros(AFTERMATH) : 0);
     recorder.add(
-        new Fault(
-            kind.name(), node, began, Clock.now() + Clock.micros(AFTERMATH), kind.losesWorkers()));
+        new Fault(kind.name(), node, began, ended, kind.losesWorkers(), !kind.sparesReplicas()));
     log.accept(
         "%s %s: from %.1f s for %.1f s, ready %.1f s later"
             .formatted(

@@ -8,7 +8,7 @@ public enum Rule {
   REAL_OUTPUT("1", "An output is the tool's reply to this workflow, for those arguments"),
   REAL_FAILURE("1", "A step fails only on a real refusal"),
   RIGHT_END("1", "The status and output follow from the steps"),
-  READ_AFTER_BARRIER("1", "A read is sent after earlier writes, waits and approvals"),
+  READ_AFTER_BARRIER("1", "A read is sent after earlier writes, waits, approvals and polls"),
   READ_SEES_WRITES("1", "A read sees its workflow's earlier writes"),
   READ_IS_FRESH("1", "A read is no older than fresh_for at its turn"),
   IN_TURN("1", "Live reads, and calls in serial mode, wait for their turn"),

@@ -1,0 +1,36 @@
+package dev.forkline.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class ShortRunTest {
+  @Test
+  void aMinuteOfFaultsBreaksNoPromise(@TempDir Path directory) throws Exception {
+    Path output = directory.resolve("output");
+    Process run =
+        new ProcessBuilder(
+                "../bin/forkline",
+                "faults",
+                "--dir=" + directory.resolve("run"),
+                "--seconds=60",
+                "--rate=20",
+                "--workers=3",
+                "--port=19900")
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(run.waitFor(Duration.ofMinutes(20))).as("ended").isTrue();
+      assertThat(run.exitValue()).as(Files.readString(output)).isZero();
+    } finally {
+      run.destroy();
+    }
+  }
+}

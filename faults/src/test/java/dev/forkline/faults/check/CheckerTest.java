@@ -1,0 +1,195 @@
+package dev.forkline.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Probe;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.workload.Tool;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class CheckerTest {
+  private static final Fault COORDINATOR_KILLED =
+      new Fault("KILL_COORDINATOR", "c0", 0, Long.MAX_VALUE, false, true);
+
+  private final Doctored record = new Doctored();
+
+  @Test
+  void aSoundRecordPasses() {
+    var report = new Report(record.verdict(), false);
+    assertThat(report.passed()).as(report.text()).isTrue();
+  }
+
+  @Test
+  void aLongRunFailsIfARuleWasNeverExercised() {
+    var report = new Report(record.verdict(), true);
+    assertThat(report.passed()).isFalse();
+    assertThat(report.text()).contains("Never exercised", Rule.NODES_RECOVER.name());
+  }
+
+  @Test
+  void aRunThatCommittedNothingFails() {
+    assertThat(new Report(new Verdict(), false).passed()).isFalse();
+  }
+
+  @Test
+  void aLostWorkerExcusesADoubt() {
+    hideWhyWritesWereInDoubt();
+    record.add(new Fault("KILL_WORKER", "w0", 0, Long.MAX_VALUE, true, false));
+    assertThat(record.verdict().violations(Rule.DOUBT_HAS_CAUSE)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyRuleCanFail(Rule rule) {
+    breach(rule).run();
+    Verdict verdict = record.verdict();
+    assertThat(verdict.violations(rule)).isPositive();
+    var report = new Report(verdict, false);
+    assertThat(report.passed()).isFalse();
+    assertThat(report.text()).contains(rule + ": ");
+  }
+
+  // No default, so a new rule does not compile until it has been shown able to fail.
+  private Runnable breach(Rule rule) {
+    return switch (rule) {
+      case SERIAL_STEPS ->
+          () ->
+              record
+                  .entries("culprit")
+                  .forEach(entry -> entry.withObjectProperty("args").put("of", "other"));
+      case REAL_OUTPUT ->
+          () ->
+              record
+                  .entries("culprit")
+                  .forEach(entry -> entry.withObjectProperty("output").put("serial", 0));
+      case REAL_FAILURE ->
+          () ->
+              Stream.of("bounce", "remark", "config", "again")
+                  .flatMap(record::calls)
+                  .forEach(call -> call.put("status", 503));
+      case RIGHT_END -> () -> record.states().forEach(state -> state.put("output", "other"));
+      case READ_AFTER_BARRIER ->
+          () -> record.calls("after").forEach(call -> shift(call, "arrived", -5));
+      case READ_SEES_WRITES ->
+          () -> {
+            record
+                .calls("after")
+                .forEach(call -> call.withObjectProperty("reply").putArray("applied"));
+            record
+                .entries("after")
+                .forEach(entry -> entry.withObjectProperty("output").putArray("applied"));
+          };
+      case READ_IS_FRESH -> () -> record.calls("load").forEach(call -> shift(call, "arrived", -1));
+      case IN_TURN -> () -> record.calls("healthy").forEach(call -> shift(call, "arrived", -1));
+      case GUESS_IS_MARKED ->
+          () -> record.calls("owner").forEach(call -> call.put("speculative", false));
+      case GUESS_IS_ALLOWED ->
+          () -> record.calls("healthy").forEach(call -> call.put("speculative", true));
+      case APPROVAL_IS_REAL -> () -> record.remove(record.answers(Ask.APPROVE));
+      case RESUME_KEEPS_STEPS ->
+          () ->
+              record.copy(
+                  record.calls("bounce"),
+                  call ->
+                      call.put(
+                          "workflow",
+                          WorkflowIds.resumed(
+                              WorkflowIds.original(call.path("workflow").asText()))));
+      case WRITE_IS_REAL ->
+          () -> record.calls("bounce").forEach(call -> shift(call, "arrived", -1));
+      case WRITE_AFTER_COMMIT, PREFIX_GROWS, STEPS_SURVIVE ->
+          () ->
+              record
+                  .answers(Ask.AUDIT)
+                  .forEach(answer -> answer.withObjectProperty("body").putArray("steps"));
+      case AT_MOST_ONCE ->
+          () -> record.copy(record.calls("bounce"), call -> shift(call, "arrived", 1));
+      case SAME_ATTEMPTS ->
+          () ->
+              record
+                  .calls("bounce")
+                  .forEach(call -> call.put("key", call.path("arrived").asText()));
+      case NO_BLIND_RESEND -> () -> record.remove(record.answers(Ask.RESOLVE));
+      case EFFECT_IS_SHOWN ->
+          () -> record.entries("bounce").forEach(entry -> entry.put("status", "failed"));
+      case SHARED_KEY_HOLDS ->
+          () -> record.copy(record.calls("wake"), call -> shift(call, "arrived", 60));
+      case SHARED_KEY_EXPIRES ->
+          () -> record.calls("related").forEach(call -> shift(call, "replied", 60));
+      case CANCEL_STOPS_WRITES ->
+          () ->
+              record
+                  .answers(Ask.CANCEL)
+                  .forEach(answer -> answer.withObjectProperty("body").putArray("steps"));
+      case RESOLVE_IS_FENCED ->
+          () -> record.answers(Ask.MISRESOLVE).forEach(answer -> answer.put("status", 200));
+      case DOUBT_HAS_CAUSE -> this::hideWhyWritesWereInDoubt;
+      case COORDINATOR_LOSS_NO_DOUBT ->
+          () -> {
+            hideWhyWritesWereInDoubt();
+            record.add(COORDINATOR_KILLED);
+          };
+      case SUBMISSION_SURVIVES ->
+          () -> record.answers(Ask.AUDIT).forEach(answer -> answer.put("status", 404));
+      case SUBMIT_ONCE ->
+          () -> record.answers(Ask.CONFLICT).forEach(answer -> answer.put("status", 200));
+      case RESTORE_KEEPS_ALL ->
+          () ->
+              record
+                  .answers(Ask.RESTORED)
+                  .forEach(answer -> answer.withObjectProperty("body").put("status", "running"));
+      case ENTRIES_NEVER_CHANGE ->
+          () -> record.entries("errors").limit(1).forEach(entry -> entry.put("output", 7));
+      case EVENTS_IN_ORDER ->
+          () ->
+              record
+                  .answers(Ask.STEP_EVENT)
+                  .limit(1)
+                  .forEach(event -> event.withObjectProperty("request").put("id", 2));
+      case NO_GUESS_IN_ANSWERS ->
+          () ->
+              record
+                  .states()
+                  .limit(1)
+                  .forEach(state -> state.put("error", Tool.GUESSABLE + "owner-9-9"));
+      case ALL_FINISH -> () -> record.states().forEach(state -> state.put("status", "running"));
+      case CONCURRENCY_LIMIT ->
+          () ->
+              record
+                  .calls("metrics")
+                  .forEach(call -> call.put("open", Tool.NARROW_CONCURRENCY + 1));
+      case RETRY_AFTER ->
+          () ->
+              record
+                  .calls("bounce")
+                  .filter(call -> call.path("status").asInt() == 429)
+                  .forEach(call -> shift(call, "replied", 1));
+      case WAIT_IS_KEPT ->
+          () ->
+              record
+                  .answers(Ask.GET)
+                  .forEach(answer -> answer.withObjectProperty("request").put("wait_ms", 30_000));
+      case KNOWN_ANSWERS ->
+          () -> record.answers(Ask.GET).limit(1).forEach(answer -> answer.put("status", 503));
+      case NO_GUESS_IN_LOGS, NOTHING_LEFT, NODES_STAY_UP, NODES_RECOVER ->
+          () -> record.add(new Probe(rule, 0, false, "as seen in the run"));
+    };
+  }
+
+  private void hideWhyWritesWereInDoubt() {
+    Stream.of("bounce", "remark", "again")
+        .flatMap(record::calls)
+        .forEach(call -> call.put("status", 200));
+  }
+
+  private static void shift(ObjectNode line, String time, int seconds) {
+    line.put(time, line.path(time).asLong() + seconds * 1_000_000L);
+  }
+}
