@@ -4,6 +4,8 @@ import dev.forkline.core.guard.Mail.Sample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Deque;
+import java.util.ArrayDeque;
 
 /**
  * Measures latency by when calls were sent, a few at a time.
@@ -37,7 +39,7 @@ final class Cohorts {
     private boolean spoiled;
   }
 
-  private final List<Cohort> full = new ArrayList<>();
+  private final Deque<Cohort> full = new ArrayDeque<>();
   private Cohort filling = new Cohort();
 
   Place add(int open, long now) {
@@ -52,10 +54,12 @@ final class Cohorts {
     return new Place(cohort, cohort.size - 1);
   }
 
-  /** Takes out the cohorts whose faster half is known. */
+  /** Takes out the cohorts whose faster half is known, in order, or the quick would come first. */
   List<Sample> take(long now) {
     var samples = new ArrayList<Sample>();
-    full.removeIf(cohort -> cohort.spoiled || measure(cohort, now, samples));
+    while (!full.isEmpty() && (full.getFirst().spoiled || measure(full.getFirst(), now, samples))) {
+      full.removeFirst();
+    }
     return samples;
   }
 

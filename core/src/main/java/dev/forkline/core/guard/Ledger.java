@@ -27,6 +27,7 @@ final class Ledger {
   private final Roll roll;
   private final Buckets buckets;
   private final LimitFinder finder;
+  private final Refusals refusals = new Refusals();
   private long sharedAt;
   private boolean news;
   private boolean wanting;
@@ -47,6 +48,7 @@ final class Ledger {
     if (roll.hear(node, sender, report, now)) {
       buckets.heard(report.tokens());
       finder.observe(report.signs(), roll.open(), now);
+      refusals.observe(report.signs(), roll.open(), now);
     }
     news = true;
   }
@@ -89,13 +91,13 @@ final class Ledger {
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
     active.forEach(holder -> needs.add(holder.report.need()));
-    int limit = quota.concurrency() > 0 ? roll.usable(quota) : finder.confirmedLimit(now);
+    int limit = quota.concurrency() > 0 ? roll.usable(quota) : refusals.limit(now);
     int free = limit - roll.held();
     // What a silent node holds may all be in use.
     int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
     int capacity = quota.concurrency() > 0 ? Math.max(0, limit - frozen) : limit;
     int[] shares = Shares.divide(capacity, needs);
-    int[] guesses = guessShares(Math.min(capacity, finder.guessLimit()), needs);
+    int[] guesses = guessShares(Math.min(capacity, finder.guessLimit(now)), needs);
     Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), now);
     for (int i = 0; i < shares.length; i++) {
       Holder holder = active.get(i);
@@ -147,7 +149,7 @@ final class Ledger {
             roll.isComplete() ? holder.sender.revision() : 0,
             transfers,
             fullAt,
-            finder.finding());
+            finder.finding(now));
     out.accept(holder.node, new Grant(local.id, local.quota(), serial, lease));
   }
 }

@@ -17,6 +17,8 @@ final class Refusals {
   /** The limit stays this far above what the tool has taken, so that it can show it takes more. */
   private static final double HEADROOM = 1.02;
 
+  private static final double GAIN = 0.02;
+
   private final Fading throttled = new Fading(MEMORY_MILLIS);
   private final Fading answered = new Fading(MEMORY_MILLIS);
   private double limit;
@@ -35,7 +37,7 @@ final class Refusals {
       }
     } else if (limit > 0 && signs.answered() > 0) {
       // Each answer adds a little, and more the longer that the tool has refused nothing.
-      limit += signs.answered() * (HEADROOM - 1) * (1 + (now - throttledAt) / 500.0);
+      limit += signs.answered() * GAIN * (1 + (now - throttledAt) / 500.0);
     }
   }
 

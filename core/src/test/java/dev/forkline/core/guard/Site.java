@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Collections;
+import java.util.function.LongSupplier;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -283,6 +285,22 @@ final class Site implements Catalog, Exchange.Cluster {
     if (call.permit != null) {
       call.permit.end(outcome, now - call.sentAt, now);
     }
+  }
+
+  /** Makes the tool work on so many calls at once, and queue the rest in order. */
+  void queueBeyond(int slots, LongSupplier workMillis) {
+    var freeAt = new PriorityQueue<>(Collections.nCopies(slots, 0L));
+    latency =
+        _ -> {
+          long end = Math.max(now, freeAt.remove()) + workMillis.getAsLong();
+          freeAt.add(end);
+          return end - now;
+        };
+  }
+
+  /** A log-normal time. */
+  long about(long medianMillis, double sigma) {
+    return Math.min(29_000, (long) (medianMillis * Math.exp(sigma * random.nextGaussian())));
   }
 
   int queued() {

@@ -1,0 +1,85 @@
+package dev.forkline.core.guard;
+
+/**
+ * How far guesses may fill a tool that has been seen to be full. The only way to learn that it has
+ * grown is to go past that point, which delays real calls, so each vain try doubles the wait for
+ * the next.
+ */
+final class Ceiling {
+  /** The share of the found limit that is used. The limit is an estimate, and may be too high. */
+  private static final double MARGIN = 0.97;
+
+  private static final long FIRST_HOLD_MILLIS = 20_000;
+  private static final long LONGEST_HOLD_MILLIS = 320_000;
+
+  /** After the hold, the ceiling rises by this share times the square of the seconds. */
+  private static final double GROWTH = 0.002;
+
+  /** A limit is forgotten once the ceiling is this far past it, or it has not been met for long. */
+  private static final double OUTGROWN = 1.5;
+
+  private static final long FORGET_MILLIS = 900_000;
+
+  /** Estimates this close in time are of one event, and are averaged. */
+  private static final long SAME_EVENT_MILLIS = 3_000;
+
+  private double limit;
+  private long fullAt;
+  private long holdMillis = FIRST_HOLD_MILLIS;
+  private long risingMillis;
+  private long pressedAt;
+
+  /** A limit of 0 is none. */
+  Ceiling(double limit, long now) {
+    this.limit = limit;
+    fullAt = now;
+  }
+
+  void full(double estimate, long now) {
+    if (risingMillis > 0) {
+      boolean same = Math.abs(estimate / limit - 1) < 0.1;
+      holdMillis = same ? Math.min(2 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
+    }
+    boolean again = limit > 0 && now - fullAt < SAME_EVENT_MILLIS;
+    limit = Math.max(1, again ? 0.7 * limit + 0.3 * estimate : estimate);
+    fullAt = now;
+    risingMillis = 0;
+  }
+
+  /** It has turned a guess away. It rises only then, or it would be gone before the next burst. */
+  void pressed(long now) {
+    if (limit > 0 && now - fullAt > holdMillis) {
+      risingMillis += Math.min(now - pressedAt, 2 * Pacing.BUSY_MILLIS);
+      pressedAt = now;
+    }
+  }
+
+  /** The found limit, or 0. */
+  double limit(long now) {
+    if (rise() > OUTGROWN || now - fullAt > FORGET_MILLIS) {
+      limit = 0;
+      risingMillis = 0;
+      holdMillis = FIRST_HOLD_MILLIS;
+    }
+    return limit;
+  }
+
+  /** Goes back to an earlier limit, since the later ones were a false alarm. */
+  void restore(double earlier) {
+    limit = earlier;
+  }
+
+  /** Whether the tool surely has room with so many calls open. */
+  boolean isRoomy(double open, long now) {
+    return limit(now) == 0 || open < limit * MARGIN;
+  }
+
+  int calls(long now) {
+    return limit(now) == 0 ? Quota.UNLIMITED : (int) (limit * MARGIN * rise());
+  }
+
+  private double rise() {
+    double seconds = risingMillis / 1e3;
+    return 1 + GROWTH * seconds * seconds;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.forkline.core.guard;
+
+/**
+ * Decides whether a tool that has slowed down is full, or is just slower.
+ *
+ * <p>At one load the two look the same. But in a queue, latency is in proportion to the number of
+ * open calls, and in a slower tool it is not. Stopping guesses usually changes that number enough
+ * to tell. If it does not, some are let in again, as a trial. Time alone never clears a tool, so no
+ * overload is long enough to pass for normal.
+ */
+final class Suspicion {
+  /** On log scales, latency against load has a slope of 1 in a queue, and 0 otherwise. */
+  private static final double FLAT = 0.3;
+
+  private static final double STEEP = 0.6;
+  private static final double SURE_ENOUGH = 0.15;
+
+  private static final long FIRST_TRIAL_MILLIS = 10_000;
+  private static final long NEXT_TRIAL_MILLIS = 120_000;
+  private static final double TRIAL_LOAD = 1.4;
+  private static final long PASSED_MILLIS = 3_000;
+
+  /** The found limit from before the tool slowed down. */
+  final double limitBefore;
+
+  private Slope slope = new Slope();
+  private long slowAt;
+  private long trialAt;
+  private int trialCalls;
+
+  Suspicion(double limitBefore, long now) {
+    this.limitBefore = limitBefore;
+    trialAt = now + FIRST_TRIAL_MILLIS;
+  }
+
+  /**
+   * Takes in a slow spell, and returns whether load is cleared of causing it.
+   *
+   * @param delay how much longer calls took, as a share of a usual one
+   */
+  boolean clears(Slowdown.Spell spell, double delay, long now) {
+    slowAt = now;
+    if (trialCalls == 0 && now >= trialAt) {
+      trialCalls = (int) (spell.open() * TRIAL_LOAD) + 4;
+      slope = new Slope();
+    }
+    slope.add(StrictMath.log(spell.open()), StrictMath.log1p(delay), spell.count());
+    if (slope.error() > SURE_ENOUGH) {
+      return false;
+    }
+    if (slope.value() > STEEP) {
+      // A tool that is still slowing by itself looks like this too, so it soon gets its trial.
+      trialAt = Math.max(trialAt, now + (trialCalls > 0 ? NEXT_TRIAL_MILLIS : FIRST_TRIAL_MILLIS));
+      trialCalls = 0;
+      slope = new Slope();
+      return false;
+    }
+    return Math.abs(slope.value()) < FLAT;
+  }
+
+  /** How many calls guesses may bring the tool up to, to see what its latency does; or 0. */
+  int trialCalls() {
+    return trialCalls;
+  }
+
+  /** Whether the tool has been as fast as usual for long enough to drop the matter. */
+  boolean hasPassed(double callMillis, long now) {
+    return now - slowAt > PASSED_MILLIS + callMillis;
+  }
+}

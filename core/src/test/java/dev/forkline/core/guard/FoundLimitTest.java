@@ -1,0 +1,119 @@
+package dev.forkline.core.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tools that declare nothing. A call takes about 1.1 s, so 100 a second keep about 113 open. */
+class FoundLimitTest {
+  private final Site site = new Site(3, "", Long.getLong("seed", 1));
+  private final List<Site.Call> confirmed = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 1.2})
+  void aHealthyToolIsNotThrottledByAColdStartOrARamp(double sigma) {
+    site.latency = _ -> site.about(2_000, sigma);
+
+    for (int rate : List.of(100, 5, 20, 300, 10)) {
+      assertThat(offer(20, rate)).isEqualTo(1);
+    }
+
+    assertThat(confirmed).allMatch(call -> call.waited() == 0);
+  }
+
+  @Test
+  void aToolThatOnlyQueuesIsFoundOutAndItsSpareRoomUsed() {
+    site.queueBeyond(160, () -> site.about(1_000, 0.5));
+    offer(30, 30);
+    offer(30, 100);
+
+    double admitted = offer(120, 100);
+
+    assertThat(site.statistics().foundLimit()).isBetween(135, 175);
+    assertThat(admitted).isBetween(0.2, 0.45);
+    assertThat(site.open).hasSizeLessThan(185);
+    assertThat(confirmed).allMatch(call -> call.waited() == 0);
+  }
+
+  @Test
+  void aLongOverloadNeverBecomesNormal() {
+    site.queueBeyond(100, () -> site.about(1_000, 0.5));
+    offer(30, 30);
+
+    // Callers that each wait for an answer keep the queue at a steady length.
+    long before = 0;
+    for (int tenth = 0; tenth < 6_000; tenth++) {
+      before = tenth == 300 ? site.statistics().speculative() : before;
+      confirmed.retainAll(site.open);
+      while (confirmed.size() < 200) {
+        confirmed.add(site.confirmed());
+      }
+      site.run(100, 50, () -> site.guess(0.9, true));
+    }
+
+    assertThat(site.statistics().foundLimit()).isBetween(80, 125);
+    assertThat(site.statistics().speculative() - before).isLessThan(site.statistics().confirmed() / 20);
+    offer(20, 30);
+    assertThat(offer(10, 30)).isGreaterThan(0.9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1300, 100", "2000, 100", "5000, 100", "3000, 10"})
+  void aToolThatIsSimplySlowerGetsItsGuessesBack(int medianMillis, int rate) {
+    site.latency = _ -> site.about(1_000, 0.5);
+    offer(60, rate);
+
+    site.latency = _ -> site.about(medianMillis, 0.5);
+    offer(60, rate);
+
+    assertThat(offer(20, rate)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void after429sGuessesStayBelowWhereTheyBeganUntilTheToolHasGrown() {
+    site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
+    offer(20, 100);
+    site.refused = 0;
+
+    assertThat(offer(120, 100)).isBetween(0.2, 0.45);
+    assertThat(site.refused).isLessThan(24);
+
+    site.latency = _ -> site.about(1_000, 0.5);
+    offer(200, 100);
+    assertThat(offer(10, 100)).isEqualTo(1);
+  }
+
+  @Test
+  void aNewKeeperRemembersWhatWasFound() {
+    site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
+    offer(5, 100);
+    int found = site.statistics().foundLimit();
+
+    Site.Node keeper = site.leaderOf(Site.KEEPERS_SHARD);
+    site.elect(Site.KEEPERS_SHARD, site.nodes.get((site.nodes.indexOf(keeper) + 1) % 3), true);
+    site.run(5_000);
+
+    assertThat(site.statistics().foundLimit()).isPositive().isEqualTo(found);
+  }
+
+  /** Offers so many confirmed calls a second, and as many guesses. Returns the guesses' luck. */
+  private double offer(int seconds, int rate) {
+    var admitted = new ArrayList<Boolean>();
+    site.run(
+        seconds * 1_000L,
+        2 * rate,
+        () -> {
+          if (site.random.nextBoolean()) {
+            confirmed.add(site.confirmed());
+          } else {
+            admitted.add(site.guess(0.9, true));
+          }
+        });
+    return admitted.stream().mapToInt(yes -> yes ? 1 : 0).average().orElseThrow();
+  }
+}
