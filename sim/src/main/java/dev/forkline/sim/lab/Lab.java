@@ -33,21 +33,28 @@ public final class Lab {
   private final List<Sample> samples = new ArrayList<>();
   private int awaited;
 
-  private Lab(Setup setup) {
+  private Lab(Setup setup, Congestion congestion) {
     this.setup = setup;
     var world = new World(setup.workload(), setup.seed());
     oracle = new Oracle(world);
-    tools = new LabTools(world, agenda);
+    tools = new LabTools(world, agenda, new LabSlots(setup, congestion));
     var catalog = new LabCatalog(setup);
+    var guards = new ArrayList<LabGuard>();
     for (int shard = 0; shard < setup.coordinators(); shard++) {
-      nodes.add(new LabNode(shard, setup, catalog, agenda, tools, this::onEffect));
+      guards.add(new LabGuard(shard, guards, catalog, agenda, congestion));
+      nodes.add(
+          new LabNode(shard, setup, catalog, guards.getLast(), agenda, tools, this::onEffect));
     }
     arrivals = new Arrivals(setup.workload(), setup.seed(), "w").schedule(setup.rate()).iterator();
   }
 
   /** Returns a sample for each workflow that arrived after the warm-up. */
   public static List<Sample> run(Setup setup) {
-    var lab = new Lab(setup);
+    return run(setup, new Congestion());
+  }
+
+  static List<Sample> run(Setup setup, Congestion congestion) {
+    var lab = new Lab(setup, congestion);
     lab.scheduleArrival();
     if (setup.gossip() && setup.coordinators() > 1) {
       lab.gossip();

@@ -19,10 +19,14 @@ final class LabCatalog implements Catalog {
   LabCatalog(Setup setup) {
     Workload workload = setup.workload();
     guessing = setup.guessing();
+    Map<String, Integer> limits = LabSlots.declared(setup);
     var sources = new HashMap<String, Json>();
     workload
         .tools()
-        .forEach((name, tool) -> sources.put(name, json(tool.document(name, "http://lab/", 0))));
+        .forEach(
+            (name, tool) ->
+                sources.put(
+                    name, json(tool.document(name, "http://lab/", limits.getOrDefault(name, 0)))));
     sources.forEach((name, source) -> tools.put(name, Tool.of(source)));
     for (var runbook : workload.runbooks()) {
       programs.put(runbook.name(), Program.of(json(runbook.document(workload)), sources));

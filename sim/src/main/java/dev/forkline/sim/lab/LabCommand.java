@@ -78,7 +78,9 @@ public final class LabCommand implements Runnable {
           spec.commandLine(), "--share, --width, --coordinators and --every must be more than 0.");
     }
     List<Setup> setups = workloads.stream().map(this::setup).toList();
-    spec.commandLine().getOut().println("workload,from_s,workflows,p50,p99,ceiling_p50,calls");
+    spec.commandLine()
+        .getOut()
+        .println("workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused");
     setups.forEach(this::report);
   }
 
@@ -102,28 +104,37 @@ public final class LabCommand implements Runnable {
 
   private void report(Setup setup) {
     double warmup = setup.workload().warmup();
+    var congestion = new Congestion();
     Map<Long, List<Sample>> windows =
-        Lab.run(setup).stream()
+        Lab.run(setup, congestion).stream()
             .collect(
                 groupingBy(
                     sample -> ((long) (sample.arrival() - warmup) / everySeconds) * everySeconds,
                     TreeMap::new,
                     toList()));
-    windows.forEach((from, samples) -> print(setup.workload().name(), from, Figures.of(samples)));
+    windows.forEach(
+        (from, samples) ->
+            print(
+                setup.workload().name(),
+                from,
+                Figures.of(samples),
+                congestion.during((long) warmup + from, everySeconds)));
   }
 
-  private void print(String workload, long from, Figures figures) {
+  private void print(String workload, long from, Figures figures, Congestion.Count met) {
     var out = spec.commandLine().getOut();
     out.printf(
         Locale.ROOT,
-        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f%n",
+        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d%n",
         workload,
         from,
         figures.workflows(),
         figures.p50(),
         figures.p99(),
         figures.ceiling(),
-        figures.calls());
+        figures.calls(),
+        met.queuedMillis / 1_000,
+        met.refused);
     out.flush();
   }
 }

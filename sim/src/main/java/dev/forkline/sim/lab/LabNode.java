@@ -1,6 +1,6 @@
 package dev.forkline.sim.lab;
 
-import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.predictor.TablePredictor;
@@ -37,6 +37,7 @@ final class LabNode implements Workers {
       int shard,
       Setup setup,
       Catalog catalog,
+      Gate gate,
       Agenda agenda,
       LabTools tools,
       Consumer<Effect> outside) {
@@ -45,8 +46,7 @@ final class LabNode implements Workers {
     this.outside = outside;
     var predictor = new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES);
     planner = new Speculator(catalog, predictor, setup.tactics());
-    var node =
-        new Surroundings(catalog, this, (_, _, _) -> null, new OpenGate(), planner, this::post);
+    var node = new Surroundings(catalog, this, (_, _, _) -> null, gate, planner, this::post);
     leader = new Leader(new Seat(shard, setup.coordinators(), 1), store, node, agenda.now());
     post(new Event.TimePassed());
   }

@@ -14,20 +14,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** The workload's tools. They have room for any number of calls, and count them by workflow. */
+/** The workload's tools. They count calls by workflow. */
 final class LabTools {
   /** What the tools have seen of one workflow. */
   private static final class History {
     final Map<Call, Integer> attempts = new HashMap<>();
     final List<String> writes = new ArrayList<>();
+    int refusals;
   }
 
   private final World world;
   private final Agenda agenda;
+  private final LabSlots slots;
   private final Map<String, History> histories = new HashMap<>();
   private long requests;
 
-  LabTools(World world, Agenda agenda) {
+  LabTools(World world, Agenda agenda, LabSlots slots) {
+    this.slots = slots;
     this.world = world;
     this.agenda = agenda;
   }
@@ -38,9 +41,17 @@ final class LabTools {
     Map<String, Object> args = Documents.read(request.args().bytes(), Map.class);
     var call = new Call(request.workflow().id(), Tool.of(request.tool()).name(), args);
     History history = histories.computeIfAbsent(call.workflow(), _ -> new History());
-    Attempt attempt = world.attempt(call, history.attempts.merge(call, 1, Integer::sum) - 1);
+    Attempt attempt = world.attempt(call, history.attempts.getOrDefault(call, 0));
+    long millis = Math.round(attempt.seconds() * 1_000);
+    long queued = slots.take(call.tool(), request.speculative(), millis, agenda.now());
+    if (queued == LabSlots.REFUSED) {
+      history.refusals++;
+      agenda.after(1, () -> onEnd.accept(new Outcome.NotApplied("429", 0, true)));
+      return;
+    }
+    history.attempts.merge(call, 1, Integer::sum);
     Outcome outcome = outcome(call, attempt.fate(), history);
-    agenda.after(Math.round(attempt.seconds() * 1_000), () -> onEnd.accept(outcome));
+    agenda.after(queued + millis, () -> onEnd.accept(outcome));
   }
 
   private Outcome outcome(Call call, Attempt.Fate fate, History history) {
@@ -63,6 +74,8 @@ final class LabTools {
   /** Forgets a workflow that has ended, and returns how many calls it made. */
   int takeCalls(String workflow) {
     History history = histories.remove(workflow);
-    return history == null ? 0 : history.attempts.values().stream().mapToInt(n -> n).sum();
+    return history == null
+        ? 0
+        : history.refusals + history.attempts.values().stream().mapToInt(n -> n).sum();
   }
 }
