@@ -198,7 +198,6 @@ final class Node implements Coordinator {
     pulse.every(Pulse.MILLIS, mesh::findSilent);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
     pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
-    pulse.every(Pulse.MILLIS, () -> limiter.follow(host.logs().stream().map(Log::status).toList()));
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);

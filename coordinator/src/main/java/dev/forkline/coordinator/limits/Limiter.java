@@ -6,7 +6,6 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Topic;
-import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.core.guard.Exchange;
 import dev.forkline.core.guard.Guard;
@@ -14,12 +13,9 @@ import dev.forkline.core.guard.Mail;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.replication.GroupStatus;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -43,7 +39,6 @@ public final class Limiter implements AutoCloseable {
   private final BlockingQueue<Letter> unread = new ArrayBlockingQueue<>(MAX_UNREAD);
   private final Semaphore wakeUps = new Semaphore(0);
   private List<WorkerId> workers = List.of();
-  private Map<Integer, Long> led = Map.of();
   private volatile boolean closed;
 
   public Limiter(Catalog catalog, Peers peers, MetadataCopy metadata, ClusterClock clock) {
@@ -76,21 +71,6 @@ public final class Limiter implements AutoCloseable {
       guard.workerLost(clock.now());
     }
     workers = now;
-  }
-
-  /** Called at every pulse, to tell the guard which shards this node leads. */
-  public void follow(List<GroupStatus> groups) {
-    var now = new HashMap<Integer, Long>();
-    groups.stream()
-        .filter(group -> group.group() != Topology.METADATA && peers.self().equals(group.leader()))
-        .forEach(group -> now.put(group.group(), group.term()));
-    if (!now.equals(led)) {
-      now.forEach((shard, term) -> guard.seated(shard, term, clock.now()));
-      led.keySet().stream()
-          .filter(shard -> !now.containsKey(shard))
-          .forEach(shard -> guard.resigned(shard, clock.now()));
-      led = now;
-    }
   }
 
   private void wake() {

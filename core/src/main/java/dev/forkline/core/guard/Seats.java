@@ -19,7 +19,7 @@ final class Seats {
   }
 
   synchronized void seated(int shard, long term, long now) {
-    seats.merge(shard, new Seat(shard, term, now), (old, next) -> old.term() == term ? old : next);
+    seats.put(shard, new Seat(shard, term, now));
     publish();
   }
 
