@@ -44,6 +44,11 @@ public record Baseline(long samples, double level, double variance, double meanM
     return new Baseline(Math.min(samples, 50), next, variance, meanMillis + millis);
   }
 
+  /** Whether it may still be off by enough to raise a false alarm. */
+  boolean isYoung() {
+    return samples < MEMORY / 5;
+  }
+
   double spread() {
     return Math.max(LEAST_SPREAD, Math.sqrt(variance));
   }

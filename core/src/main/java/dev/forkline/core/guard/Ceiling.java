@@ -74,8 +74,14 @@ final class Ceiling {
     return limit(now) == 0 || open < limit * MARGIN;
   }
 
+  /** How many calls guesses may bring the tool up to. */
   int calls(long now) {
     return limit(now) == 0 ? Quota.UNLIMITED : (int) (limit * MARGIN * rise());
+  }
+
+  /** How many calls the tool is taken to hold. */
+  int brim(long now) {
+    return limit(now) == 0 ? Quota.UNLIMITED : (int) Math.max(1, limit * (1 + MARGIN) / 2 * rise());
   }
 
   private double rise() {

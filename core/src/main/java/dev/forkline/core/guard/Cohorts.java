@@ -1,11 +1,11 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Sample;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Deque;
-import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Measures latency by when calls were sent, a few at a time.

@@ -91,7 +91,7 @@ final class Ledger {
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
     active.forEach(holder -> needs.add(holder.report.need()));
-    int limit = quota.concurrency() > 0 ? roll.usable(quota) : refusals.limit(now);
+    int limit = quota.concurrency() > 0 ? roll.usable(quota) : foundLimit(active, needs, now);
     int free = limit - roll.held();
     // What a silent node holds may all be in use.
     int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
@@ -112,6 +112,19 @@ final class Ledger {
         grant(holder, slots, guesses[i], transfers.getOrDefault(holder, List.of()), out, now);
       }
     }
+  }
+
+  /**
+   * The limit on confirmed calls to a tool that declares none. A moment's wait for a guess to end
+   * is better than a 429, but they wait for no more places than guesses have taken.
+   */
+  private int foundLimit(List<Holder> active, List<Need> needs, long now) {
+    int guesses = active.stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum();
+    long limit =
+        guesses == 0
+            ? Quota.UNLIMITED
+            : Math.max(finder.refusalLimit(now), Shares.wanted(needs) - guesses);
+    return (int) Math.min(limit, refusals.limit(now));
   }
 
   /** Guesses get what is left after confirmed calls, and a reserve for their chance bursts. */

@@ -18,6 +18,7 @@ final class LimitFinder {
   private final Fading answeredMillis = new Fading(MEAN_MILLIS);
   private final Ceiling ceiling;
   private Baseline baseline;
+  private boolean refuses;
   private @Nullable Suspicion suspicion;
 
   LimitFinder(Finding known, long now) {
@@ -41,6 +42,7 @@ final class LimitFinder {
       }
     }
     if (signs.throttled() > 0) {
+      refuses = true;
       // Both counts can include calls that were refused, so the lower is the better.
       ceiling.full(Math.min(signs.throttledAt(), open), now);
     }
@@ -68,7 +70,8 @@ final class LimitFinder {
       baseline = baseline.slowerBy(delay);
       ceiling.restore(suspicion.limitBefore);
       suspicion = null;
-    } else {
+    } else if (!baseline.isYoung() || suspicion.isRepeated()) {
+      refuses = false;
       // Calls wait for as large a share of their time as waiting calls are of those that are open.
       ceiling.full(spell.open() / (1 + delay), now);
     }
@@ -77,6 +80,11 @@ final class LimitFinder {
   /** How many calls the cluster may have open and still start a guess. */
   int guessLimit(long now) {
     return Math.max(ceiling.calls(now), suspicion == null ? 0 : suspicion.trialCalls());
+  }
+
+  /** How many calls the tool takes before it answers 429. */
+  int refusalLimit(long now) {
+    return refuses ? ceiling.brim(now) : Quota.UNLIMITED;
   }
 
   Finding finding(long now) {

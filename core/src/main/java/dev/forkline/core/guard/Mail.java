@@ -68,6 +68,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    *
    * @param throttled calls that got a 429
    * @param throttledAt the most calls that the cluster had open when one of those was sent
+   * @param guessesOpen speculative calls that it has open now
    * @param guessesHeld guesses that it refused for want of room
    */
   public record Signs(
@@ -75,6 +76,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
       long answeredMillis,
       int throttled,
       int throttledAt,
+      int guessesOpen,
       int guessesHeld,
       List<Sample> samples) {}
 

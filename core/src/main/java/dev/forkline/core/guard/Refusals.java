@@ -7,42 +7,40 @@ import dev.forkline.core.guard.Mail.Signs;
  * first, and not in ever longer pauses between retries.
  */
 final class Refusals {
-  private static final long MEMORY_MILLIS = 3_000;
-
   /** A few 429s, or a small share, may be about single calls and not about load. */
-  private static final double ENOUGH = 20;
+  private static final int MANY = 20;
 
-  private static final double ENOUGH_SHARE = 0.1;
+  /**
+   * What a 429 takes from the limit, and what an answer adds. They balance when one attempt in
+   * three is refused, so a tool that refuses fewer than that whatever its load is not choked.
+   */
+  private static final double LOSS = 0.5;
 
-  /** The limit stays this far above what the tool has taken, so that it can show it takes more. */
-  private static final double HEADROOM = 1.02;
+  private static final double GAIN = 0.25;
 
-  private static final double GAIN = 0.02;
+  private static final long MEMORY_MILLIS = 3_000;
 
   private final Fading throttled = new Fading(MEMORY_MILLIS);
   private final Fading answered = new Fading(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
 
+  /** Takes in one gate's report. {@code open} is the whole cluster's. */
   void observe(Signs signs, int open, long now) {
     throttled.add(signs.throttled(), now);
     answered.add(signs.answered(), now);
-    boolean many = throttled.get(now) >= Math.max(ENOUGH, ENOUGH_SHARE * answered.get(now));
-    if (signs.throttled() > 0) {
-      throttledAt = now;
-      if (limit == 0 && many) {
-        limit = open * HEADROOM + 1;
-      } else if (limit > 0) {
-        limit = Math.max(1, limit - 0.5 * Math.min(signs.throttled(), limit));
-      }
-    } else if (limit > 0 && signs.answered() > 0) {
-      // Each answer adds a little, and more the longer that the tool has refused nothing.
-      limit += signs.answered() * GAIN * (1 + (now - throttledAt) / 500.0);
+    if (limit(now) < Quota.UNLIMITED) {
+      limit = Math.max(1, limit + GAIN * signs.answered() - LOSS * signs.throttled());
+    } else if (signs.throttled() > 0
+        && throttled.get(now) >= Math.max(MANY, GAIN / LOSS * (answered.get(now) + open))) {
+      limit = open + 1;
     }
+    throttledAt = signs.throttled() > 0 ? now : throttledAt;
   }
 
+  /** It is lifted as soon as the 429s have stopped. */
   int limit(long now) {
-    if (now - throttledAt > 10_000) {
+    if (now - throttledAt > MEMORY_MILLIS) {
       limit = 0;
     }
     return limit == 0 ? Quota.UNLIMITED : (int) Math.min(Quota.UNLIMITED, Math.ceil(limit));

@@ -4,6 +4,11 @@ package dev.forkline.core.guard;
 final class Slope {
   private static final int FEWEST_POINTS = 6;
 
+  private static final double X_NOISE = 0.03;
+
+  /** A few points can line up by chance, so each unit of weight is taken to be this noisy. */
+  private static final double Y_NOISE = 0.1;
+
   private int points;
   private double weights;
   private double meanX;
@@ -25,13 +30,18 @@ final class Slope {
   }
 
   double value() {
-    return xy / xx;
+    return xy / spread();
   }
 
   /** The standard error of {@link #value}. */
   double error() {
-    return points < FEWEST_POINTS || xx <= 0
+    return points < FEWEST_POINTS || spread() <= 0
         ? Double.POSITIVE_INFINITY
-        : Math.sqrt(Math.max(0, yy - xy * xy / xx) / (points - 2) / xx);
+        : Math.sqrt(Math.max(Y_NOISE * Y_NOISE, (yy - xy * xy / xx) / (points - 2)) / spread());
+  }
+
+  /** Noise in x alone would make any line look flat, if there were enough points. */
+  private double spread() {
+    return xx - weights * X_NOISE * X_NOISE;
   }
 }

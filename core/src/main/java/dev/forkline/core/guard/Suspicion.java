@@ -24,6 +24,7 @@ final class Suspicion {
   final double limitBefore;
 
   private Slope slope = new Slope();
+  private int spells;
   private long slowAt;
   private long trialAt;
   private int trialCalls;
@@ -42,9 +43,11 @@ final class Suspicion {
     slowAt = now;
     if (trialCalls == 0 && now >= trialAt) {
       trialCalls = (int) (spell.open() * TRIAL_LOAD) + 4;
-      slope = new Slope();
     }
-    slope.add(StrictMath.log(spell.open()), StrictMath.log1p(delay), spell.count());
+    // The first spells are part fast and part slow, at a load that is rising for that reason.
+    if (++spells > 2) {
+      slope.add(StrictMath.log(spell.open()), StrictMath.log1p(delay), spell.count());
+    }
     if (slope.error() > SURE_ENOUGH) {
       return false;
     }
@@ -56,6 +59,10 @@ final class Suspicion {
       return false;
     }
     return Math.abs(slope.value()) < FLAT;
+  }
+
+  boolean isRepeated() {
+    return spells > 1;
   }
 
   /** How many calls guesses may bring the tool up to, to see what its latency does; or 0. */

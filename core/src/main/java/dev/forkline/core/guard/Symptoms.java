@@ -10,9 +10,11 @@ final class Symptoms {
   private long answeredMillis;
   private int throttled;
   private int throttledAt;
+  private int guessesOpen;
   private int guessesHeld;
 
   void sent(Pass pass, long now) {
+    guessesOpen += pass.bid == null ? 0 : 1;
     pass.place = cohorts.add(pass.openWhenGranted, now);
   }
 
@@ -30,6 +32,7 @@ final class Symptoms {
     if (pass.place == null) {
       return;
     }
+    guessesOpen -= pass.bid == null ? 0 : 1;
     if (outcome instanceof Outcome.Succeeded || timedOut) {
       answered++;
       answeredMillis += tookMillis;
@@ -42,7 +45,13 @@ final class Symptoms {
   Mail.Signs take(long now) {
     var signs =
         new Mail.Signs(
-            answered, answeredMillis, throttled, throttledAt, guessesHeld, cohorts.take(now));
+            answered,
+            answeredMillis,
+            throttled,
+            throttledAt,
+            guessesOpen,
+            guessesHeld,
+            cohorts.take(now));
     answered = 0;
     answeredMillis = 0;
     throttled = 0;

@@ -34,7 +34,7 @@ class FoundLimitTest {
 
     double admitted = offer(120, 100);
 
-    assertThat(site.statistics().foundLimit()).isBetween(135, 175);
+    assertThat(site.statistics().limit()).isBetween(135, 175);
     assertThat(admitted).isBetween(0.2, 0.45);
     assertThat(site.open).hasSizeLessThan(185);
     assertThat(confirmed).allMatch(call -> call.waited() == 0);
@@ -56,8 +56,9 @@ class FoundLimitTest {
       site.run(100, 50, () -> site.guess(0.9, true));
     }
 
-    assertThat(site.statistics().foundLimit()).isBetween(80, 125);
-    assertThat(site.statistics().speculative() - before).isLessThan(site.statistics().confirmed() / 20);
+    assertThat(site.statistics().limit()).isBetween(80, 125);
+    assertThat(site.statistics().speculative() - before)
+        .isLessThan(site.statistics().confirmed() / 20);
     offer(20, 30);
     assertThat(offer(10, 30)).isGreaterThan(0.9);
   }
@@ -89,16 +90,36 @@ class FoundLimitTest {
   }
 
   @Test
+  void confirmedCallsWaitAtTheGateForAToolThatKeepsRefusingThem() {
+    site.latency = open -> open > 50 ? -1 : site.about(1_000, 0.5);
+
+    site.run(20_000, 200, site::confirmed);
+
+    assertThat(site.queued()).isGreaterThan(2_000);
+    assertThat(site.sent).hasSizeGreaterThan(800);
+    assertThat(site.refused).isLessThan(site.sent.size());
+  }
+
+  @Test
+  void aToolThatRefusesSomeCallsWhateverItsLoadIsNotChoked() {
+    site.latency = _ -> site.random.nextInt(4) == 0 ? -1 : site.about(1_000, 0.5);
+
+    site.run(30_000, 200, site::confirmed);
+
+    assertThat(site.queued()).isLessThan(20);
+  }
+
+  @Test
   void aNewKeeperRemembersWhatWasFound() {
     site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
     offer(5, 100);
-    int found = site.statistics().foundLimit();
+    int found = site.statistics().limit();
 
     Site.Node keeper = site.leaderOf(Site.KEEPERS_SHARD);
     site.elect(Site.KEEPERS_SHARD, site.nodes.get((site.nodes.indexOf(keeper) + 1) % 3), true);
     site.run(5_000);
 
-    assertThat(site.statistics().foundLimit()).isPositive().isEqualTo(found);
+    assertThat(site.statistics().limit()).isPositive().isEqualTo(found);
   }
 
   /** Offers so many confirmed calls a second, and as many guesses. Returns the guesses' luck. */

@@ -41,7 +41,8 @@ class GuessAdmissionTest {
           }
         });
 
-    assertThat(won.stream().mapToDouble(saved -> saved).average().orElseThrow()).isGreaterThan(0.75);
+    assertThat(won.stream().mapToDouble(saved -> saved).average().orElseThrow())
+        .isGreaterThan(0.75);
   }
 
   @Test

@@ -9,17 +9,17 @@ import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Collections;
-import java.util.function.LongSupplier;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Guards on several nodes and one tool, in virtual time. Calls are counted at the tool. */
