@@ -119,7 +119,7 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
         writes.stream()
             .filter(
                 write ->
-                    later.contains(write.step())
+                    (later.contains(write.step()) && write.arrived() > cancel.answered())
                         || writes.stream().anyMatch(before -> isRetryAfter(cancel, before, write)))
             .toList();
     history.check(Rule.CANCEL_STOPS_WRITES, released.isEmpty(), released, "after", cancel);

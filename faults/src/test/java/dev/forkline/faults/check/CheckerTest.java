@@ -124,10 +124,7 @@ class CheckerTest {
       case SHARED_KEY_EXPIRES ->
           () -> record.calls("related").forEach(call -> shift(call, "replied", 60));
       case CANCEL_STOPS_WRITES ->
-          () ->
-              record
-                  .answers(Ask.CANCEL)
-                  .forEach(answer -> answer.withObjectProperty("body").putArray("steps"));
+          () -> record.calls("bounce").forEach(call -> shift(call, "arrived", 60));
       case RESOLVE_IS_FENCED ->
           () -> record.answers(Ask.MISRESOLVE).forEach(answer -> answer.put("status", 200));
       case DOUBT_HAS_CAUSE -> this::hideWhyWritesWereInDoubt;
