@@ -201,7 +201,11 @@ final class Node implements Coordinator {
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
-    pulse.every(Gauges.EVERY_MILLIS, () -> doorman.update(gauges.read(shards.lagMillis())));
+    pulse.every(
+        Gauges.EVERY_MILLIS,
+        () ->
+            doorman.update(
+                gauges.read(Math.max(shards.lagMillis(), shards.workers().fullMillis()))));
   }
 
   private void alignClock() {

@@ -13,6 +13,9 @@ public interface Link {
    */
   void send(byte[] message);
 
+  /** Like {@link #send}, but it waits to share a packet with the next message, for 2 s at most. */
+  void sendWithNext(byte[] message);
+
   boolean isOpen();
 
   void close();

@@ -68,6 +68,12 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void send(byte[] message) {
+    sendWithNext(message);
+    queueFlush();
+  }
+
+  @Override
+  public void sendWithNext(byte[] message) {
     if (message.length > MAX_MESSAGE_BYTES) {
       drop("a message of " + message.length + " bytes is too large");
     } else if (backlogBytes.get() > MAX_BACKLOG_BYTES) {
@@ -75,7 +81,6 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     } else if (open) {
       backlogBytes.addAndGet(message.length);
       backlog.add(message);
-      queueFlush();
     }
   }
 
@@ -188,7 +193,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private void check() {
     if (++silentChecks > MAX_SILENT_CHECKS) {
       drop("it has gone silent");
-    } else if (!wrote) {
+    } else if (!wrote || !backlog.isEmpty()) {
       backlog.add(PING);
       flush();
     }

@@ -4,7 +4,8 @@ package dev.forkline.coordinator.admission;
  * How full the node is.
  *
  * @param heap the share of the heap that collections could not free
- * @param lagMillis how long events have been waiting for leaders, at the least, for a while
+ * @param lagMillis how long events have been waiting for leaders, or calls for workers, at the
+ *     least, for a while
  */
 public record Load(double heap, long lagMillis, long diskFreeBytes) {
   /** What the node does about it. Each level includes those before it. */

@@ -14,6 +14,7 @@ final class WorkerLink {
 
   final Link link;
   final WorkerId id;
+  final Window window = new Window();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
@@ -29,6 +30,10 @@ final class WorkerLink {
 
   void send(Downlink message) {
     link.send(Codec.encode(message));
+  }
+
+  void sendWithNext(Downlink message) {
+    link.sendWithNext(Codec.encode(message));
   }
 
   void heard() {

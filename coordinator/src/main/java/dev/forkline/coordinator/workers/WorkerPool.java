@@ -2,6 +2,7 @@ package dev.forkline.coordinator.workers;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.Workers;
@@ -42,12 +43,20 @@ public final class WorkerPool implements Workers, Link.Handler {
       Comparator.<WorkerLink, String>comparing(worker -> worker.id.name())
           .thenComparing(worker -> worker.id.incarnation());
 
+  private static final int PICKS = 8;
+
+  /** Windows open at each heartbeat, so a pause that short does not end a shortage. */
+  private static final int RELIEF_PULSES = Pulse.count(Uplink.HEARTBEAT_MILLIS);
+
   private final Listener listener;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
   private volatile Roster roster = new Roster(List.of(), List.of());
   private Downlink.@Nullable Coordinators coordinators;
+  private volatile boolean turnedAway;
+  private volatile long fullPulses;
+  private long calmPulses = RELIEF_PULSES;
 
   public WorkerPool(Listener listener) {
     this.listener = listener;
@@ -61,11 +70,22 @@ public final class WorkerPool implements Workers, Link.Handler {
       return null;
     }
     var random = ThreadLocalRandom.current();
-    WorkerLink one = candidates.get(random.nextInt(candidates.size()));
-    WorkerLink other = candidates.get(random.nextInt(candidates.size()));
-    WorkerLink picked = one.load.get() <= other.load.get() ? one : other;
-    picked.load.incrementAndGet();
-    return picked.id;
+    for (int i = 0; i < PICKS; i++) {
+      WorkerLink one = candidates.get(random.nextInt(candidates.size()));
+      WorkerLink other = candidates.get(random.nextInt(candidates.size()));
+      WorkerLink picked = i == 0 && other.load.get() < one.load.get() ? other : one;
+      if (picked.window.take()) {
+        picked.load.incrementAndGet();
+        return picked.id;
+      }
+    }
+    turnedAway = true;
+    return null;
+  }
+
+  /** For how long calls have kept finding the workers full. */
+  public long fullMillis() {
+    return fullPulses * Pulse.MILLIS;
   }
 
   @Override
@@ -94,7 +114,10 @@ public final class WorkerPool implements Workers, Link.Handler {
   /** Sends a leader's order, or drops it if there is no link. */
   public void send(WorkerId worker, ToWorker message) {
     WorkerLink link = byId.get(worker);
-    if (link != null) {
+    if (link != null && message instanceof ToWorker.Forget) {
+      // Among hundreds of workers each names about one call, and nobody waits for it.
+      link.sendWithNext(new Downlink.Order(message));
+    } else if (link != null) {
       link.send(new Downlink.Order(message));
     }
   }
@@ -124,6 +147,9 @@ public final class WorkerPool implements Workers, Link.Handler {
       }
     }
     departed.takeToCheck().forEach(this::checkExit);
+    calmPulses = turnedAway ? 0 : calmPulses + 1;
+    turnedAway = false;
+    fullPulses = calmPulses < RELIEF_PULSES ? fullPulses + 1 : 0;
   }
 
   @Override
@@ -160,6 +186,9 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   private void onHeartbeat(WorkerLink worker, Uplink.Heartbeat heartbeat) {
     boolean changed = !worker.up || heartbeat.draining() != worker.heartbeat.draining();
+    if (worker.heartbeat.clockMillis() > 0) {
+      worker.window.beat(heartbeat.clockMillis() - worker.heartbeat.clockMillis());
+    }
     worker.heartbeat = heartbeat;
     worker.load.set(heartbeat.openCalls());
     if (changed) {
