@@ -1365,6 +1365,17 @@ components:
               wasted_calls: {type: integer}
               waste: {type: number, description: Wasted calls for each committed one.}
               accuracy: {type: number, description: The recent share of results that the first guess got right.}
+              steps:
+                type: array
+                description: What the predictor has learned of each step.
+                items:
+                  type: object
+                  required: [id, results, accuracy, median_ms]
+                  properties:
+                    id: {type: string}
+                    results: {type: integer}
+                    accuracy: {type: number}
+                    median_ms: {type: integer, description: The tool's usual time for this step.}
         tools:
           type: array
           items:

@@ -17,6 +17,7 @@ import dev.forkline.cli.control.StatisticsCommand;
 import dev.forkline.cli.definition.ApplyCommand;
 import dev.forkline.cli.definition.McpToolsCommand;
 import dev.forkline.cli.definition.ValidateCommand;
+import dev.forkline.cli.explain.ExplainCommand;
 import dev.forkline.cli.local.DownCommand;
 import dev.forkline.cli.local.UpCommand;
 import dev.forkline.cli.node.CertsCommand;
@@ -25,6 +26,7 @@ import dev.forkline.cli.node.NodeCommand;
 import dev.forkline.cli.node.RestoreCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.cli.trial.TestCommand;
 import dev.forkline.cli.workflow.ApproveCommand;
 import dev.forkline.cli.workflow.CancelCommand;
 import dev.forkline.cli.workflow.GetCommand;
@@ -35,8 +37,8 @@ import dev.forkline.cli.workflow.RunCommand;
 import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.runbook.Durations;
-import dev.forkline.sim.lab.LabCommand;
 import dev.forkline.sim.SimCommand;
+import dev.forkline.sim.lab.LabCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -79,6 +81,8 @@ public final class Forkline {
           UpCommand.class,
           DownCommand.class,
           ValidateCommand.class,
+          TestCommand.class,
+          ExplainCommand.class,
           ApplyCommand.class,
           McpToolsCommand.class,
           RunCommand.class,

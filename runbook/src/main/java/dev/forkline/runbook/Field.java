@@ -15,24 +15,24 @@ import org.jspecify.annotations.Nullable;
  * <p>A reader that meets a mistake records it and returns a stand-in, so that one pass finds them
  * all.
  */
-record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes) {
-  static Field root(JsonNode document, String label, List<Mistake> mistakes) {
+public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes) {
+  public static Field root(JsonNode document, String label, List<Mistake> mistakes) {
     return new Field(document, JsonPointer.empty(), label, mistakes);
   }
 
-  Field get(String key) {
+  public Field get(String key) {
     return new Field(node.path(key), at.appendProperty(key), Wording.quote(key), mistakes);
   }
 
-  boolean present() {
+  public boolean present() {
     return !node.isMissingNode();
   }
 
-  void reject(String cause, String fix) {
+  public void reject(String cause, String fix) {
     mistakes.add(new Mistake(at, cause, fix));
   }
 
-  Field required(String key, String fix) {
+  public Field required(String key, String fix) {
     if (node.isObject() && !node.has(key)) {
       reject(Wording.quote(key) + " is missing.", fix);
     }
@@ -40,7 +40,7 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
   }
 
   /** Rejects those of the keys that are present, because they do not apply. */
-  void forbid(String reason, String... keys) {
+  public void forbid(String reason, String... keys) {
     for (String key : keys) {
       if (node.has(key)) {
         get(key).reject(Wording.quote(key) + " " + reason + ".", "Remove it.");
@@ -49,7 +49,7 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
   }
 
   /** Whether it is present and fits. Rejects it if it is present and does not. */
-  boolean expect(boolean fits, String wanted, String fix) {
+  public boolean expect(boolean fits, String wanted, String fix) {
     if (present() && !fits) {
       reject(label + " must be " + wanted + ", but is " + Wording.show(node) + ".", fix);
     }
@@ -57,7 +57,7 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
   }
 
   /** Expects an object with none but the given keys. */
-  boolean object(List<String> keys) {
+  public boolean object(List<String> keys) {
     members()
         .forEach(
             (key, member) -> {
@@ -70,7 +70,7 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
     return node.isObject();
   }
 
-  Map<String, Field> members() {
+  public Map<String, Field> members() {
     var members = new LinkedHashMap<String, Field>();
     if (expect(node.isObject(), "an object", "Write it as key: value pairs.")) {
       node.properties().forEach(member -> members.put(member.getKey(), get(member.getKey())));
@@ -78,7 +78,7 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
     return members;
   }
 
-  List<Field> items() {
+  public List<Field> items() {
     if (!expect(node.isArray(), "a list", "Put it in [ ], or start each item with a dash.")) {
       return List.of();
     }
@@ -87,13 +87,13 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
         .toList();
   }
 
-  @Nullable String text() {
+  public @Nullable String text() {
     return expect(node.isTextual(), "a string", node.isNull() ? "Fill it in." : "Put it in quotes.")
         ? node.textValue()
         : null;
   }
 
-  @Nullable String matching(Pattern form) {
+  public @Nullable String matching(Pattern form) {
     String text = text();
     if (text == null) {
       return null;
@@ -103,13 +103,13 @@ record Field(JsonNode node, JsonPointer at, String label, List<Mistake> mistakes
         : null;
   }
 
-  @Nullable String oneOf(List<String> choices) {
+  public @Nullable String oneOf(List<String> choices) {
     String fix = Wording.fix(node.asText(), choices, "Choose one of those.");
     boolean fits = node.isTextual() && choices.contains(node.textValue());
     return expect(fits, "one of " + String.join(", ", choices), fix) ? node.textValue() : null;
   }
 
-  int integer(int min, int max, int otherwise) {
+  public int integer(int min, int max, int otherwise) {
     boolean fits =
         node.isIntegralNumber()
             && node.canConvertToInt()

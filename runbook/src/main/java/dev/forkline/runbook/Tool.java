@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.json.Usage;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -265,6 +266,23 @@ public final class Tool {
   /** Parts of the output that must never be guessed. The empty pointer is all of it. */
   public List<JsonPointer> neverGuessOutputs() {
     return neverGuessOutputs;
+  }
+
+  /** Whether these parts of an output stay clear of all that is marked never_guess. */
+  public boolean allowsGuessAt(Usage parts) {
+    for (JsonPointer marked : neverGuessOutputs()) {
+      for (JsonPointer read : parts.leaves()) {
+        // The output of a for_each step is a list of replies.
+        if (overlap(marked, read) || (read.mayMatchElement() && overlap(marked, read.tail()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean overlap(JsonPointer one, JsonPointer other) {
+    return (one + "/").startsWith(other + "/") || (other + "/").startsWith(one + "/");
   }
 
   public Endpoint endpoint() {

@@ -13,6 +13,7 @@ import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,13 @@ public final class Use {
    */
   public @Nullable String argument() {
     return argument;
+  }
+
+  /** Whether its answer may reach an argument that the asking step's tool marks never_guess. */
+  public boolean feedsMarkedArgument(Tool tool) {
+    Set<String> marked = tool.neverGuessArgs();
+    // Any argument may take its value from the for_each list.
+    return !inCondition && (argument == null ? !marked.isEmpty() : marked.contains(argument));
   }
 
   /** What it reads of the output. */

@@ -43,7 +43,10 @@ public final class Statistics {
       long guessedCalls,
       long wastedCalls,
       @Nullable Double waste,
-      @Nullable Double accuracy) {}
+      @Nullable Double accuracy,
+      List<StepRow> steps) {}
+
+  private record StepRow(String id, long results, double accuracy, long medianMs) {}
 
   private record ToolRow(
       String name,
@@ -134,7 +137,12 @@ public final class Statistics {
         share((double) tally.get(Count.WASTED_CALLS), tally.get(Count.CALLS)),
         share(
             steps.stream().mapToDouble(step -> step.accuracy() * (double) step.results()).sum(),
-            steps.stream().mapToLong(StepStatistics::results).sum()));
+            steps.stream().mapToLong(StepStatistics::results).sum()),
+        steps.stream()
+            .map(
+                step ->
+                    new StepRow(step.step(), step.results(), step.accuracy(), step.medianMillis()))
+            .toList());
   }
 
   private static ToolRow tool(Tally tally, Tool tool, List<ToolStatistics> guarded) {

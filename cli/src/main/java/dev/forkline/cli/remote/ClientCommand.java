@@ -25,13 +25,14 @@ public abstract class ClientCommand implements Callable<Integer> {
   @Mixin protected Terminal terminal;
 
   @ArgGroup(validate = false, heading = "%nConnection:%n")
-  Connection connection = new Connection();
+  protected Connection connection = new Connection();
 
   /** Returns an {@link Exit} code. */
   protected abstract int run(Cluster cluster) throws IOException, InterruptedException;
 
+  /** A command that can also work without a cluster overrides this. */
   @Override
-  public final Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     try (Cluster cluster = connection.open()) {
       return run(cluster);
     }

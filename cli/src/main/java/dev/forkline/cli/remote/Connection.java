@@ -58,11 +58,16 @@ public final class Connection {
       description = "How long to try a cluster that does not answer. Default: ${DEFAULT-VALUE}.")
   Duration patience;
 
-  Cluster open() throws IOException {
+  /** Whether an option, and not only a variable, names a cluster. */
+  public boolean isGiven() {
+    return directory != null || !addresses.isEmpty();
+  }
+
+  public Cluster open() throws IOException {
     if (authority == null) {
       authority = variable("FORKLINE_CA").map(Path::of).orElse(null);
     }
-    boolean named = directory != null || !addresses.isEmpty();
+    boolean named = isGiven();
     List<String> urls =
         named
             ? addresses

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Catalog;
+import dev.forkline.runbook.Field;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,17 +77,30 @@ public final class Documents {
    * @throws InvalidFileException with every problem
    */
   public static Json readValue(SourceFile file) {
+    return readValue(file, "the file", field -> Json.of(field.node()));
+  }
+
+  /**
+   * Reads a file that holds one value, through a reader whose complaints get their line numbers.
+   *
+   * @throws InvalidFileException with every problem
+   */
+  public static <T> T readValue(SourceFile file, String label, Function<Field, T> reader) {
     var problems = new ArrayList<Problem>();
     Draft draft = only(Parsed.from(file), problems);
-    Json value = null;
-    if (draft != null) {
-      problems.addAll(draft.slips());
-      value = draft.source(Limits.MAX_FILE_BYTES, problems);
-    }
-    if (value == null || !problems.isEmpty()) {
+    if (draft == null) {
       throw new InvalidFileException(problems);
     }
-    return value;
+    problems.addAll(draft.slips());
+    if (draft.source(Limits.MAX_FILE_BYTES, problems) != null) {
+      var mistakes = new ArrayList<Mistake>();
+      T value = reader.apply(Field.root(draft.tree().root(), label, mistakes));
+      mistakes.forEach(mistake -> problems.add(draft.problem(mistake)));
+      if (problems.isEmpty()) {
+        return value;
+      }
+    }
+    throw new InvalidFileException(problems.stream().limit(Limits.MAX_PROBLEMS).toList());
   }
 
   private static @Nullable Draft only(Parsed file, List<Problem> problems) {

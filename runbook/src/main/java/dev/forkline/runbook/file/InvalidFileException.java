@@ -9,7 +9,7 @@ public final class InvalidFileException extends IllegalArgumentException {
 
   private final transient List<Problem> problems;
 
-  InvalidFileException(List<Problem> problems) {
+  public InvalidFileException(List<Problem> problems) {
     super(problems.stream().map(Problem::toString).collect(Collectors.joining("\n")));
     this.problems = List.copyOf(problems);
   }

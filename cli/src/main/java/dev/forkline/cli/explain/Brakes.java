@@ -1,0 +1,89 @@
+package dev.forkline.cli.explain;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.Use;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Says what keeps a runbook from going faster, and what would help. */
+record Brakes(Graph graph, Learned learned) {
+  private static final double POOR_ACCURACY = 0.7;
+
+  List<String> all() {
+    return graph.steps().stream()
+        .filter(step -> step.tool() != null && graph.tool(step).effect() != ToolEffect.WRITE)
+        .flatMap(
+            read ->
+                graph.mayStartEarly(read)
+                    ? Stream.of(barrier(read), inputs(read), limits(graph.tool(read)))
+                        .flatMap(each -> each)
+                    : late(read))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<String> late(Step read) {
+    String why =
+        graph.tool(read).effect() == ToolEffect.LIVE_READ ? "is a live-read" : "has fresh_for: 0s";
+    return read.index() == 0
+        ? Stream.empty()
+        : Stream.of("%s waits for its turn, because %s %s.".formatted(read.id(), read.tool(), why));
+  }
+
+  private Stream<String> barrier(Step read) {
+    return graph.barrier(read).stream()
+        .map(
+            barrier ->
+                "%s cannot start before the %s %s ends."
+                        .formatted(read.id(), graph.kind(barrier), barrier.id())
+                    + (graph.kind(barrier).equals("write")
+                        ? " If %s cannot change what %s answers, say so with affects."
+                            .formatted(barrier.tool(), read.tool())
+                        : " If it need not follow that step, move it up."));
+  }
+
+  private Stream<String> inputs(Step read) {
+    int barrier = graph.barrier(read).map(Step::index).orElse(-1);
+    return graph.inputs(read).stream()
+        .filter(input -> input.index() > barrier)
+        .flatMap(input -> Stream.ofNullable(input(read, input)));
+  }
+
+  private @Nullable String input(Step read, Step input) {
+    if (!graph.mayGuess(read, input)) {
+      return "%s needs the real output of %s, %s."
+          .formatted(
+              read.id(),
+              input.id(),
+              graph.isMarked(read, input)
+                  ? "because of never_guess"
+                  : "which is a " + graph.kind(input));
+    }
+    Double accuracy = learned.accuracy(input);
+    if (accuracy == null || accuracy >= POOR_ACCURACY) {
+      return null;
+    }
+    String uses =
+        read.uses().stream()
+            .filter(use -> use.step() == input.index())
+            .map(Use::text)
+            .distinct()
+            .collect(joining("; "));
+    return "%s rests on %s, whose first guess is right %d%% of the time. A name or a comparison is easier to guess than a number or a whole list. It uses: %s"
+        .formatted(read.id(), input.id(), Math.round(100 * accuracy), uses);
+  }
+
+  private Stream<String> limits(Tool tool) {
+    List<String> reasons = learned.throttles(tool.name());
+    return reasons.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            "Guessing at %s is held back now: %s."
+                .formatted(tool.name(), String.join(", ", reasons)));
+  }
+}

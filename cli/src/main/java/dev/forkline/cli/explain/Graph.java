@@ -1,0 +1,72 @@
+package dev.forkline.cli.explain;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Ordering;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** What keeps each step of a runbook from starting, if no step is skipped. */
+final class Graph {
+  private final Program program;
+  private final List<Step> steps;
+
+  Graph(Program program) {
+    this.program = program;
+    steps = Runbook.of(program.runbook()).steps();
+  }
+
+  List<Step> steps() {
+    return steps;
+  }
+
+  Tool tool(Step step) {
+    return Tool.of(requireNonNull(program.tools().get(step.tool())));
+  }
+
+  String kind(Step step) {
+    if (step.tool() == null) {
+      return step.isApproval() ? "approval" : "wait";
+    }
+    return step.poll() != null
+        ? "poll"
+        : tool(step).effect().name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  boolean mayStartEarly(Step step) {
+    return Ordering.mayStartEarly(this::tool, step);
+  }
+
+  /** The steps whose outputs it reads. */
+  List<Step> inputs(Step step) {
+    return Arrays.stream(step.dependencies()).mapToObj(steps::get).toList();
+  }
+
+  /** The last step that must be confirmed, with all before it, before this one starts. */
+  Optional<Step> barrier(Step step) {
+    return steps.subList(0, step.index()).reversed().stream()
+        .filter(earlier -> !mayStartEarly(step) || Ordering.holdsBack(this::tool, earlier, step))
+        .findFirst();
+  }
+
+  /** Whether a read may be sent on a guess at the output of one of its inputs. */
+  boolean mayGuess(Step read, Step input) {
+    return !Ordering.isBarrier(this::tool, input) && !isMarked(read, input);
+  }
+
+  /** Whether {@code never_guess} covers something that the read takes from the input. */
+  boolean isMarked(Step read, Step input) {
+    return input.tool() != null
+        && read.uses().stream()
+            .filter(use -> use.step() == input.index())
+            .anyMatch(
+                use ->
+                    use.feedsMarkedArgument(tool(read)) || !tool(input).allowsGuessAt(use.usage()));
+  }
+}

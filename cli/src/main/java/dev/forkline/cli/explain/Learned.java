@@ -1,0 +1,54 @@
+package dev.forkline.cli.explain;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.runbook.Step;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a cluster's statistics say of one runbook. Without a cluster they are a missing node. */
+final class Learned {
+  private final Map<String, JsonNode> steps;
+  private final Map<String, JsonNode> tools;
+
+  Learned(JsonNode statistics, String runbook) {
+    JsonNode row =
+        by("name", statistics.path("runbooks")).getOrDefault(runbook, MissingNode.getInstance());
+    steps = by("id", row.path("steps"));
+    tools = by("name", statistics.path("tools"));
+  }
+
+  private static Map<String, JsonNode> by(String field, JsonNode rows) {
+    var named = new HashMap<String, JsonNode>();
+    rows.forEach(row -> named.put(row.path(field).asText(), row));
+    return named;
+  }
+
+  /** The step's usual time, or else its tool's mean; null if neither was ever called. */
+  @Nullable Long millis(Step step) {
+    long median = row(steps, step.id()).path("median_ms").asLong();
+    if (median > 0) {
+      return median;
+    }
+    JsonNode tool = row(tools, step.tool());
+    long calls = tool.path("calls").asLong();
+    return calls == 0 ? null : tool.path("tool_ms").asLong() / calls;
+  }
+
+  /** How often the first guess at its output was right; null if it was never tried. */
+  @Nullable Double accuracy(Step step) {
+    JsonNode row = row(steps, step.id());
+    return row.path("results").asLong() == 0 ? null : row.path("accuracy").asDouble();
+  }
+
+  /** Why guessing at this tool is held back now. */
+  List<String> throttles(String tool) {
+    return row(tools, tool).path("throttled").valueStream().map(JsonNode::asText).toList();
+  }
+
+  private static JsonNode row(Map<String, JsonNode> rows, @Nullable String name) {
+    return rows.getOrDefault(name, MissingNode.getInstance());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.forkline.cli.trial;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.Requests;
+import dev.forkline.worker.call.Verdicts;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.secret.Secrets;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Plays the tools and the approver, from a test's replies. */
+final class Cast {
+  /** Ends a test that cannot go on. */
+  static final class Stuck extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Stuck(String message) {
+      super(message);
+    }
+  }
+
+  /** Notices share one list of replies, under a name that no step can have. */
+  private static final String NOTICES = "";
+
+  private final Scenario scenario;
+  private final Map<String, BitSet> used = new HashMap<>();
+
+  Cast(Scenario scenario) {
+    this.scenario = scenario;
+  }
+
+  /** What a worker would report of this call. */
+  Outcome answer(ToolCall call) {
+    Tool tool = Tool.of(call.tool());
+    try {
+      // Only to learn whether the arguments can be sent at all.
+      var _ = Requests.build(tool, call.args(), call.idempotencyKey(), _ -> "secret");
+    } catch (RequestException e) {
+      return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
+    }
+    var verdicts =
+        new Verdicts(
+            tool, tool.effect() == ToolEffect.WRITE, new Secrets(null, Map.of()).keyring(""));
+    return switch (reply(call)) {
+      case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
+      case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
+      case Cue.Http(int status, byte[] body) ->
+          verdicts.of(
+              new Ending.Replied(status, EmptyHttpHeaders.INSTANCE, body, false));
+      case Cue.Silence _, Cue.Decision _ -> verdicts.of(new Ending.TimedOut());
+    };
+  }
+
+  /** The reply to an approval; null if the test gives none. */
+  Cue.@Nullable Answer decision(String step) {
+    return next(step, Json.NULL);
+  }
+
+  private Cue.Answer reply(ToolCall call) {
+    if (!scenario.replies().containsKey(call.step())) {
+      return requireNonNullElse(next(NOTICES, call.args()), new Cue.Output(Json.NULL));
+    }
+    Cue.Answer answer = next(call.step(), call.args());
+    if (answer == null) {
+      throw new Stuck(
+          "step \"%s\": no reply fits its call with %s".formatted(call.step(), call.args()));
+    }
+    return answer;
+  }
+
+  /** Those that fit are given in order, and the last one for ever. */
+  private Cue.@Nullable Answer next(String step, Json args) {
+    List<Cue> cues = scenario.replies().getOrDefault(step, scenario.notices());
+    BitSet given = used.computeIfAbsent(step, _ -> new BitSet());
+    Cue.Answer last = null;
+    for (int i = 0; i < cues.size(); i++) {
+      if (Cue.fit(cues.get(i).args(), args)) {
+        last = cues.get(i).answer();
+        if (!given.get(i)) {
+          given.set(i);
+          break;
+        }
+      }
+    }
+    return last;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.forkline.cli.trial;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.json.JsonText;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes a workflow's state as a test file, which expects the same to happen again. */
+final class Recording {
+  private final JsonNode state;
+  private final Runbook runbook;
+  private final StringBuilder text = new StringBuilder();
+
+  private Recording(JsonNode state, Runbook runbook) {
+    this.state = state;
+    this.runbook = runbook;
+  }
+
+  static String of(JsonNode state, Runbook runbook, List<String> definitions) {
+    var recording = new Recording(state, runbook);
+    recording.put(0, "runbook", state.path("runbook"));
+    recording.put(0, "definitions", new ObjectMapper().valueToTree(definitions));
+    recording.line(0, "tests:");
+    recording.put(1, "- name", TextNode.valueOf("as recorded from " + state.path("id").asText()));
+    recording.copy(2, state, "id", "started_at", "input");
+    recording.replies();
+    recording.expectation();
+    return recording.text.toString();
+  }
+
+  private void replies() {
+    var replies = new LinkedHashMap<String, List<JsonNode>>();
+    for (Step step : runbook.steps()) {
+      for (JsonNode entry : state.path("steps")) {
+        if (entry.path("id").asText().equals(step.id())) {
+          replies.put(step.id(), replies(step, entry));
+        }
+      }
+    }
+    if (state.has("in_doubt")) {
+      replies.put(state.at("/in_doubt/step").asText(), List.of(silence()));
+    }
+    replies.values().removeIf(List::isEmpty);
+    line(2, replies.isEmpty() ? "replies: {}" : "replies:");
+    replies.forEach(
+        (id, each) -> {
+          line(3, key(id));
+          each.forEach(reply -> line(4, "- " + flow(reply)));
+        });
+  }
+
+  private static List<JsonNode> replies(Step step, JsonNode entry) {
+    String status = entry.path("status").asText();
+    JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
+    if (status.equals("skipped") || (step.tool() == null && !step.isApproval())) {
+      return List.of();
+    }
+    if (status.equals("in_doubt") || step.isApproval()) {
+      return List.of(output.has("approved") ? output : silence());
+    }
+    if (status.equals("failed")) {
+      return List.of(object().set("fails", entry.path("error")));
+    }
+    if (!step.isForEach()) {
+      return List.of(object().set("output", output));
+    }
+    return IntStream.range(0, output.size())
+        .<JsonNode>mapToObj(
+            i ->
+                object()
+                    .<ObjectNode>set("args", entry.path("args").path(i))
+                    .set("output", output.get(i)))
+        .toList();
+  }
+
+  private void expectation() {
+    line(2, "expect:");
+    copy(3, state, "status", "output");
+    line(3, state.path("steps").isEmpty() ? "steps: {}" : "steps:");
+    for (JsonNode entry : state.path("steps")) {
+      line(4, key(entry.path("id").asText()));
+      copy(5, entry, "status", "args");
+    }
+  }
+
+  private void copy(int depth, JsonNode from, String... fields) {
+    Stream.of(fields).filter(from::has).forEach(field -> put(depth, field, from.get(field)));
+  }
+
+  private void put(int depth, String field, JsonNode value) {
+    line(depth, field + ": " + flow(value));
+  }
+
+  private void line(int depth, String line) {
+    text.repeat("  ", depth).append(line).append('\n');
+  }
+
+  private static String key(String stepId) {
+    return (stepId.matches("(?i)null|true|false") ? '"' + stepId + '"' : stepId) + ":";
+  }
+
+  /** A value on one line, with numbers spelt in the one way that the YAML reader takes. */
+  private static String flow(JsonNode value) {
+    if (value.isObject()) {
+      return value
+          .propertyStream()
+          .map(member -> flow(TextNode.valueOf(member.getKey())) + ": " + flow(member.getValue()))
+          .collect(joining(", ", "{", "}"));
+    }
+    if (value.isArray()) {
+      return value.valueStream().map(Recording::flow).collect(joining(", ", "[", "]"));
+    }
+    return value.isFloatingPointNumber()
+        ? JsonText.plain(JsonNodeFactory.instance.numberNode(value.doubleValue()))
+        : Terminal.escape(value.toString());
+  }
+
+  private static JsonNode silence() {
+    return object().put("silent", true);
+  }
+
+  private static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

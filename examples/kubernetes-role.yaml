@@ -1,0 +1,14 @@
+# All that tools/kubernetes.yaml needs, for a client certificate whose common name is forkline.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: forkline, namespace: shop}
+rules:
+  - {apiGroups: [apps], resources: [deployments], verbs: [get]}
+  - {apiGroups: [apps], resources: [deployments/scale], verbs: [update]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: forkline, namespace: shop}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: forkline}
+subjects:
+  - {apiGroup: rbac.authorization.k8s.io, kind: User, name: forkline}

@@ -1,0 +1,55 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+kind: runbook
+name: upstream-outage
+description: >
+  Follows a service's errors to an upstream pod and its node. If that node is overloaded, this
+  service's alert is only a symptom, and is silenced for an hour. Each query needs the answer to the
+  one before, so only guessing can overlap them. The rate5m series stand for your recording rules.
+inputs:
+  # Alertmanager's labels of the same names fill these in.
+  alertname: string
+  service: string
+deadline: 10m
+steps:
+  - id: upstream
+    tool: prometheus
+    args:
+      # quote keeps a label's value inside its PromQL string.
+      query: topk(1, upstream:errors:rate5m{service=${{ strings.quote(input.service) }}})
+      time: ${{ workflow.started_at }}
+  - id: pod
+    tool: prometheus
+    args:
+      query: topk(1, pod:errors:rate5m{service=${{ strings.quote(steps.upstream[0].metric.upstream) }}})
+      time: ${{ workflow.started_at }}
+  - id: node
+    tool: prometheus
+    args:
+      query: kube_pod_info{pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
+      time: ${{ workflow.started_at }}
+  - id: busy
+    tool: prometheus
+    args:
+      query: node:cpu_busy:rate5m{node=${{ strings.quote(steps.node[0].metric.node) }}}
+      time: ${{ workflow.started_at }}
+  - id: hog
+    tool: prometheus
+    if: double(steps.busy[0].value[1]) > 0.9
+    args:
+      query: topk(1, pod:cpu:rate5m{node=${{ strings.quote(steps.node[0].metric.node) }}})
+      time: ${{ workflow.started_at }}
+  - id: quiet
+    tool: silence
+    if: steps.hog != null
+    args:
+      labels: {alertname: "${{ input.alertname }}", service: "${{ input.service }}"}
+      from: ${{ workflow.started_at }}
+      until: ${{ workflow.started_at + duration('1h') }}
+      comment: ${{ steps.hog[0].metric.pod }} starves ${{ steps.pod[0].metric.pod }} on ${{ steps.node[0].metric.node }}
+    # Other firings of this alert share the silence. The window ends before the silence does.
+    idempotency_key: ${{ input.alertname }}/${{ input.service }}
+    idempotency_window: 45m
+output:
+  upstream: ${{ steps.upstream[0].metric.upstream }}
+  node: ${{ steps.node[0].metric.node }}
+  silence: "${{ steps.quiet != null ? steps.quiet.id : null }}"

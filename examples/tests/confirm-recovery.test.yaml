@@ -1,0 +1,35 @@
+runbook: confirm-recovery
+definitions: [../tools, ../runbooks]
+tests:
+  - name: a lasting calm resolves the page
+    input: {service: cart}
+    replies: &calming
+      calm:
+        - output: [{value: [0, "12.5"]}]
+        - output: []
+        - output: [{value: [0, "0.2"]}]
+      still: {output: [{value: [0, "0"]}]}
+      resolve: {output: {key: errors/cart}}
+      tell: {output: {ts: "1.5"}}
+    expect:
+      output: {recovered: true}
+      writes:
+        - {tool: pagerduty, args: {action: resolve, key: errors/cart}}
+        - {tool: slack, args: {text: cart has recovered}}
+
+  - name: a relapse leaves it open
+    input: {service: cart}
+    replies:
+      <<: *calming
+      still: {output: [{value: [0, "9"]}]}
+    expect:
+      writes: [{tool: slack, args: {text: cart is failing again}}]
+
+  - name: it gives up after an hour
+    input: {service: cart}
+    replies:
+      calm: {output: [{value: [0, "12.5"]}]}
+    expect:
+      status: failed
+      error: still false after 121 tries
+      writes: [{tool: slack}]

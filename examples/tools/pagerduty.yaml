@@ -1,0 +1,26 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+kind: tool
+name: pagerduty
+description: >
+  Sends an Events API v2 event. Takes action (trigger, acknowledge or resolve), key, summary and
+  source, and optionally severity and details. Gives {key}. Success means queued, not delivered.
+effect: write
+url: https://events.pagerduty.com
+path: /v2/enqueue
+body:
+  routing_key: ${{ secrets.PAGERDUTY_ROUTING_KEY }}
+  event_action: ${{ args.action }}
+  dedup_key: ${{ args.key }}
+  payload:
+    summary: "${{ size(args.summary) > 1024 ? args.summary.substring(0, 1024) : args.summary }}"
+    source: ${{ args.source }}
+    severity: ${{ args.?severity.orValue('critical') }}
+    custom_details: ${{ args.?details }}
+output: {key: "${{ body.dedup_key }}"}
+# No deduplicates. dedup_key merges only into an alert that is still open, so a resend after someone
+# has resolved it pages again. If you would rather risk that than a doubt, add  deduplicates: 1m
+not_applied: [429]
+# PagerDuty takes about 120 events in any minute for one key. This allows 90 and a burst of 30.
+max_rate: 1.5
+max_burst: 30
+affects: []

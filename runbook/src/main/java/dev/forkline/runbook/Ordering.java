@@ -1,0 +1,32 @@
+package dev.forkline.runbook;
+
+import java.util.function.Function;
+
+/** Which steps may overtake which. {@code tools} gives the tool of a step that has one. */
+public final class Ordering {
+  private Ordering() {}
+
+  /** Whether a step holds back any read. A poll does: it waits for the world to change. */
+  public static boolean isBarrier(Function<Step, Tool> tools, Step step) {
+    return step.tool() == null
+        || step.poll() != null
+        || tools.apply(step).effect() == ToolEffect.WRITE;
+  }
+
+  /** Whether a step may ever be called before its turn. */
+  public static boolean mayStartEarly(Function<Step, Tool> tools, Step step) {
+    if (step.tool() == null) {
+      return false;
+    }
+    Tool tool = tools.apply(step);
+    return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0;
+  }
+
+  /** Whether an earlier step keeps this read back, unless it is skipped. */
+  public static boolean holdsBack(Function<Step, Tool> tools, Step earlier, Step read) {
+    return isBarrier(tools, earlier)
+        && (earlier.tool() == null
+            || earlier.poll() != null
+            || tools.apply(earlier).affects(tools.apply(read).name()));
+  }
+}
