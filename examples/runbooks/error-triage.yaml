@@ -60,4 +60,4 @@ on_failure:
   tool: slack
   args:
     channel: ${{ input.channel }}
-    text: "${{ workflow.id }} failed at ${{ failure.step }}: ${{ failure.reason }}"
+    text: "${{ workflow.id }}: ${{ failure.reason }}"

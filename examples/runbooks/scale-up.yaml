@@ -42,7 +42,7 @@ on_failure:
   tool: slack
   args:
     channel: ${{ input.channel }}
-    text: "Scaling ${{ input.name }} stopped at ${{ failure.step }}: ${{ failure.reason }}"
+    text: "Scaling ${{ input.name }} stopped: ${{ failure.reason }}"
 on_doubt:
   tool: slack
   args:

@@ -41,4 +41,4 @@ tests:
       consent: {silent: true}
     expect:
       status: failed
-      writes: [{tool: slack, args: {text: "Scaling cart stopped at consent: nobody approved in time"}}]
+      writes: [{tool: slack, args: {text: "Scaling cart stopped: step consent failed: nobody approved in time"}}]

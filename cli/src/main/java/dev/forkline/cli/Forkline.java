@@ -1,7 +1,6 @@
 package dev.forkline.cli;
 
 import dev.forkline.bench.BenchCommand;
-import dev.forkline.faults.FaultsCommand;
 import dev.forkline.bench.DemoCommand;
 import dev.forkline.cli.access.AuditCommand;
 import dev.forkline.cli.access.NamespacesCommand;
@@ -36,6 +35,7 @@ import dev.forkline.cli.workflow.ResumeCommand;
 import dev.forkline.cli.workflow.RunCommand;
 import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
+import dev.forkline.faults.FaultsCommand;
 import dev.forkline.runbook.Durations;
 import dev.forkline.sim.SimCommand;
 import dev.forkline.sim.lab.LabCommand;

@@ -93,7 +93,7 @@ record Explanation(
     terminal.line("");
     terminal.line(
         brakes.isEmpty()
-            ? "Every read can start at once. A write always waits for all the steps before it."
+            ? "With right guesses, every read starts at once. A write waits for all steps before it."
             : "What keeps it from going faster:");
     brakes.forEach(brake -> terminal.line("  - " + brake));
   }

@@ -56,8 +56,7 @@ final class Cast {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
       case Cue.Http(int status, byte[] body) ->
-          verdicts.of(
-              new Ending.Replied(status, EmptyHttpHeaders.INSTANCE, body, false));
+          verdicts.of(new Ending.Replied(status, EmptyHttpHeaders.INSTANCE, body, false));
       case Cue.Silence _, Cue.Decision _ -> verdicts.of(new Ending.TimedOut());
     };
   }

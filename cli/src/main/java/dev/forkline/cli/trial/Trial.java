@@ -42,7 +42,6 @@ final class Trial {
   private final Deque<Event> events = new ArrayDeque<>();
   private final List<Sent> writes = new ArrayList<>();
   private final Leader leader;
-  private Phase phase = Phase.RUNNING;
   private @Nullable Reply reply;
   private long now;
   private long requests;
@@ -79,7 +78,7 @@ final class Trial {
     boolean goesOn = true;
     while (goesOn) {
       goesOn =
-          switch (phase) {
+          switch (requireNonNull(store.progress(key)).phase()) {
             case Phase.Ended _, Phase.Doubting _, Phase.Held _ -> false;
             case Phase.Approving approval -> decide(approval);
             case Phase.Running _, Phase.Sleeping _ -> skipAhead(Long.MAX_VALUE);
@@ -137,11 +136,7 @@ final class Trial {
       case Effect.Answer answer -> reply = answer.reply();
       case Effect.Send send -> work(send.message());
       case Effect.Tell tell -> events.add(new Event.Told(tell.message()));
-      case Effect.Observe observed -> {
-        if (observed.what() instanceof Effect.Observation.Entered entered) {
-          phase = entered.phase();
-        }
-      }
+      case Effect.Observe _ -> {}
       case Effect.NoticeLost lost -> throw new Cast.Stuck("a notice was lost: " + lost.reason());
     }
   }

@@ -1,0 +1,76 @@
+package dev.forkline.cli;
+
+import static dev.forkline.cli.Shell.forkline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExplainCommandTest {
+  private static final String TOOLS =
+      """
+      {kind: tool, name: logs, effect: read, url: "http://127.0.0.1", never_guess: {args: [user], output: [token]}}
+      ---
+      {kind: tool, name: probe, effect: live-read, url: "http://127.0.0.1"}
+      ---
+      {kind: tool, name: scale, effect: write, url: "http://127.0.0.1"}
+      ---
+      {kind: tool, name: chat, effect: write, url: "http://127.0.0.1", affects: []}
+      ---
+      kind: runbook
+      name: story
+      steps:
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void guessesCollapseAChainThatParallelReadsCannot() throws IOException {
+    JsonNode said =
+        explain(
+            """
+            - {id: a, tool: logs}
+            - {id: aside, tool: logs}
+            - {id: b, tool: logs, args: {q: "${{ steps.a.x }}"}}
+            - {id: tell, tool: chat}
+            - {id: c, tool: logs, args: {q: "${{ steps.aside.x }}"}}
+            """);
+
+    assertThat(said.at("/serial/time").asInt()).isEqualTo(5);
+    assertThat(said.at("/parallel/path")).hasToString("[\"a\",\"b\",\"tell\"]");
+    assertThat(said.at("/speculative/time").asInt()).isEqualTo(2);
+    assertThat(said.path("brakes")).isEmpty();
+  }
+
+  @Test
+  void whatNoGuessCanPassIsNamed() throws IOException {
+    JsonNode said =
+        explain(
+            """
+            - {id: a, tool: logs}
+            - {id: b, tool: logs, args: {q: "${{ steps.a.token }}"}}
+            - {id: c, tool: logs, args: {user: "${{ steps.b.x }}"}}
+            - {id: d, tool: probe}
+            - {id: grow, tool: scale}
+            - {id: e, tool: logs}
+            """);
+
+    assertThat(said.at("/speculative/time").asInt()).isEqualTo(6);
+    assertThat(said.path("brakes").valueStream().map(JsonNode::asText))
+        .containsExactly(
+            "b needs the real output of a, because of never_guess.",
+            "c needs the real output of b, because of never_guess.",
+            "d waits for its turn, because probe is a live-read.",
+            "e cannot start before the write grow ends."
+                + " If scale cannot change what logs answers, say so with affects.");
+  }
+
+  private JsonNode explain(String steps) throws IOException {
+    Path file = Files.writeString(directory.resolve("story.yaml"), TOOLS + steps);
+    return forkline("explain", "story", file, "--json").exits(0).json();
+  }
+}

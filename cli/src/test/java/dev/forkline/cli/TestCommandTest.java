@@ -1,0 +1,119 @@
+package dev.forkline.cli;
+
+import static dev.forkline.cli.Shell.forkline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TestCommandTest {
+  private static final String DEFINITIONS =
+      """
+      {kind: tool, name: find, effect: read, url: "http://127.0.0.1", method: GET, path: "/${{ args.name }}"}
+      ---
+      {kind: tool, name: page, effect: write, url: "http://127.0.0.1"}
+      ---
+      kind: runbook
+      name: story
+      inputs: {name: {type: string, default: cart}}
+      steps:
+        - {id: owner, tool: find, args: {name: "${{ input.name }}"}}
+        - {id: nap, wait: 3000d}
+        - {id: consent, approval: {message: Page?}}
+        - {id: wake, tool: page, args: {to: "${{ steps.owner.team }}", level: 7}}
+      output: ${{ steps.consent.at }}
+      """;
+  private static final String REPLIES =
+      "replies: {owner: {output: {team: shop}}, consent: {approved: true}, wake: {status: 204}}";
+
+  @TempDir Path directory;
+
+  @Test
+  void theExamplesPassTheirOwnTests() {
+    JsonNode tests = forkline("test", "../examples", "--json").exits(0).json().path("tests");
+
+    assertThat(tests.valueStream().map(test -> test.path("file")).distinct()).hasSize(4);
+  }
+
+  @Test
+  void yearsOfWaitingPassAtOnce() throws IOException {
+    test("{name: a, " + REPLIES + ", expect: {output: '2038-03-20T00:00:00Z'}}").exits(0);
+  }
+
+  @Test
+  void everyUnmetExpectationIsNamed() throws IOException {
+    var result =
+        test(
+            """
+            name: a
+              %s
+              expect:
+                status: failed
+                error: boom
+                output: 1
+                steps: {wake: {args: {level: "7"}}, owner: {output: {}}}
+                writes: [{tool: page, args: {to: cart}}]
+            """
+                .formatted(REPLIES));
+
+    assertThat(result.exits(1).out())
+        .contains(
+            "status: expected failed, but got completed",
+            "error: expected one with \"boom\"",
+            "output: expected 1",
+            "step \"wake\": args: expected {\"level\":\"7\"}",
+            "step \"owner\": output: expected {}",
+            "writes: expected [page {\"to\":\"cart\"}], but got [page {\"level\":7,\"to\":\"shop\"}]",
+            "0 passed, 1 failed");
+  }
+
+  @Test
+  void aCallWithoutAReplyFailsTheTestEvenIfAFailureWasExpected() throws IOException {
+    assertThat(test("{name: a, expect: {status: failed}}").exits(1).out())
+        .contains("step \"owner\": no reply fits its call with {\"name\":\"cart\"}");
+  }
+
+  @Test
+  void anApprovalWithoutAReplyLeavesItWaiting() throws IOException {
+    test("{name: a, replies: {owner: {output: {}}}, expect: {status: waiting, writes: []}}")
+        .exits(0);
+  }
+
+  @Test
+  void anArgumentThatAWorkerWouldRefuseFailsItsStep() throws IOException {
+    test("{name: a, input: {name: a/b}, " + REPLIES + ", expect: {status: failed, error: slash}}")
+        .exits(0);
+  }
+
+  @Test
+  void anInputThatDoesNotFitIsReported() throws IOException {
+    assertThat(test("{name: a, input: {name: 7}}").exits(1).out()).contains("it did not start");
+  }
+
+  @Test
+  void slipsInATestGetTheirLines() throws IOException {
+    var result =
+        test(
+            """
+            name: a
+              replies: {ownr: {output: 1}, wake: {output: 1, status: 200}}
+              expect: {stats: failed}
+            """);
+
+    assertThat(result.exits(1).err())
+        .contains(
+            ":4: unknown field \"ownr\". Change it to \"owner\".",
+            ":4: a reply has exactly one of",
+            ":5: unknown field \"stats\". Change it to \"status\".");
+  }
+
+  private Shell.Result test(String test) throws IOException {
+    Files.writeString(directory.resolve("story.yaml"), DEFINITIONS);
+    Files.writeString(directory.resolve("story.test.yaml"), "runbook: story\ntests:\n- " + test);
+    return forkline("test", directory);
+  }
+}
