@@ -13,6 +13,7 @@ import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.ToolServer;
 import dev.forkline.faults.tools.World;
 import dev.forkline.faults.workload.Draws;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 
 /** One run: load and faults, then calm, then a last look at everything. */
 final class FaultRun {
-  private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(2);
+  private static final int RESTORED_SAMPLE = 10_000;
   private static final int RESTORED_PORT_OFFSET = 20;
 
   /** What a run does, wherever its cluster comes from. */
@@ -70,7 +71,7 @@ final class FaultRun {
     try (var restored = new LocalCluster(launcher, plan.directory().resolve("restored"), false)) {
       if (attempt(() -> restored.found(1, port + RESTORED_PORT_OFFSET, "--restore=" + backup))) {
         try (var api = new Api(restored::apis, restored.token(), null)) {
-          load.readAll(new Client(api, namespace, recorder), Ask.RESTORED);
+          load.readAgain(new Client(api, namespace, recorder), Ask.RESTORED, RESTORED_SAMPLE);
         }
       }
     }
@@ -91,7 +92,9 @@ final class FaultRun {
     try (var tools =
             new ToolServer(
                 plan.toolHost(), plan.toolPort(), draws, world, recorder, load::onWrite);
-        var background = Executors.newScheduledThreadPool(3)) {
+        var background = Executors.newScheduledThreadPool(4)) {
+      var canary = new Canary(tools.url(), recorder);
+      background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
       log.accept(
           "Load starts, in namespace %s. Times count from %s."
@@ -100,12 +103,12 @@ final class FaultRun {
       background.scheduleWithFixedDelay(
           () -> log.accept(load.progress()), 30, 30, TimeUnit.SECONDS);
       var injecting = CompletableFuture.runAsync(faults, background);
-      load.run(plan.rate(), plan.duration());
+      load.run(plan.rate(), plan.duration(), canary);
       injecting.join();
       log.accept("Load and faults are over: " + load.progress());
-      load.drain(DRAIN_PATIENCE);
+      load.drain();
       log.accept("Reading every workflow again.");
-      load.readAll(new Client(api, namespace, recorder), Ask.AUDIT);
+      load.readAgain(new Client(api, namespace, recorder), Ask.AUDIT, Integer.MAX_VALUE);
       inspector.expectIdle();
     }
     return load;

@@ -26,8 +26,12 @@ public final class Checker {
     for (Entry entry : clusterEntries) {
       if (entry instanceof Fault fault) {
         faults.add(fault);
-        verdict.tally("faults");
-        verdict.tally("faults: " + fault.kind());
+        if (fault.slowsTools()) {
+          verdict.tally("times that the run's own tools were starved");
+        } else {
+          verdict.tally("faults");
+          verdict.tally("faults: " + fault.kind());
+        }
       } else if (entry instanceof Probe probe) {
         verdict.check(
             probe.rule(),
@@ -65,7 +69,7 @@ public final class Checker {
       new AnswerRules(history, cohort).check();
       var run = new SerialRun(history, cohort);
       new StepRules(history, cohort, run).check();
-      new ReadRules(history, run).check();
+      new ReadRules(history, run, faults).check();
       new WriteRules(history, cohort, run, faults).check();
       new DoubtRules(history, cohort, run, faults).check();
     }

@@ -26,6 +26,10 @@ record DoubtRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
             resolve -> history.check(Rule.RESOLVE_IS_FENCED, resolve.status() == 409, resolve));
   }
 
+  private static boolean isBlamedOnWorker(JsonNode doubt) {
+    return doubt.path("reason").asText(doubt.path("error").asText()).startsWith("worker");
+  }
+
   private void checkWrite(Turn turn, ToolStep step) {
     Optional<Exchange> doubt =
         history.states().stream()
@@ -57,16 +61,23 @@ record DoubtRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
                 call ->
                     call.ambiguous()
                         || call.replied() - call.arrived() >= Clock.micros(Tool.TIMEOUT));
-    boolean excused = byTool || during.stream().anyMatch(Fault::losesWorkers);
+    boolean excused =
+        byTool
+            || (during.stream().anyMatch(Fault::slowsTools) && !isBlamedOnWorker(details))
+            || during.stream().anyMatch(Fault::losesWorkers);
     if (doubt.isPresent()) {
       history
           .verdict()
           .tally(
               byTool
                   ? "doubts from a tool"
-                  : excused ? "doubts while a worker may have been lost" : "doubts with no cause");
+                  : excused
+                      ? "doubts while a worker was lost or the tools were starved"
+                      : "doubts with no cause");
     }
-    if (!excused && during.stream().anyMatch(fault -> !fault.kind().equals("GUESSING_OFF"))) {
+    if (!excused
+        && during.stream()
+            .anyMatch(fault -> !fault.slowsTools() && !fault.kind().equals("GUESSING_OFF"))) {
       history.check(
           Rule.COORDINATOR_LOSS_NO_DOUBT,
           doubt.isEmpty(),

@@ -3,13 +3,15 @@ package dev.forkline.faults.check;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.Tool;
 import dev.forkline.faults.workload.ToolStep;
+import java.util.List;
 
 /** Promise 1: a read that was made early is as good as one made in its turn. */
-record ReadRules(History history, SerialRun run) {
+record ReadRules(History history, SerialRun run, List<Fault> faults) {
   /** The cluster counts time in whole milliseconds. */
   private static final long ROUNDING_MICROS = 2000;
 
@@ -30,7 +32,11 @@ record ReadRules(History history, SerialRun run) {
             history.mode(),
             call);
       }
-      if (call.tool().equals(Tool.NARROW.id())) {
+      // A starved tool still serves calls that have timed out, and those no longer count.
+      if (call.tool().equals(Tool.NARROW.id())
+          && faults.stream()
+              .noneMatch(
+                  fault -> fault.slowsTools() && fault.overlaps(call.arrived(), call.arrived()))) {
         history.check(Rule.CONCURRENCY_LIMIT, call.open() <= Tool.NARROW_CONCURRENCY, call);
       }
     }

@@ -4,6 +4,7 @@ import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.World;
 import dev.forkline.faults.workload.Draws;
 import java.time.Duration;
@@ -11,16 +12,19 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 
 /** Starts workflows at a steady rate, whether or not the cluster keeps up. */
 public final class Load {
   /** Past this, arrivals are dropped and counted, so that a dead cluster cannot fill the heap. */
   private static final int MAX_OPEN_WORKFLOWS = 20_000;
 
-  private static final int READERS = 48;
+  private static final int READERS = 96;
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Client client;
   private final Draws draws;
@@ -37,22 +41,22 @@ public final class Load {
     this.world = world;
   }
 
-  public void run(double perSecond, Duration duration) {
+  public void run(double perSecond, Duration duration, Canary canary) {
     long start = Clock.now();
     for (int number = 0; number < perSecond * duration.toSeconds(); number++) {
       LockSupport.parkNanos((start + (long) (number * 1e6 / perSecond) - Clock.now()) * 1000);
       if (open.get() < MAX_OPEN_WORKFLOWS) {
-        start(number);
+        start(number, canary);
       } else {
         dropped.incrementAndGet();
       }
     }
   }
 
-  private void start(int number) {
+  private void start(int number, Canary canary) {
     open.incrementAndGet();
     String id = WorkflowIds.of(number);
-    var operator = new Operator(client, world, threads, draws.about("operator " + id));
+    var operator = new Operator(client, world, canary, threads, draws.about("operator " + id));
     threads.execute(
         () -> {
           try {
@@ -72,21 +76,21 @@ public final class Load {
     }
   }
 
-  /** Waits for the open workflows, for as long as some end within each {@code patience}. */
-  public void drain(Duration patience) {
-    boolean moving = true;
-    while (open.get() > 0 && moving) {
-      int before = open.get();
-      moving = Clock.await(patience, () -> open.get() < before);
-    }
+  /** Waits for the open workflows, for as long as they keep ending. */
+  public void drain() {
+    awaitZero(open::get);
     Clock.sleep(2000); // The last workflows' watchers and late requests.
     client.stop();
     threads.close();
   }
 
-  /** Reads every workflow once more, or as many as the cluster answers in time. */
-  public void readAll(Client reader, Ask ask) {
-    var left = new ConcurrentLinkedQueue<>(started);
+  /**
+   * Reads the workflows once more, or an even sample of {@code most}, while the cluster answers.
+   */
+  public void readAgain(Client reader, Ask ask, int most) {
+    int stride = Math.max(1, Math.ceilDiv(started.size(), most));
+    var left = new LinkedBlockingQueue<String>();
+    started.stream().filter(id -> WorkflowIds.number(id) % stride == 0).forEach(left::add);
     try (var readers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < READERS; i++) {
         readers.execute(
@@ -97,8 +101,16 @@ public final class Load {
             });
       }
       readers.shutdown();
-      Clock.await(Duration.ofSeconds(60 + started.size() / 300), readers::isTerminated);
+      awaitZero(() -> readers.isTerminated() ? 0 : left.size() + 1);
       reader.stop();
+    }
+  }
+
+  private static void awaitZero(IntSupplier count) {
+    boolean falling = true;
+    while (count.getAsInt() > 0 && falling) {
+      int before = count.getAsInt();
+      falling = before == 0 || Clock.await(PATIENCE, () -> count.getAsInt() < before);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Exchange;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.World;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,13 +26,16 @@ final class Operator {
 
   private final Client client;
   private final World world;
+  private final Canary canary;
   private final ExecutorService threads;
   private final SplittableRandom random;
   private final Map<String, Long> doubtsSince = new HashMap<>();
 
-  Operator(Client client, World world, ExecutorService threads, SplittableRandom random) {
+  Operator(
+      Client client, World world, Canary canary, ExecutorService threads, SplittableRandom random) {
     this.client = client;
     this.world = world;
+    this.canary = canary;
     this.threads = threads;
     this.random = random;
   }
@@ -122,8 +126,10 @@ final class Operator {
           Ask.MISRESOLVE,
           request.deepCopy().put("attempt", attempt + 1000).put("outcome", "applied"));
     }
-    // A stopped sender's last request may still be in a socket. This also lets late replies race.
-    Clock.sleep(random.nextLong(700, 1200));
+    Clock.sleep(random.nextLong(700, 1200)); // Lets a late reply race the resolve.
+    if (!canary.awaitCaughtUp()) {
+      return;
+    }
     long since = doubtsSince.computeIfAbsent(sender + " " + step + " " + attempt, _ -> Clock.now());
     Optional<JsonNode> effect = world.effect(sender, step);
     if (effect.isPresent()) {

@@ -37,7 +37,15 @@ final class Injector {
     Node node = victim(kind);
     long millis = random.nextLong(500, 7000);
     switch (kind) {
-      case KILL_COORDINATOR, KILL_WORKER -> restart(node, node::kill, millis);
+      case KILL_WORKER -> restart(node, node::kill, millis);
+      case KILL_COORDINATOR -> {
+        node.kill();
+        if (!Disks.hasCopy(node)) {
+          Disks.keepCopy(node); // For a later roll-back, perhaps across snapshots and moves.
+        }
+        Clock.sleep(millis);
+        node.start();
+      }
       case STOP_COORDINATOR, STOP_WORKER -> restart(node, node::terminate, millis / 3);
       case PAUSE_COORDINATOR, PAUSE_WORKER -> {
         node.pause();

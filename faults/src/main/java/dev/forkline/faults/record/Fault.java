@@ -10,6 +10,13 @@ package dev.forkline.faults.record;
 public record Fault(
     String kind, String node, long began, long ended, boolean losesWorkers, boolean movesLeaders)
     implements Entry {
+  /** Not injected: the run's own tools were slow to answer, for want of a processor. */
+  public static final String SLOW_TOOLS = "SLOW_TOOLS";
+
+  public boolean slowsTools() {
+    return kind.equals(SLOW_TOOLS);
+  }
+
   public boolean overlaps(long from, long to) {
     return began <= to && from <= ended;
   }

@@ -48,6 +48,10 @@ public final class ToolServer implements AutoCloseable {
   }
 
   private void serve(HttpServerRequest request, String body) {
+    if (Canary.PATH.equals(request.path())) {
+      request.response().end();
+      return;
+    }
     long arrived = Clock.now();
     Tool tool = Tool.named(Objects.requireNonNull(request.path()).substring(1));
     String workflow = Objects.requireNonNull(request.getHeader("Forkline-Workflow"));
