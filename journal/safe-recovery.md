@@ -29,7 +29,7 @@ clean-shutdown marker does not help, because a copy of the disk has the marker t
 | A Ratis leader elected in the middle of a joint change goes on with the new members alone, though the joint entry never committed. Swapping C for D, A and D then commit without B or C, which are a majority of the old members. We change one member at a time. | Reading `LeaderStateImpl`; `aLeaderElectedInMidChangeCannotSplitTheGroup` fails without the fix. |
 | Among five, a vote can be forgotten by a replica that recovers before the election ends. A candidate now asks its majority twice. | Reasoning. The test forges the restart. |
 | Setting aside a whole log for one bad entry would lose everything when a power cut tears a write on every replica. We keep the sound prefix. | Reasoning. |
-| A node that founded the group alone has nobody to ask if it gets that disk back. It now listens for a second, which narrows the hole and does not close it. | Reading how a cluster is set up on real machines. |
+| A node that founded the group alone has nobody to ask if it gets that disk back. It now listens for a second, which only narrows the hole. `LoneFounder` closes it for a founder whose config names the others: see [metadata.md](metadata.md). | Reading how a cluster is set up on real machines. |
 | Each repeat of the operator's order raised the term by 1,000, and starved the election. | The coordinator's membership test. |
 | Group 0 could not start: Ratis reserves that id. The tests used group 7. | The first end-to-end run. |
 | A machine that used its log while it was being made met a half-built replica. | A run with an unrelated bug planted. |

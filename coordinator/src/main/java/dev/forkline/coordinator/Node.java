@@ -11,6 +11,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.limits.Limiter;
+import dev.forkline.coordinator.membership.LoneFounder;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
@@ -35,9 +36,12 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.predictor.Predictor;
+import dev.forkline.core.predictor.TablePredictor;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.speculation.Tactics;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
@@ -60,6 +64,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -84,6 +89,7 @@ final class Node implements Coordinator {
   private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
   private final DataDirectory data;
   private final Preloader preloader;
+  private final LoneFounder loneFounder;
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final Speculator speculator;
@@ -116,13 +122,15 @@ final class Node implements Coordinator {
     this.parts = parts;
     data = own(new DataDirectory(duties.data()));
     Metadata founding = data.founding();
+    loneFounder =
+        new LoneFounder(data.unmovedGroups(), founding == null ? null : founding.topology());
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     Network network = own(network(config));
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     metadata = own(new MetadataCopy(mesh, founding, this::take));
     Catalog catalog = doorman.shedding(metadata.catalog());
-    speculator = new Speculator(catalog);
+    speculator = new Speculator(catalog, predictor(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
     shards =
         own(
@@ -148,6 +156,11 @@ final class Node implements Coordinator {
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
+    if (loneFounder.hasOldDisk(mesh, config.coordinators())) {
+      LOG.warn(
+          "This disk is from before the cluster grew. Its replicas are now in {}, and will be fetched again.",
+          data.setAside());
+    }
     host =
         own(
             Hosts.start(
@@ -156,6 +169,7 @@ final class Node implements Coordinator {
                     log.group() == Topology.METADATA
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
+    LoneFounder.answer(mesh, host);
     recovery = new Recovery(mesh, host);
     mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows));
     ExecutorService reports = own(Threads.pool("status", 1));
@@ -167,6 +181,13 @@ final class Node implements Coordinator {
     pulse.start(network.bootstrap().config().group());
     metadata.start();
     mover.start();
+  }
+
+  /** One on the class path replaces the built-in one. */
+  private static Predictor predictor() {
+    return ServiceLoader.load(Predictor.class)
+        .findFirst()
+        .orElseGet(() -> new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES));
   }
 
   private static Network network(NodeConfig config) {
@@ -221,6 +242,7 @@ final class Node implements Coordinator {
   }
 
   private void take(Metadata copy) {
+    loneFounder.note(copy.topology());
     follow(copy);
     preloader.take(copy.catalog());
   }

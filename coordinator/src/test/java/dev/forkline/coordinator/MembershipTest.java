@@ -1,16 +1,24 @@
 package dev.forkline.coordinator;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.core.state.Status;
 import dev.forkline.store.Query;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -99,6 +107,62 @@ class MembershipTest {
 
       cluster.awaitReady();
       assertAllKept(cluster, before);
+    }
+  }
+
+  @Test
+  void aNewcomerNeedsToKnowOnlyOneCoordinator() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 4)) {
+      boolean leads = "c0".equals(cluster.node("c0").peers().leader(Topology.METADATA));
+      cluster.seed("c3", leads ? "c1" : "c0");
+
+      cluster.start("c3");
+
+      awaitBalance(cluster, 4);
+    }
+  }
+
+  @Test
+  void aFounderRolledBackToWhenItWasAloneStartsNoSecondCluster() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 3)) {
+      cluster.stop("c0");
+      copy(directory.resolve("c0"), directory.resolve("old"));
+      List.of("c0", "c1", "c2").forEach(id -> startInBackground(cluster, id).join());
+      awaitBalance(cluster, 3);
+      List<String> later = new Traffic(cluster, cluster.node("c1")).finish();
+      List.of("c0", "c1", "c2").forEach(cluster::stop);
+      cluster.wipe("c0");
+      copy(directory.resolve("old"), directory.resolve("c0"));
+      cluster.seed("c0", "c1", "c2");
+
+      CompletableFuture<Node> founder = startInBackground(cluster, "c0");
+      assertThatThrownBy(() -> founder.get(4, SECONDS)).isInstanceOf(TimeoutException.class);
+      cluster.start("c1");
+      cluster.start("c2");
+
+      founder.join();
+      awaitBalance(cluster, 3);
+      assertAllKept(cluster, later);
+    }
+  }
+
+  private static CompletableFuture<Node> startInBackground(TestCluster cluster, String id) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return cluster.start(id);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        task -> new Thread(task).start());
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
     }
   }
 

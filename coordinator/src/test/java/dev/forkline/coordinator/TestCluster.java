@@ -36,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Real coordinators and workers in this process, on loopback, with real disks. */
@@ -95,6 +96,18 @@ final class TestCluster implements AutoCloseable {
     Node node = Node.start(config, Observer.NONE);
     running.put(id, node);
     return node;
+  }
+
+  /** Gives a coordinator a config that names only these others. */
+  void seed(String id, String... others) throws IOException {
+    NodeConfig old = configs.containsKey(id) ? requireNonNull(configs.get(id)) : describe(id);
+    List<Address> addresses =
+        Stream.of(others)
+            .map(
+                other ->
+                    Address.parse(Contact.of(requireNonNull(configs.get(other))).linkAddress()))
+            .toList();
+    configs.put(id, new NodeConfig(id, old.zone(), addresses, token, null, old.duties()));
   }
 
   Node node(String id) {

@@ -33,7 +33,7 @@ public final class MetadataCopy implements AutoCloseable {
   private volatile @Nullable Metadata copy;
   private volatile long leaseUntil = ClusterClock.monotonicMillis();
 
-  /** {@code onChange} sees each copy before this node acknowledges it. */
+  /** {@code onChange} sees each copy before anything else on this node does. */
   public MetadataCopy(Peers peers, @Nullable Metadata founding, Consumer<Metadata> onChange) {
     this.peers = peers;
     this.founding = founding;
@@ -106,9 +106,9 @@ public final class MetadataCopy implements AutoCloseable {
       next = Metadata.apply(next, update);
     }
     if (next != null && !answer.updates().isEmpty()) {
+      onChange.accept(next);
       catalog.update(next.catalog());
       copy = next;
-      onChange.accept(next);
     }
     leaseUntil = Math.max(leaseUntil, sentAt + answer.leaseMillis());
   }

@@ -13,6 +13,7 @@ sealed interface Frame {
    * @param cluster null until the sender has learned it
    * @param number orders one incarnation's beats, which may come over two links
    * @param leads the term of each group that the sender leads
+   * @param metadataLeader its address, for a newcomer whose config names only other coordinators
    * @param fit whether it is ready, and so can be given more to lead
    */
   record Beat(
@@ -21,6 +22,7 @@ sealed interface Frame {
       long number,
       ClusterClock.Reading clock,
       Map<Integer, Long> leads,
+      @Nullable String metadataLeader,
       boolean fit)
       implements Frame {}
 

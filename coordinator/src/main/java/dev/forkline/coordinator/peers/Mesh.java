@@ -5,13 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.transport.Address;
-import dev.forkline.transport.Dialer;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,11 +32,10 @@ public final class Mesh implements Peers, Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
   private final Contact self;
-  private final Network network;
+  private final Dialling dialling;
   private final ClusterClock clock;
   private final Handlers handlers = new Handlers();
   private final Directory directory = new Directory();
-  private final Map<String, Dialer> dialers = new HashMap<>();
   private final Map<Link, Conversation> conversations = new ConcurrentHashMap<>();
   private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
   private final Set<String> strangers = ConcurrentHashMap.newKeySet();
@@ -49,22 +46,18 @@ public final class Mesh implements Peers, Link.Handler {
 
   public Mesh(Contact self, Network network, ClusterClock clock) {
     this.self = self;
-    this.network = network;
+    this.dialling = new Dialling(self, network, this);
     this.clock = clock;
   }
 
   /** Keeps exactly these addresses dialled. */
-  public synchronized void dial(Set<String> addresses) {
-    for (String address : Set.copyOf(dialers.keySet())) {
-      if (!addresses.contains(address)) {
-        requireNonNull(dialers.remove(address)).close();
-      }
-    }
-    for (String address : addresses) {
-      if (!address.equals(self.linkAddress())) {
-        dialers.computeIfAbsent(address, _ -> network.dial(Address.parse(address), this));
-      }
-    }
+  public void dial(Set<String> addresses) {
+    dialling.keep(addresses);
+  }
+
+  /** The coordinator that last answered at a dialled address, which may be this one; or null. */
+  public @Nullable String answeringAt(String address) {
+    return dialling.answeringAt(address);
   }
 
   /** From now on, ignores coordinators of any other cluster. */
@@ -271,6 +264,9 @@ public final class Mesh implements Peers, Link.Handler {
     Neighbour neighbour = neighbours.computeIfAbsent(id, _ -> new Neighbour());
     neighbour.heard(conversation, beat);
     clock.heard(id, beat.clock());
+    if (beat.metadataLeader() != null && leader(Topology.METADATA) == null) {
+      dialling.add(beat.metadataLeader());
+    }
     directory.update(id, neighbour::leads);
   }
 
@@ -291,7 +287,15 @@ public final class Mesh implements Peers, Link.Handler {
 
   private synchronized byte[] nextBeat() {
     return Codec.encode(
-        new Frame.Beat(self, cluster, ++beats, clock.read(), Map.copyOf(leads), fit));
+        new Frame.Beat(
+            self, cluster, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit));
+  }
+
+  private @Nullable String metadataLeader() {
+    String id = leader(Topology.METADATA);
+    Neighbour neighbour = id == null ? null : neighbours.get(id);
+    Frame.Beat beat = neighbour == null ? null : neighbour.beat();
+    return beat == null ? null : beat.contact().linkAddress();
   }
 
   private @Nullable Conversation conversation(String coordinator) {

@@ -1,0 +1,26 @@
+# A catalog on every node, and on no step's path
+
+Once a runbook's `PUT` is answered, every node must be able to use it. Yet workflows must go on while the metadata group elects.
+
+| Option | Why not, or why |
+| --- | --- |
+| Ask the group at each submission | One group would carry the whole cluster's submissions, and each election would stop them all. |
+| Ask only when a name is unknown | A replaced runbook or a revoked token looks known. |
+| Wait for every node's acknowledgement | One dead node would block all changes. |
+| Acknowledgements, or else the end of a lease | Chosen. A dead node delays one change by 4 s. It costs two small rounds a second. |
+
+The first three were only reasoned about. Each node keeps one question open at the leader, which is its acknowledgement, its subscription
+and its lease request at once. A lease is counted from before the question was sent, and ends within 4 s of the start of an append that
+succeeded. So a new leader needs no record of old leases.
+
+A node whose lease has lapsed still runs its workflows on the copy that it has. Holding its writes would make a hold exact, but any long
+election would then stop every page in the cluster.
+
+## Found later
+
+- **A newcomer never joined.** It dialled only the coordinators in its config, and the metadata leader was not among them. Every test had listed
+  all of them; growing a cluster of real processes found it. Beats now carry the leader's address.
+- **A lone founder's old disk** says that it is the only member, so it has nobody to catch up from. Waiting for the config's coordinators at
+  every start would let one dead node block a restart. So the disk lists the groups that have never begun to move, and the node asks only while there
+  are any. Still open: a founder whose config names nobody else, and a copy made during the last groups' first move.
+- **Asking twice to go on after a full stop** starved the election, as each forcing raised the term to pass. A test that polled found it.
