@@ -34,8 +34,10 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -238,11 +240,26 @@ public final class Engine implements AutoCloseable {
   @Override
   public void close() throws IOException {
     applier.halt();
+    stopCacheEviction();
     server.close();
     // If Ratis had begun to close by itself, that returned at once, with its files still in use.
     while (info.getLifeCycleState() == LifeCycle.State.CLOSING) {
       LockSupport.parkNanos(1_000_000);
     }
     applier.awaitSnapshot();
+  }
+
+  /**
+   * Ratis 3.3.0 closes its log under the write lock, and there joins a thread that may be waiting
+   * for that lock, as it is just after a new term. So that thread is stopped first.
+   */
+  private void stopCacheEviction() {
+    try {
+      var eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+      eviction.setAccessible(true);
+      ((AwaitToRun) eviction.get(division.getRaftLog())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
+    }
   }
 }
