@@ -12,8 +12,8 @@ final class Ceiling {
   private static final long FIRST_HOLD_MILLIS = 20_000;
   private static final long LONGEST_HOLD_MILLIS = 320_000;
 
-  /** After the hold, the ceiling rises by this share times the square of the seconds. */
-  private static final double GROWTH = 0.002;
+  /** After the hold, the ceiling rises by this share in the time that a queue takes to show. */
+  private static final double GROWTH = 0.05;
 
   /** A limit is forgotten once the ceiling is this far past it, or it has not been met for long. */
   private static final double OUTGROWN = 1.5;
@@ -26,7 +26,7 @@ final class Ceiling {
   private double limit;
   private long fullAt;
   private long holdMillis = FIRST_HOLD_MILLIS;
-  private long risingMillis;
+  private double steps;
   private long pressedAt;
 
   /** A limit of 0 is none. */
@@ -36,20 +36,20 @@ final class Ceiling {
   }
 
   void full(double estimate, long now) {
-    if (risingMillis > 0) {
+    if (steps > 0) {
       boolean same = Math.abs(estimate / limit - 1) < 0.1;
       holdMillis = same ? Math.min(2 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
     }
     boolean again = limit > 0 && now - fullAt < SAME_EVENT_MILLIS;
     limit = Math.max(1, again ? 0.7 * limit + 0.3 * estimate : estimate);
     fullAt = now;
-    risingMillis = 0;
+    steps = 0;
   }
 
   /** It has turned a guess away. It rises only then, or it would be gone before the next burst. */
-  void pressed(long now) {
+  void pressed(double callMillis, long now) {
     if (limit > 0 && now - fullAt > holdMillis) {
-      risingMillis += Math.min(now - pressedAt, 2 * Pacing.BUSY_MILLIS);
+      steps += Math.min(now - pressedAt, 2 * Pacing.BUSY_MILLIS) / (callMillis + 1_000);
       pressedAt = now;
     }
   }
@@ -58,7 +58,7 @@ final class Ceiling {
   double limit(long now) {
     if (rise() > OUTGROWN || now - fullAt > FORGET_MILLIS) {
       limit = 0;
-      risingMillis = 0;
+      steps = 0;
       holdMillis = FIRST_HOLD_MILLIS;
     }
     return limit;
@@ -85,7 +85,6 @@ final class Ceiling {
   }
 
   private double rise() {
-    double seconds = risingMillis / 1e3;
-    return 1 + GROWTH * seconds * seconds;
+    return 1 + GROWTH * steps;
   }
 }

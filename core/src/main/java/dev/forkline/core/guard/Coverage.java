@@ -2,6 +2,7 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Seat;
 import java.util.Collection;
+import java.util.function.Predicate;
 
 /**
  * Works out whether a ledger hears of every call to its tool.
@@ -27,15 +28,22 @@ final class Coverage {
   }
 
   boolean isComplete(Collection<Holder> holders, Quota quota, long now) {
+    return all(holders, seat -> seat.doubtAt() == 0 || now >= quota.overAt(seat.doubtAt()));
+  }
+
+  /** Like {@link #isComplete}, except for the calls that lost workers may have had open. */
+  boolean isTakenOver(Collection<Holder> holders) {
+    return all(holders, Seat::tookOver);
+  }
+
+  private boolean all(Collection<Holder> holders, Predicate<Seat> test) {
     // A term has one leader, so no shard is counted twice.
-    int covered = 0;
-    for (Holder holder : holders) {
-      for (Seat seat : holder.sender.seats()) {
-        covered +=
-            isNewest(seat) && (seat.doubtAt() == 0 || now >= quota.overAt(seat.doubtAt())) ? 1 : 0;
-      }
-    }
-    return covered == terms.length;
+    return holders.stream()
+            .flatMap(holder -> holder.sender.seats().stream())
+            .filter(this::isNewest)
+            .filter(test)
+            .count()
+        == terms.length;
   }
 
   private boolean isNewest(Seat seat) {

@@ -47,7 +47,7 @@ final class LimitFinder {
       ceiling.full(Math.min(signs.throttledAt(), open), now);
     }
     if (signs.guessesHeld() > 0) {
-      ceiling.pressed(now);
+      ceiling.pressed(baseline.meanMillis(), now);
     }
   }
 

@@ -17,9 +17,10 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
   /**
    * The leadership of a shard.
    *
+   * @param tookOver whether every worker that it knew of has said what it has open
    * @param doubtAt until then, earlier leaders may have sent calls that this one does not count
    */
-  public record Seat(int shard, long term, long doubtAt) {}
+  public record Seat(int shard, long term, boolean tookOver, long doubtAt) {}
 
   /** Orders grants: by the term of the ledger's keeper, then as it made them. */
   public record Serial(long term, long number) {

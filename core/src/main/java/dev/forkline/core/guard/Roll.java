@@ -70,8 +70,10 @@ final class Roll {
         .forEach(holders.values()::remove);
     boolean allAnswered = live.stream().allMatch(node -> hears(node, now));
     ready |= allAnswered || complete || now - openedAt >= PATIENCE_MILLIS;
-    // Every keeper leases to every node. If none that we hear has had a lease, there was no keeper.
-    boolean isFirst = ready && !inherited && !holders.isEmpty();
+    // Every keeper leases to every node. If none has had a lease, a lost worker had no call of this
+    // tool, unless all have restarted since: so live workers must still be asked.
+    boolean isFirst =
+        ready && !inherited && (first.term() == 1 || coverage.isTakenOver(holders.values()));
     unsure &= !(complete || isFirst || now >= quota.overAt(openedAt + Pacing.LEASE_MILLIS));
   }
 

@@ -19,14 +19,15 @@ final class Seats {
   }
 
   synchronized void seated(int shard, long term, long now) {
-    seats.put(shard, new Seat(shard, term, now));
+    seats.put(shard, new Seat(shard, term, false, now));
     publish();
   }
 
   /** A worker that is gone could not say what it had open, so that much doubt stays. */
   synchronized void tookOver(int shard) {
     seats.computeIfPresent(
-        shard, (_, seat) -> new Seat(shard, seat.term(), Math.min(seat.doubtAt(), workerLostAt)));
+        shard,
+        (_, seat) -> new Seat(shard, seat.term(), true, Math.min(seat.doubtAt(), workerLostAt)));
     publish();
   }
 
