@@ -1,0 +1,51 @@
+# Fault runs on real processes
+
+The simulator runs the core, but not sockets, disks, Raft or the API. `forkline faults` covers those. Its checker was
+written from the contract and docs/ alone, and the module imports nothing of the server.
+
+## Choices
+
+The other side of each was reasoned about, not built.
+
+| Question | Chosen | Why not the other |
+| --- | --- | --- |
+| How to judge a history | Replay each workflow's serial run on its committed outputs. Each reply has a serial number, so an output names the call that it came from. | A general linearizability search is exponential, and a workflow's state only grows. |
+| Whose clock | Clients and tools share one process. Each time is used as the bound that cannot accuse falsely. | The cluster's own timeline would have it vouch for itself. |
+| An hour in bounded memory | Files of 1,024 workflows that share no key, checked six at a time. 21,070 workflows took 40 MB. | Checking as it runs would leave nothing to check again. |
+| Finding a leaked guess | Every guessable value starts with `gv~`, and no real error holds one. | A rig cannot know what was guessed. |
+| Partitions on one machine | nftables in a namespace of the run's own, with a Unix group for each node. | Nodes learn each other's real addresses, and a proxy cannot tell who dials. |
+
+## Runs
+
+85 workflows a second, 3 or 4 coordinators and 6 workers, on 32 cores that other work kept at a load average of 50 to 350.
+
+| Seed | Load for | Workflows | Faults | Found |
+| --- | --- | --- | --- | --- |
+| 1 | 15 s | 1,315 | 2 | Bugs 1 and 2 |
+| 1 | 240 s | 21,070 | 25 | Bugs 1, 2 and 4; two mistakes of the rig |
+| 2 | 300 s | 26,272 | 20 | Bugs 1, 2 and 4; the rig's starved tools |
+| 1 | 180 s | 15,786 | 18 | Bug 3, with 1 and 2 fixed |
+
+## Bugs in Forkline
+
+1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
+2. `GET ?wait=` returned `running` early, if the status had been `waiting` or `in_doubt` for a moment.
+3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5.
+4. On a starved machine, writes went in doubt on a live worker: one by its time-out, and 156 as "cannot be reached".
+
+## Mistakes of the rig
+
+- The cancel rule blamed 11 attempts that had been refused with 429 before the cancel. It now asks for an arrival after the answer.
+- One partition dropped nothing, because its worker was still starting. The kernel's counter showed it. A partition now
+  counts from its first dropped packet.
+- 60 writes took effect twice, and the rig had caused them all. Its tools were up to 6 s behind, so a write lay unread in a
+  socket after its sender had given up, and the operator resolved it as not applied. A real operator can make this
+  mistake: `sender_stopped` says nothing of the tool's own queue. `Canary` now shows when the tools have caught up. While
+  they have not, a time-out is a fair cause of doubt, and open calls are not counted, since some have timed out.
+
+## What it cannot see
+
+- A tool sees an arrival, not a release. One attempt that arrives just after a cancel always passes.
+- A killed process keeps its page cache, so a missing sync shows only under real power loss, with `--api`.
+- Faults do not include clock jumps, or slow and full disks. `max_rate`, the end of `retry_for`, holds and notices are not
+  in the workload, and the backup is taken when the cluster is idle.
