@@ -58,6 +58,15 @@ class TlsCallsTest extends Rig {
   }
 
   @Test
+  void aWriteThatSpendsMostOfItsTimeConnectingIsRetriedAndNotDoubted() throws Exception {
+    Json tool = StandInLeader.tool("write", serveTls("127.0.0.1"), MUTUAL, "timeout: 2s");
+    server.handshakeDelayMillis = 1_200;
+
+    assertThat(leader.write(tool, "{}")).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(server.seen).isEmpty();
+  }
+
+  @Test
   void warmingConnectsAheadOfTheWriteAndSendsNothing() throws Exception {
     leader.order(new ToWorker.Warm(StandInLeader.tool("write", serveTls("127.0.0.1"))));
 

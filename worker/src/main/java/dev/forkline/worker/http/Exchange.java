@@ -44,6 +44,7 @@ final class Exchange {
   private final Origin origin;
   private final boolean write;
   private final long sendBy;
+  private final long halfTime;
   private final Consumer<Ending> listener;
   private final EventLoop loop;
   private final LongSupplier clock;
@@ -65,6 +66,7 @@ final class Exchange {
     this.origin = order.origin();
     this.write = order.write();
     this.sendBy = order.sendBy();
+    this.halfTime = (clock.getAsLong() + order.timeoutAt()) / 2;
     this.unsent = order.request();
     this.listener = listener;
     this.loop = loop;
@@ -90,6 +92,9 @@ final class Exchange {
     // Connecting takes time, and so can a pause of this process. This is the last chance to look.
     if (clock.getAsLong() > sendBy) {
       hangUp(new Ending.TooLate());
+    } else if (write && clock.getAsLong() > halfTime) {
+      // The tool would have too little time to answer, and our own delay would end in a doubt.
+      hangUp(new Ending.NoConnection("connecting took more than half of the time-out"));
     } else {
       stage = Stage.SENT;
       writing = connection.write(request);
