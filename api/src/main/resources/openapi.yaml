@@ -66,7 +66,8 @@ paths:
       x-role: read
       description: |
         A `step` event carries a Step, with the count of committed steps as its id. The last event, `end`, carries the
-        final Workflow. With `statuses=true`, a `status` event carries the Workflow, without its steps, whenever the status changes.
+        final Workflow. With `statuses=true`, a `status` event carries the Workflow, without its steps, whenever that changes.
+        A change that leaves the status and the steps as they were can take 15 s to be sent.
         If the stream closes before `end`, reconnect to any node.
       parameters:
         - {$ref: "#/components/parameters/lastEventId"}

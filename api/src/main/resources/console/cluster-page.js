@@ -7,6 +7,8 @@ import { bytes, count, duration, NONE, plural } from "./format.js";
 import { keepCurrent } from "./live.js";
 import { badge, callout, card, empty, figure, heading, note, table } from "./widgets.js";
 
+const NEARLY_FULL = 0.85;
+
 /** @type {Record<Coordinator["state"], [Tone, string]>} */
 const STATES = { ready: ["good", "Ready"], not_ready: ["warn", "Not ready"], unreachable: ["bad", "Unreachable"] };
 
@@ -81,21 +83,17 @@ function coordinators({ coordinators }) {
     ["Replicas", (node) => count(node.replicas), "number"],
     ["Up for", (node) => duration(node.uptime_ms), "number"],
     ["Data", (node) => bytes(node.store_bytes), "number"],
-    [
-      "Disk",
-      ({ disk_free_bytes: free = 0, disk_total_bytes: total = 0 }) => gauge("Disk", total - free, total),
-      "gauge",
-    ],
-    ["Heap", (node) => gauge("Heap", node.heap_used_bytes ?? 0, node.heap_max_bytes ?? 0), "gauge"],
+    ["Disk", ({ disk_free_bytes: free = 0, disk_total_bytes: total = 0 }) => gauge(total - free, total), "gauge"],
+    ["Heap", (node) => gauge(node.heap_used_bytes ?? 0, node.heap_max_bytes ?? 0), "gauge"],
   ]);
   return card("Coordinators", rows);
 }
 
-/** @param {string} label @param {number} used @param {number} max */
-function gauge(label, used, max) {
+/** @param {number} used @param {number} max */
+function gauge(used, max) {
   if (max === 0) return NONE;
   return [
-    h("meter", { max, high: max * 0.85, value: used, "aria-label": `${label} in use` }),
+    h("div", { className: `meter ${used > max * NEARLY_FULL ? "bad" : "busy"}`, style: `--share: ${used / max}` }),
     note(`${bytes(max - used)} free of ${bytes(max)}`),
   ];
 }

@@ -2,6 +2,7 @@
 
 import { Problem } from "./api.js";
 import { h, update } from "./dom.js";
+import { refreshNow } from "./live.js";
 import { button } from "./widgets.js";
 
 /**
@@ -26,7 +27,7 @@ export function ask({ title, body, verb, danger, act }) {
       update(failure, error instanceof Error && error.message, unknown && " It may have taken effect all the same.");
     } finally {
       submit.disabled = false;
-      dispatchEvent(new Event("acted"));
+      refreshNow();
     }
   }
 

@@ -18,7 +18,7 @@ export function duration(ms) {
 export function relative(time) {
   const minutes = Math.trunc((Date.parse(time) - Date.now()) / 60_000);
   if (minutes === 0) return Date.parse(time) > Date.now() + 2_000 ? "within a minute" : "just now";
-  const words = new Intl.RelativeTimeFormat("en", { style: "short" });
+  const words = new Intl.RelativeTimeFormat("en");
   if (Math.abs(minutes) < 120) return words.format(minutes, "minute");
   const hours = Math.trunc(minutes / 60);
   return Math.abs(hours) < 48 ? words.format(hours, "hour") : words.format(Math.trunc(hours / 24), "day");
@@ -26,7 +26,7 @@ export function relative(time) {
 
 /** @param {Date} time */
 export function clock(time) {
-  return time.toLocaleTimeString("en-GB", { timeZoneName: "short" });
+  return time.toLocaleTimeString("en-GB", { timeStyle: "long" });
 }
 
 /** @param {string} time */

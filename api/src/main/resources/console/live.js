@@ -47,13 +47,18 @@ export function keepCurrent(left, refresh) {
   return notice;
 }
 
-/** Over after a pause, or at once after an action; never while the tab is hidden. @param {AbortSignal} left */
+/** Ends every pause, because something has just changed. */
+export function refreshNow() {
+  dispatchEvent(new Event("changed"));
+}
+
+/** Over after a pause, or at once after a change; never while the tab is hidden. @param {AbortSignal} left */
 function nextTurn(left) {
   const over = new AbortController();
   const signal = AbortSignal.any([left, over.signal]);
   const wake = () => document.hidden || over.abort();
   setTimeout(wake, REFRESH_MS);
-  addEventListener("acted", wake, { signal });
+  addEventListener("changed", wake, { signal });
   document.addEventListener("visibilitychange", wake, { signal });
   return new Promise((resolve) => signal.addEventListener("abort", resolve));
 }

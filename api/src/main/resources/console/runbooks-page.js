@@ -36,7 +36,7 @@ export function runbooksPage(visit) {
       ],
       ["Accuracy", (row) => percent(row.accuracy), "number"],
       ["Waste", waste, "number"],
-      ["Held back now", (row) => [controlBadges(controls, level(row)), reasons(row)], "wide reasons"],
+      ["Throttled or held", (row) => [controlBadges(controls, level(row)), reasons(row)], "wide reasons"],
       [
         "Controls",
         (row) =>

@@ -69,7 +69,7 @@ function figures({ steps, discarded, wait_ms, serial_ms }) {
 
 /** @param {number} span @param {number} tick */
 function ticks(span, tick) {
-  return Array.from({ length: Math.ceil((span * 0.95) / tick) }, (_, index) =>
+  return Array.from({ length: Math.ceil(span / tick) }, (_, index) =>
     h("span", { style: `--from: ${index * tick}` }, index === 0 ? "0" : duration(index * tick).replace(/ 0 \w+$/, "")),
   );
 }

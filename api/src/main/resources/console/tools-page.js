@@ -33,7 +33,7 @@ export function toolsPage(visit) {
       ],
       ["Limits", limits, "limits"],
       [
-        "Held back now",
+        "Throttled or held",
         (row) => [controlBadges(bearing(row), level(row)), row.throttled?.map((why) => note(why))],
         "wide reasons",
       ],

@@ -1,6 +1,6 @@
 // The small parts that pages share.
 
-import { h } from "./dom.js";
+import { h, update } from "./dom.js";
 import { dateAndClock, relative } from "./format.js";
 import { may } from "./session.js";
 
@@ -53,6 +53,11 @@ export function link(href, text) {
 export function when(time) {
   return h("time", { dateTime: time, title: dateAndClock(time) }, relative(time));
 }
+
+// A page that waits for an approval gets no event for hours, and its deadline must still count down.
+setInterval(() => {
+  for (const time of document.querySelectorAll("time")) update(time, relative(time.dateTime));
+}, 10_000);
 
 /** @param {string} label @param {() => void} onclick @param {string} [className] */
 export function button(label, onclick, className) {

@@ -3,7 +3,7 @@
 import { events, get, path } from "./api.js";
 import { h, update } from "./dom.js";
 import { dateAndClock } from "./format.js";
-import { keepCurrent } from "./live.js";
+import { keepCurrent, refreshNow } from "./live.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { situation } from "./situation.js";
@@ -22,6 +22,7 @@ export function workflowPage(visit, id) {
   const steps = h("ol", "steps");
   const values = h("div", "stack");
   const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
+  /** How many steps the timeline was drawn for. */
   let timed = -1;
   let ended = false;
 
@@ -46,14 +47,14 @@ export function workflowPage(visit, id) {
       if (name === "step") steps.append(stepEntry(visit.namespace, data));
       else show(data);
       if (name === "end") end(data);
-      if (name === "end" || timed < 0) dispatchEvent(new Event("acted"));
+      if (name === "end" || timed < 0) refreshNow();
     }
     return ended ? "ended" : undefined;
   });
 
   keepCurrent(visit.signal, async (signal) => {
-    const [last, committed] = [ended, steps.childElementCount];
-    if (!last && committed === timed) return;
+    const committed = steps.childElementCount;
+    if (!ended && committed === timed) return;
     /** @type {Timeline} */
     const times = await get(`${url}/timeline`, signal);
     update(timeline, timelineCard(times));

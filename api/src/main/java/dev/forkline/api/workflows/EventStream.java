@@ -29,6 +29,7 @@ public final class EventStream {
   private final CompletableFuture<Answer> done = new CompletableFuture<>();
   private int sent;
   private @Nullable Status shown;
+  private @Nullable WorkflowView told;
 
   private EventStream(Exchange exchange) {
     this.exchange = exchange;
@@ -78,11 +79,15 @@ public final class EventStream {
     for (StepRecord step : found.steps()) {
       events.add(new ServerEvent("step", ++sent, StepView.of(step)));
     }
-    Status before = shown;
     shown = found.progress().status();
     if (!shown.isEnded()) {
-      if (statuses && shown != before) {
-        events.add(new ServerEvent("status", null, WorkflowView.withoutSteps(found)));
+      if (statuses) {
+        // The status alone would miss one approval that follows another.
+        WorkflowView state = WorkflowView.withoutSteps(found);
+        if (!state.equals(told)) {
+          events.add(new ServerEvent("status", null, state));
+          told = state;
+        }
       }
       return exchange.send(events);
     }

@@ -1,0 +1,126 @@
+package dev.forkline.e2e.console;
+
+import static java.util.Objects.requireNonNull;
+import static org.awaitility.Awaitility.await;
+
+import java.io.File;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A person at a headless Chromium, who waits for each thing to appear. */
+final class Browser implements AutoCloseable {
+  private final ChromeDriver driver;
+
+  Browser(Path downloads) {
+    var options =
+        new ChromeOptions()
+            .setBinary(onPath("chromium"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync")
+            .setExperimentalOption(
+                "prefs", Map.of("download.default_directory", downloads.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox"); // Chromium does not start as root without it.
+    }
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
+    driver = new ChromeDriver(service.build(), options);
+    resize(1280);
+  }
+
+  private static File onPath(String program) {
+    return Stream.of(requireNonNull(System.getenv("PATH")).split(File.pathSeparator))
+        .map(directory -> new File(directory, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("Put " + program + " on the PATH."));
+  }
+
+  static ConditionFactory soon() {
+    return await()
+        .pollInSameThread()
+        .pollDelay(Duration.ZERO)
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(WebDriverException.class);
+  }
+
+  void open(String url) {
+    driver.get(url);
+  }
+
+  void resize(int width) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 900, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  WebElement find(String css) {
+    return soon().until(() -> driver.findElement(By.cssSelector(css)), WebElement::isDisplayed);
+  }
+
+  List<String> texts(String css) {
+    return driver.findElements(By.cssSelector(css)).stream().map(WebElement::getText).toList();
+  }
+
+  /** Clicks the button, link, option or step that has exactly this text or label. */
+  void click(String label) {
+    var target =
+        By.xpath(
+            "(//button|//a|//option|//summary/strong)[.='%1$s' or @aria-label='%1$s']"
+                .formatted(label));
+    soon().untilAsserted(() -> driver.findElement(target).click());
+  }
+
+  /** Says yes to the open dialog, and waits until the cluster has accepted that. */
+  void confirm(String verb) {
+    click(verb);
+    soon().until(() -> texts("dialog"), List::isEmpty);
+  }
+
+  void fill(String css, String text) {
+    find(css).clear();
+    find(css).sendKeys(text);
+  }
+
+  void press(CharSequence... keys) {
+    new Actions(driver).sendKeys(keys).perform();
+  }
+
+  WebElement focused() {
+    return driver.switchTo().activeElement();
+  }
+
+  Object evaluate(String expression) {
+    return requireNonNull(driver.executeScript("return " + expression));
+  }
+
+  /** Uncaught errors and breaches of the content security policy, since the last call. */
+  List<String> scriptErrors() {
+    return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+        .map(LogEntry::getMessage)
+        .filter(line -> line.contains("Uncaught") || line.contains("Content Security Policy"))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}
