@@ -2,15 +2,16 @@
 
 import { h } from "./dom.js";
 import { dateAndClock } from "./format.js";
+import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
 import { callout, link, note, when } from "./widgets.js";
 import { decisionButtons, resolveButtons, resumeButton } from "./workflow-actions.js";
 
-/** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
-export function situation(visit, workflow) {
+/** @param {Visit} visit @param {Workflow} workflow @param {PlannedStep} [next] the first step that is not committed @returns {Child} */
+export function situation(visit, workflow, next) {
   const { status, waiting, in_doubt, cancelled } = workflow;
-  if (in_doubt) return doubt(visit, workflow, in_doubt);
+  if (in_doubt) return doubt(visit, workflow, in_doubt, next);
   if (waiting) return wait(visit, workflow, waiting);
   if (status === "failed") return failure(visit, workflow);
   if (workflow.would_write) return callout("plain", "The dry run stopped at its first write", p("Nothing was sent."));
@@ -26,7 +27,7 @@ export function situation(visit, workflow) {
     status === "running" &&
     callout(
       "busy",
-      "Waiting for a tool's reply",
+      next?.tool ? `Step “${next.id}” is waiting for the tool “${next.tool}”` : "Waiting for a tool's reply",
       p("There is nothing to do. If it seems stuck, look at the ", tools, "."),
     )
   );
@@ -39,7 +40,7 @@ function wait(visit, workflow, waiting) {
     case "approval":
       return callout(
         "warn",
-        `Step ${step} needs approval`,
+        `Step “${step}” needs approval`,
         h("blockquote", { tabIndex: 0 }, waiting.message),
         p(
           "No later write is sent until someone decides. ",
@@ -50,27 +51,35 @@ function wait(visit, workflow, waiting) {
     case "hold":
       return callout(
         "warn",
-        `The write of step ${step} is held`,
+        `The write of step “${step}” is held`,
         p(
-          `Nothing has been sent to ${waiting.tool}. It goes out once an admin releases the hold, at the top of this page. To drop it, cancel the workflow.`,
+          `Nothing has been sent to “${waiting.tool}”. It goes out once an admin releases the hold, at the top of this page. To drop it, cancel the workflow.`,
         ),
       );
     case "timer":
       return callout(
         "busy",
-        `Step ${step} is waiting for a timer`,
+        `Step “${step}” is waiting for a timer`,
         until && p("It goes on by itself ", when(until), `, at ${dateAndClock(until)}.`),
       );
   }
 }
 
-/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
-function doubt(visit, workflow, doubt) {
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt @param {PlannedStep} [next] */
+function doubt(visit, workflow, doubt, next) {
   const { step, attempt, reason, shared_from, sender_stopped } = doubt;
   return callout(
     "bad",
-    `Did the write of step ${step} take effect?`,
+    `Did the write of step “${step}” take effect?`,
     h("blockquote", { tabIndex: 0 }, reason),
+    h(
+      "div",
+      "planned",
+      next?.id === step && [
+        p(`It calls the tool “${next.tool}”. The runbook gives its arguments as:`),
+        payload(next.args ?? "{}", `${step}-arguments`),
+      ],
+    ),
     p(
       `The outcome of attempt ${attempt} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
       !sender_stopped && "Its worker might still send it. ",
@@ -90,7 +99,7 @@ function failure(visit, workflow) {
   const last = workflow.steps?.at(-1);
   return callout(
     "bad",
-    last?.status === "failed" && !last.carried_on ? `Step ${last.id} failed` : "The workflow failed",
+    last?.status === "failed" && !last.carried_on ? `Step “${last.id}” failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
     p("Once the cause is fixed, resume it. The steps before the failure are not run again."),
     actions(visit, "run", [resumeButton(visit, workflow)]),

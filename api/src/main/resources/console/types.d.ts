@@ -82,6 +82,12 @@ interface Step {
   resolved?: { by: string; at: string; outcome: "applied" | "not_applied"; forced: boolean };
 }
 
+interface PlannedStep {
+  id: string;
+  tool?: string;
+  args?: Payload;
+}
+
 interface Timeline {
   wait_ms: number;
   serial_ms: number;

@@ -17,7 +17,7 @@ export function decisionButtons(visit, workflow, { step, message }) {
   const decide = (verb, consequence) => {
     const comment = h("input", { maxLength: 4096, autofocus: true });
     ask({
-      title: `${verb} step ${step}?`,
+      title: `${verb} step “${step}”?`,
       body: [h("blockquote", {}, message), h("p", {}, consequence), field("Comment (optional)", comment)],
       verb,
       danger: verb === "Refuse",
@@ -39,7 +39,7 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped 
   function applied() {
     const output = h("textarea", { rows: 5, spellcheck: false, value: "null" });
     ask({
-      title: `Record the write of ${step} as applied?`,
+      title: `Record the write of “${step}” as applied?`,
       body: [
         h("p", {}, "It is not sent again. Later steps read this as the tool's reply."),
         field("Output, as JSON", output),
@@ -58,7 +58,9 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped 
     const force = h("input", { type: "checkbox" });
     const verb = workflow.cancelled ? "Record as not applied" : "Send again";
     ask({
-      title: workflow.cancelled ? `Record the write of ${step} as not applied?` : `Send the write of ${step} again?`,
+      title: workflow.cancelled
+        ? `Record the write of “${step}” as not applied?`
+        : `Send the write of “${step}” again?`,
       body: [
         h(
           "p",

@@ -6,6 +6,7 @@ import { dateAndClock } from "./format.js";
 import { keepCurrent, refreshNow } from "./live.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
+import { plannedSteps } from "./plan.js";
 import { situation } from "./situation.js";
 import { statusBadge } from "./status.js";
 import { stepEntry } from "./step.js";
@@ -24,21 +25,32 @@ export function workflowPage(visit, id) {
   const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
   /** How many steps the timeline was drawn for. */
   let timed = -1;
-  let ended = false;
+  /** @type {Workflow | undefined} */
+  let state;
+  /** @type {PlannedStep[]} */
+  let plan = [];
+
+  const advise = () => update(advice, state && situation(visit, state, plan[steps.childElementCount]));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
     update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow)), facts(workflow));
-    update(advice, situation(visit, workflow));
-    if (body.hidden) values.append(card("Input", payload(workflow.input, `${id}-input`)));
-    body.hidden = false;
+    if (!state) begin(workflow);
+    state = workflow;
+    if (workflow.output && workflow.output !== "null")
+      values.prepend(card("Output", payload(workflow.output, `${id}-output`)));
+    if (workflow.would_write) values.prepend(card("It would write", payload(workflow.would_write, `${id}-write`)));
   }
 
   /** @param {Workflow} workflow */
-  function end(workflow) {
-    ended = true;
-    if (workflow.output) values.prepend(card("Output", payload(workflow.output, `${id}-output`)));
-    if (workflow.would_write) values.prepend(card("It would write", payload(workflow.would_write, `${id}-write`)));
+  function begin(workflow) {
+    body.hidden = false;
+    values.append(card("Input", payload(workflow.input, `${id}-input`)));
+    keepCurrent(visit.signal, async (signal) => {
+      plan = await plannedSteps(workflow, signal);
+      advise();
+      return "ended";
+    });
   }
 
   const notice = keepCurrent(visit.signal, async (signal, reached) => {
@@ -46,15 +58,15 @@ export function workflowPage(visit, id) {
       reached();
       if (name === "step") steps.append(stepEntry(visit.namespace, data));
       else show(data);
-      if (name === "end") end(data);
-      if (name === "end" || timed < 0) refreshNow();
+      advise();
+      if (name !== "step") refreshNow();
     }
-    return ended ? "ended" : undefined;
+    return state?.ended_at ? "ended" : undefined;
   });
 
   keepCurrent(visit.signal, async (signal) => {
     const committed = steps.childElementCount;
-    if (!ended && committed === timed) return;
+    if (!state?.ended_at && committed === timed) return;
     /** @type {Timeline} */
     const times = await get(`${url}/timeline`, signal);
     update(timeline, timelineCard(times));

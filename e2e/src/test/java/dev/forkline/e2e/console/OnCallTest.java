@@ -2,6 +2,7 @@ package dev.forkline.e2e.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.client.Request;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
@@ -66,16 +67,16 @@ class OnCallTest extends Stage {
     run("inc:1", "twice", "{}");
 
     browser.press("/", "inc:1", Keys.ENTER);
-    sees("Step ask needs approval");
-    browser.press(Keys.TAB, Keys.TAB, Keys.TAB, Keys.TAB);
+    sees("Step “ask” needs approval");
+    browser.press(Keys.TAB.toString().repeat(5));
     assertThat(browser.focused().getText()).isEqualTo("Approve…");
     browser.press(Keys.ENTER, "a/b", Keys.ENTER);
-    sees("Step again needs approval", "And the database?");
+    sees("Step “again” needs approval", "And the database?");
     seesExactly("dialog");
     browser.click("Refuse…");
     browser.confirm("Refuse");
 
-    sees("Step again failed");
+    sees("Step “again” failed");
     assertThat(workflows.get("inc:1").at("/steps/0/output/comment").asText()).isEqualTo("a/b");
   }
 
@@ -87,7 +88,7 @@ class OnCallTest extends Stage {
     browser.click("Approve…");
 
     workflows.decide("w", "ask", true, "a colleague was quicker");
-    sees("Step again needs approval");
+    sees("Step “again” needs approval");
     browser.click("Approve");
 
     browser.find("dialog .failure");
@@ -119,6 +120,7 @@ class OnCallTest extends Stage {
     run("w", "wake", "{}");
     visit("workflows/w");
 
+    sees("It calls the tool “page”", "payments");
     browser.click("It did not…");
     browser.confirm("Send again");
 
@@ -150,7 +152,7 @@ class OnCallTest extends Stage {
     run("wanted", "wake", "{}");
 
     visit("workflows/unwanted");
-    sees("The write of step wake is held", "provider is down");
+    sees("The write of step “wake” is held", "provider is down");
     browser.click("Cancel…");
     browser.confirm("Cancel workflow");
     sees("Cancelled by root");
@@ -205,6 +207,22 @@ class OnCallTest extends Stage {
   }
 
   @Test
+  void clusterPageOpensWithoutAQuorum() throws Exception {
+    browser.click("Sign out");
+    cluster.kill(1);
+    cluster.kill(2);
+    try {
+      Browser.soon().until(() -> !send(Request.to("cluster")).path("metadata").has("leader"));
+      visit("cluster");
+      signIn(cluster.token());
+
+      sees("c1 does not answer", "c2 does not answer", "3 shards without a leader");
+    } finally {
+      cluster.up();
+    }
+  }
+
+  @Test
   void lostCoordinatorIsNamedAndAPageThatLostItsOwnCatchesUp() throws Exception {
     runbook("ask", SKIP, ASK);
     run("w", "ask", "{}");
@@ -214,7 +232,7 @@ class OnCallTest extends Stage {
     sees("c2 does not answer", "Unreachable");
     cluster.up();
     visit("workflows/w");
-    sees("Step ask needs approval");
+    sees("Step “ask” needs approval");
 
     cluster.kill(0);
     sees("Not up to date");

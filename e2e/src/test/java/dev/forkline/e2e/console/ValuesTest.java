@@ -23,6 +23,7 @@ class ValuesTest extends Stage {
   @Test
   void hostileTextStaysTextInEveryFieldAndFitsANarrowScreen() throws Exception {
     String longName = "W".repeat(63);
+    String longStep = "M".repeat(63);
     String input =
         JsonNodeFactory.instance.objectNode().put(HOSTILE, 1).put("text", HOSTILE).toString();
     tool("echo", "read", args -> new Reply(200, args));
@@ -31,7 +32,7 @@ class ValuesTest extends Stage {
     runbook(
         longName,
         ECHO,
-        "{'id': '%s', 'approval': {'message': '${{ input.text }}'}}".formatted(longName),
+        "{'id': '%s', 'approval': {'message': '${{ input.text }}'}}".formatted(longStep),
         "{'id': 'act', 'tool': '%s', 'args': '${{ input }}'}".formatted(longName),
         "{'id': 'fail', 'tool': 'broken'}");
     String id = "W".repeat(200);
@@ -54,8 +55,8 @@ class ValuesTest extends Stage {
     browser.click("It took effect…");
     browser.fill("textarea", '"' + MARKUP + '"');
     browser.confirm("Record as applied");
-    sees("Step fail failed");
-    for (String step : List.of("look", longName, "act")) {
+    sees("Step “fail” failed");
+    for (String step : List.of("look", longStep, "act")) {
       browser.click(step);
     }
     for (int step = 1; step <= 4; step++) {
@@ -164,7 +165,7 @@ class ValuesTest extends Stage {
     workflows.submit("w", "find", json("{}"));
     Browser.soon().until(() -> asked.toString().contains("alice"));
     visit("workflows/w");
-    sees("Running");
+    sees("Step “who” is waiting for the tool “owner”");
     assertThat((String) browser.evaluate("document.body.outerHTML")).doesNotContain("alice");
     owner.get().complete("bob");
 
