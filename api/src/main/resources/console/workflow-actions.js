@@ -96,8 +96,8 @@ export function resumeButton(visit, workflow) {
   return button("Resume…", () => ask(question), "primary");
 }
 
-/** @param {Visit} visit @param {Workflow} workflow */
-export function cancelButton(visit, workflow) {
+/** @param {Visit} visit @param {Workflow} workflow @param {(answer: Workflow) => void} onCancelled */
+export function cancelButton(visit, workflow, onCancelled) {
   if (workflow.ended_at || workflow.cancelled) return null;
   const question = {
     title: `Cancel ${workflow.id}?`,
@@ -108,7 +108,7 @@ export function cancelButton(visit, workflow) {
     ),
     verb: "Cancel workflow",
     danger: true,
-    act: () => post(visit, workflow, "cancel"),
+    act: () => post(visit, workflow, "cancel").then(onCancelled),
   };
   return needing(
     visit.caller,

@@ -34,12 +34,19 @@ export function workflowPage(visit, id) {
 
   /** @param {Workflow} workflow */
   function show(workflow) {
-    update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow)), facts(workflow));
+    update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel)), facts(workflow));
     if (!state) begin(workflow);
     state = workflow;
     if (workflow.output && workflow.output !== "null")
       values.prepend(card("Output", payload(workflow.output, `${id}-output`)));
     if (workflow.would_write) values.prepend(card("It would write", payload(workflow.would_write, `${id}-write`)));
+  }
+
+  /** A cancel that must wait for a write changes no status, so the stream is slow to tell. @param {Workflow} answer */
+  function showCancel(answer) {
+    if (answer.ended_at || state?.ended_at) return;
+    show(answer);
+    advise();
   }
 
   /** @param {Workflow} workflow */

@@ -129,6 +129,22 @@ class OnCallTest extends Stage {
   }
 
   @Test
+  void cancelledDoubtIsSettledWithoutSendingAgain() throws Exception {
+    paging(502);
+    run("w", "wake", "{}");
+    visit("workflows/w");
+
+    browser.click("Cancel…");
+    browser.confirm("Cancel workflow");
+    sees("root has cancelled the workflow");
+    browser.click("It did not…");
+    browser.confirm("Record as not applied");
+
+    seesExactly(STATUS, "Cancelled");
+    assertThat(pages).hasValue(1);
+  }
+
+  @Test
   void failedWorkflowIsResumedUnderANewId() throws Exception {
     paging(403);
     run("w", "wake", "{}");
