@@ -293,6 +293,10 @@ public final class Tool {
     return endpoint.url();
   }
 
+  public boolean usesTls() {
+    return "https".equalsIgnoreCase(url().getScheme());
+  }
+
   public @Nullable Tls tls() {
     return endpoint.tls();
   }

@@ -29,7 +29,7 @@ final class Warming {
     List<Step> steps = prefix.runbook().steps();
     for (Step step : steps.subList(prefix.length(), steps.size())) {
       if (!prefix.isRead(step)) {
-        if (step.tool() != null && "https".equals(prefix.tool(step).url().getScheme())) {
+        if (step.tool() != null && prefix.tool(step).usesTls()) {
           warm(prefix.tool(step));
         }
         return;
