@@ -1,0 +1,142 @@
+package dev.forkline.e2e.integration;
+
+import static dev.forkline.e2e.integration.Site.assertStatus;
+import static dev.forkline.e2e.integration.Site.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.transport.TlsFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** scale-up on a real API server, which knows the worker by its client certificate. */
+@Tag("long")
+class KubernetesTest {
+  private static final String DEPLOYMENTS = "/apis/apps/v1/namespaces/shop/deployments";
+  private static final String RBAC = "/apis/rbac.authorization.k8s.io/v1/namespaces/shop/";
+
+  @TempDir static Path directory;
+  @AutoClose private static Machine machine;
+  private static Kubernetes kubernetes;
+  private static Site site;
+  private static Stub slack;
+
+  @BeforeAll
+  static void start() throws Exception {
+    machine = new Machine(directory);
+    kubernetes = new Kubernetes(machine);
+    kubernetes.create("/api/v1/namespaces", "metadata: {name: shop}");
+    String[] rights =
+        Files.readString(Machine.ROOT.resolve("examples/kubernetes-role.yaml")).split("---\n");
+    kubernetes.create(RBAC + "roles", rights[0]);
+    kubernetes.create(RBAC + "rolebindings", rights[1]);
+    site = new Site(machine);
+    slack = machine.own(new Stub(new StandIns()::slack));
+    site.secret("SLACK_TOKEN", StandIns.SLACK_TOKEN);
+    site.tools("kubernetes", kubernetes.url);
+    site.tools("slack", slack.url());
+    site.apply("default", "scale-up");
+  }
+
+  @BeforeEach
+  void beForkline() throws IOException {
+    become("forkline");
+  }
+
+  @Test
+  void anApprovedWorkflowScalesTheDeploymentAndWaitsForItsPods() throws Exception {
+    String cart = deploy("cart", 0);
+    JsonNode waiting = site.run("grow", "scale-up", "{'name': 'cart'}");
+    assertThat(waiting.at("/waiting/message").asText()).isEqualTo("Scale cart from 0 to 2?");
+    kubernetes.patch(cart, "{'metadata': {'labels': {'touched': 'while-waiting'}}}");
+    JsonNode version = kubernetes.get(cart).at("/metadata/resourceVersion");
+
+    site.forkline("approve", "grow").exits(0);
+    machine.until("it is scaled", () -> replicas(cart) == 2);
+    assertStatus(site.workflows.get("grow"), "running");
+    kubernetes.patch(cart + "/status", "{'status': {'replicas': 2, 'readyReplicas': 2}}");
+
+    JsonNode state = site.ended("grow");
+    assertStatus(state, "completed");
+    assertThat(step(state, "grow").at("/args/version")).isEqualTo(version);
+    assertThat(state.at("/output/approved_by").asText()).isEqualTo("root");
+    site.forkline("test", "--record", "grow", "definitions/grow.test.yaml").exits(0);
+  }
+
+  @Test
+  void aChangeAfterTheReadIsNotOverwritten() throws Exception {
+    String search = deploy("search", 3);
+    site.run("late", "scale-up", "{'name': 'search'}");
+    site.forkline("hold", "tool", "scale-deployment").exits(0);
+    site.workflows.decide("late", "consent", true, "");
+    machine.until(
+        "the write is held",
+        () -> site.workflows.get("late").at("/waiting/for").asText().equals("hold"));
+    kubernetes.patch(search, "{'spec': {'replicas': 9}}");
+    site.forkline("release", "tool", "scale-deployment").exits(0);
+
+    JsonNode state = site.ended("late");
+    assertStatus(state, "failed");
+    assertThat(step(state, "grow").path("error").asText()).contains("HTTP 409");
+    assertThat(replicas(search)).isEqualTo(9);
+    machine.until("the channel is told", () -> !slack.callsOf("late").isEmpty());
+    assertThat(slack.callsOf("late").getFirst().json().path("text").asText())
+        .startsWith("Scaling search stopped");
+  }
+
+  @Test
+  void aDryRunShowsTheWriteAndScalesNothing() throws Exception {
+    String mail = deploy("mail", 1);
+
+    String shown =
+        site.forkline("run", "scale-up", "name=mail", "add:=4", "--dry-run").exits(0).out();
+
+    assertThat(shown).contains("scale-deployment", "\"replicas\":5");
+    assertThat(replicas(mail)).isEqualTo(1);
+  }
+
+  @Test
+  void aRotatedCertificateIsUsedAtOnce() throws Exception {
+    deploy("photos", 1);
+    become("nobody");
+    JsonNode refused = site.run("rotated", "scale-up", "{'name': 'photos'}");
+    assertThat(refused.path("error").asText()).contains("HTTP 403", "nobody");
+
+    become("forkline");
+    String resumed = site.workflows.resume("rotated").path("id").asText();
+    assertStatus(site.workflows.await(resumed), "waiting");
+  }
+
+  private static void become(String user) throws IOException {
+    TlsFiles files = kubernetes.authority.issue(user, List.of());
+    site.secret("KUBE_CA", Files.readString(files.ca()));
+    site.secret("KUBE_CERT", Files.readString(files.cert()));
+    site.secret("KUBE_KEY", Files.readString(files.key()));
+  }
+
+  private static String deploy(String name, int replicas) throws Exception {
+    kubernetes.create(
+        DEPLOYMENTS,
+        """
+        metadata: {name: %1$s}
+        spec:
+          replicas: %2$d
+          selector: {matchLabels: {app: %1$s}}
+          template: {metadata: {labels: {app: %1$s}}, spec: {containers: [{name: app, image: none}]}}
+        """
+            .formatted(name, replicas));
+    return DEPLOYMENTS + "/" + name;
+  }
+
+  private static int replicas(String deployment) throws Exception {
+    return kubernetes.get(deployment).at("/spec/replicas").asInt();
+  }
+}

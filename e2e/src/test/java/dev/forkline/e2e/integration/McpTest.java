@@ -1,0 +1,85 @@
+package dev.forkline.e2e.integration;
+
+import static dev.forkline.e2e.integration.Site.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The MCP project's own reference server. */
+@Tag("long")
+class McpTest {
+  /** The server has no option for it, and would listen on every interface. */
+  private static final String LOOPBACK_ONLY =
+      """
+      const server = require("net").Server.prototype, listen = server.listen;
+      server.listen = function (port, done) { return listen.call(this, port, "127.0.0.1", done); };
+      """;
+
+  private static final String RUNBOOK =
+      """
+      {kind: tool, name: weather, effect: read, url: "URL", mcp: {tool: get-structured-content}}
+      ---
+      kind: runbook
+      name: forecast
+      steps:
+        - {id: city, tool: weather, args: {location: "${{ input.city }}"}}
+        - {id: say, tool: echo, args: {message: "${{ steps.city.temperature }} °C"}}
+      output: ${{ steps.say }}
+      """;
+
+  @Test
+  void aWorkflowPassesOneToolsResultToAnotherThatWasListed(@TempDir Path directory)
+      throws Exception {
+    try (var machine = new Machine(directory)) {
+      String url = serve(machine);
+      var site = new Site(machine);
+      String listed =
+          machine
+              .run(machine.command(Machine.ROOT.resolve("bin/forkline"), "mcp-tools", url))
+              .exits(0)
+              .out();
+      assertThat(listed.lines().filter(line -> line.startsWith("effect:")))
+          .as("no hint makes a tool a read")
+          .hasSizeGreaterThan(5)
+          .allMatch(line -> line.startsWith("effect: write"));
+      machine.write("definitions/listed.yaml", listed);
+      machine.write("definitions/forecast.yaml", RUNBOOK.replace("URL", url));
+      site.apply("default");
+
+      JsonNode state = site.run("chicago", "forecast", "{'city': 'Chicago'}");
+      assertStatus(state, "completed");
+      JsonNode temperature = state.at("/steps/0/output/temperature");
+      assertThat(temperature.isNumber()).isTrue();
+      assertThat(state.path("output").asText()).isEqualTo("Echo: " + temperature + " °C");
+
+      JsonNode refused = site.run("atlantis", "forecast", "{'city': 'Atlantis'}");
+      assertStatus(refused, "failed");
+      assertThat(refused.path("steps")).hasSize(1);
+    }
+  }
+
+  private static String serve(Machine machine) throws Exception {
+    int port = Machine.freePorts(1);
+    ProcessBuilder command =
+        machine.command(
+            "node",
+            "--require",
+            machine.write("loopback.cjs", LOOPBACK_ONLY),
+            Machine.SERVERS.resolve("mcp/node_modules/.bin/mcp-server-everything"),
+            "streamableHttp");
+    command.environment().put("PORT", Integer.toString(port));
+    machine.serve(command);
+    machine.until(
+        "it listens",
+        () -> {
+          new Socket("127.0.0.1", port).close();
+          return true;
+        });
+    return "http://127.0.0.1:" + port + "/mcp";
+  }
+}

@@ -1,0 +1,106 @@
+package dev.forkline.e2e.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.util.function.Function;
+
+/**
+ * A real Prometheus that scrapes the shop, and a real Alertmanager that calls every coordinator.
+ */
+final class Monitoring {
+  final String prometheus;
+  final String alertmanager;
+  private final Machine machine;
+
+  Monitoring(Machine machine, Site site, Shop shop) throws Exception {
+    this.machine = machine;
+    int port = Machine.freePorts(2);
+    prometheus = "http://127.0.0.1:" + port;
+    alertmanager = "http://127.0.0.1:" + (port + 1);
+    startAlertmanager(site);
+    startPrometheus(machine.own(new Stub(_ -> new Stub.Answer(200, shop.scrape()))));
+    machine.until("Alertmanager is up", () -> silences().isArray());
+    machine.until("the shop is scraped", () -> !query("kube_pod_info").isEmpty());
+  }
+
+  private void startAlertmanager(Site site) throws IOException {
+    Function<URI, String> hook =
+        api ->
+            "{url: '%s/v1/namespaces/default/alertmanager', http_config: {authorization: {credentials: '%s'}}}"
+                .formatted(api, site.token);
+    String config =
+        """
+        route: {receiver: forkline, group_by: [alertname], group_wait: 0s, group_interval: 1s, repeat_interval: 1s}
+        receivers: [{name: forkline, webhook_configs: %s}]
+        """
+            .formatted(site.apis.stream().map(hook).toList());
+    machine.serve(
+        machine.command(
+            "prometheus-alertmanager",
+            "--config.file=" + machine.write("alertmanager.yml", config),
+            "--storage.path=alertmanager",
+            "--cluster.listen-address=",
+            "--web.listen-address=" + address(alertmanager)));
+  }
+
+  private void startPrometheus(Stub shop) throws IOException {
+    machine.write(
+        "rules.yml",
+        """
+        groups:
+          - name: shop
+            rules:
+              - alert: HighErrorRate
+                expr: sum by (service) (upstream:errors:rate5m) > 1000
+                annotations: {summary: "{{ $value }} errors a second"}
+        """);
+    String config =
+        """
+        global: {scrape_interval: 1s, evaluation_interval: 1s}
+        rule_files: [rules.yml]
+        alerting: {alertmanagers: [{static_configs: [{targets: ['%s']}]}]}
+        scrape_configs: [{job_name: shop, static_configs: [{targets: ['%s']}]}]
+        """
+            .formatted(address(alertmanager), address(shop.url()));
+    machine.serve(
+        machine.command(
+            "prometheus",
+            "--config.file=" + machine.write("prometheus.yml", config),
+            "--storage.tsdb.path=prometheus",
+            "--rules.alert.resend-delay=1s",
+            "--web.listen-address=" + address(prometheus)));
+  }
+
+  JsonNode query(String query) throws IOException, InterruptedException {
+    String url = "%s/api/v1/query?query=%s".formatted(prometheus, URLEncoder.encode(query, UTF_8));
+    return Json.parse(Stub.get(url)).tree().at("/data/result");
+  }
+
+  JsonNode silences() throws IOException, InterruptedException {
+    return Json.parse(Stub.get(alertmanager + "/api/v2/silences")).tree();
+  }
+
+  /** How many webhook requests Alertmanager has seen succeed. */
+  int deliveries() throws IOException, InterruptedException {
+    String metrics = Stub.get(alertmanager + "/metrics");
+    return count(metrics, "requests_total") - count(metrics, "requests_failed_total");
+  }
+
+  private static int count(String metrics, String name) {
+    String series = "alertmanager_notification_" + name + "{integration=\"webhook\"} ";
+    return metrics
+        .lines()
+        .filter(line -> line.startsWith(series))
+        .mapToInt(line -> Integer.parseInt(line.substring(series.length())))
+        .sum();
+  }
+
+  private static String address(String url) {
+    return URI.create(url).getAuthority();
+  }
+}

@@ -1,0 +1,154 @@
+package dev.forkline.e2e.integration;
+
+import static dev.forkline.e2e.integration.Site.assertStatus;
+import static dev.forkline.e2e.integration.Site.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** error-triage and confirm-recovery on real Prometheus, and stand-ins for the other three. */
+@Tag("long")
+class OnCallTest {
+  private static final StandIns STAND_INS = new StandIns();
+  private static final Shop SHOP = new Shop(0.02);
+
+  @TempDir static Path directory;
+  @AutoClose private static Machine machine;
+  private static Site site;
+  private static Monitoring monitoring;
+  private static Stub slack;
+  private static Stub pagerDuty;
+
+  @BeforeAll
+  static void start() throws Exception {
+    machine = new Machine(directory);
+    site = new Site(machine);
+    monitoring = new Monitoring(machine, site, SHOP);
+    slack = machine.own(new Stub(STAND_INS::slack));
+    pagerDuty = machine.own(new Stub(STAND_INS::pagerDuty));
+    site.secret("SLACK_TOKEN", StandIns.SLACK_TOKEN);
+    site.secret("PAGERDUTY_ROUTING_KEY", StandIns.ROUTING_KEY);
+    site.tools("prometheus", monitoring.prometheus);
+    site.tools("loki", machine.own(new Stub(STAND_INS::loki)).url());
+    site.tools("slack", slack.url());
+    site.tools("pagerduty", pagerDuty.url());
+    site.apply("default", "error-triage", "confirm-recovery");
+  }
+
+  @Test
+  void twoWorkflowsPageOnceAndARecoveryResolvesThePage() throws Exception {
+    STAND_INS.pagerFaults.add(429);
+    JsonNode first = triage("first", "back-0");
+    JsonNode second = triage("second", "back-0");
+
+    assertStatus(first, "completed");
+    assertThat(step(second, "wake").path("shared_from").asText()).isEqualTo("first");
+    assertThat(pagerDuty.callsOf("second")).isEmpty();
+    assertThat(STAND_INS.pages).containsOnlyOnce("errors/back-0");
+    assertThat(
+            pagerDuty
+                .callsOf("first")
+                .getLast()
+                .json()
+                .at("/payload/custom_details/logs")
+                .valueStream()
+                .map(JsonNode::asText))
+        .containsExactlyInAnyOrder("error in back-0-0", "error in back-0-1", "error in back-0-2");
+
+    calm(true);
+    JsonNode recovery;
+    try {
+      site.run("recovery", "confirm-recovery", "{'service': 'back-0', 'soak': '1s'}");
+      recovery = site.ended("recovery");
+    } finally {
+      calm(false);
+    }
+    assertThat(recovery.at("/output/recovered").asBoolean()).as("%s", recovery).isTrue();
+    assertThat(STAND_INS.openAlerts).doesNotContain("errors/back-0");
+  }
+
+  @Test
+  void aDoubtfulMessageIsNotSentAgainAndDoesNotHoldUpThePage() throws Exception {
+    STAND_INS.slackErrors.addAll(List.of("ratelimited", "internal_error"));
+    triage("doubtful", "back-1");
+
+    JsonNode state = site.ended("doubtful");
+    assertStatus(state, "completed");
+    assertThat(step(state, "tell").path("status").asText()).isEqualTo("in_doubt");
+    assertThat(slack.callsOf("doubtful")).hasSize(2);
+    assertThat(STAND_INS.pages).containsOnlyOnce("errors/back-1");
+    record("doubtful");
+  }
+
+  @Test
+  void aPageInDoubtIsAnnouncedAndNotSentAgain() throws Exception {
+    STAND_INS.pagerFaults.add(500);
+
+    assertStatus(triage("lost", "back-2"), "in_doubt");
+    machine.until("the channel is told", () -> slack.callsOf("lost").size() == 2);
+    assertThat(slack.callsOf("lost").getLast().json().path("text").asText())
+        .isEqualTo("lost: check whether step wake happened");
+    record("lost");
+    site.forkline("resolve", "lost", "--applied").exits(0);
+    assertStatus(site.ended("lost"), "completed");
+    assertThat(pagerDuty.callsOf("lost")).hasSize(1);
+  }
+
+  @Test
+  void slackFailsWithA200() throws Exception {
+    JsonNode state =
+        site.run("nowhere", "error-triage", "{'service': 'back-3', 'channel': 'gone'}");
+
+    assertThat(step(state, "tell").path("error").asText()).contains("channel_not_found");
+    assertThat(STAND_INS.pages).containsOnlyOnce("errors/back-3");
+    record("nowhere");
+  }
+
+  @Test
+  void aNameStaysTextInPromQlAndInSlack() throws Exception {
+    JsonNode state = triage("odd", "\\\"}) or vector(99) # <!channel> é\\n\\\\");
+
+    assertStatus(state, "completed");
+    assertThat(step(state, "errors").at("/output/0/value/1").asText()).isEqualTo("0");
+    assertThat(slack.callsOf("odd").getFirst().json().path("text").asText())
+        .contains("&lt;!channel&gt; é");
+    record("odd");
+  }
+
+  @Test
+  void aRecordedRunNoticesAChangeToItsRunbook() throws Exception {
+    assertStatus(triage("kept", "back-4"), "completed");
+    record("kept");
+    String runbook = Files.readString(directory.resolve("definitions/error-triage.yaml"));
+    machine.write("changed/runbook.yaml", runbook.replace("limit: 5", "limit: 6"));
+    String test = Files.readString(directory.resolve("definitions/kept.test.yaml"));
+    String files = "[runbook.yaml, %s]".formatted(Machine.ROOT.resolve("examples/tools"));
+    machine.write("changed/kept.test.yaml", test.replace("[\".\"]", files));
+
+    assertThat(site.forkline("test", "changed").exits(1).out())
+        .contains("step \"logs\"", "\"limit\":6");
+  }
+
+  private static JsonNode triage(String id, String service) throws InterruptedException {
+    return site.run(id, "error-triage", "{'service': '" + service + "'}");
+  }
+
+  /** Recording also runs the new test. */
+  private static void record(String id) throws Exception {
+    site.forkline("test", "--record", id, "definitions/" + id + ".test.yaml").exits(0);
+  }
+
+  private static void calm(boolean calm) throws Exception {
+    SHOP.calm = calm;
+    machine.until(
+        "Prometheus sees it", () -> monitoring.query("pod:errors:rate5m > 1").isEmpty() == calm);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.forkline.e2e.integration;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.integration.Stub.Answer;
+import dev.forkline.e2e.integration.Stub.Call;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Loki, PagerDuty and Slack as their documentation describes them. They are not the real ones. */
+final class StandIns {
+  static final String SLACK_TOKEN = "stand-in-slack-7f3a9c1e5b";
+  static final String ROUTING_KEY = "standin0pagerduty0key0d41c8a6e2f";
+
+  /** Slack's errors for its next calls. */
+  final ConcurrentLinkedQueue<String> slackErrors = new ConcurrentLinkedQueue<>();
+
+  /** PagerDuty's statuses for its next calls. */
+  final ConcurrentLinkedQueue<Integer> pagerFaults = new ConcurrentLinkedQueue<>();
+
+  final Set<String> openAlerts = ConcurrentHashMap.newKeySet();
+
+  /** A key for each time that someone was woken. */
+  final List<String> pages = new CopyOnWriteArrayList<>();
+
+  Answer loki(Call call) {
+    Matcher query =
+        Pattern.compile("\\{pod=\"([a-z0-9-]+)\"} \\|= \"error\"").matcher(call.parameter("query"));
+    if (!is(call, "GET", "/loki/api/v1/query_range")
+        || !query.matches()
+        || !Instant.parse(call.parameter("start")).isBefore(Instant.parse(call.parameter("end")))
+        || Integer.parseInt(call.parameter("limit")) > 5000) {
+      return new Answer(400, "parse error");
+    }
+    return Answer.json(
+        200,
+        """
+        {'status': 'success', 'data': {'resultType': 'streams', 'stats': {'summary': {'execTime': 0.0132}},
+          'result': [{'stream': {'pod': '%1$s'}, 'values': [['1893456000000000000', 'error in %1$s']]}]}}
+        """
+            .formatted(query.group(1)));
+  }
+
+  Answer pagerDuty(Call call) {
+    JsonNode event = call.json();
+    String key = event.path("dedup_key").asText();
+    int fault = requireNonNullElse(pagerFaults.poll(), 0);
+    if (fault == 429) {
+      return new Answer(429, "");
+    }
+    if (!is(call, "POST", "/v2/enqueue") || !isValid(event)) {
+      return Answer.json(400, "{'status': 'invalid event', 'message': 'Event object is invalid'}");
+    }
+    if (event.path("event_action").asText().equals("resolve")) {
+      openAlerts.remove(key);
+    } else if (openAlerts.add(key)) {
+      pages.add(key);
+    }
+    return fault != 0
+        ? new Answer(fault, "Internal Server Error")
+        : Answer.json(
+            202,
+            "{'status': 'success', 'message': 'Event processed', 'dedup_key': '%s'}"
+                .formatted(key));
+  }
+
+  private static boolean isValid(JsonNode event) {
+    return event.path("routing_key").asText().equals(ROUTING_KEY)
+        && event.path("event_action").asText().matches("trigger|acknowledge|resolve")
+        && event.path("dedup_key").asText().length() <= 255
+        && event.at("/payload/summary").asText().matches("(?s).{1,1024}")
+        && event.at("/payload/source").isTextual()
+        && event.at("/payload/severity").asText().matches("critical|error|warning|info");
+  }
+
+  Answer slack(Call call) {
+    String error;
+    if (!is(call, "POST", "/api/chat.postMessage")) {
+      error = "unknown_method";
+    } else if (!call.header("Authorization").equals("Bearer " + SLACK_TOKEN)) {
+      error = "invalid_auth";
+    } else if (!call.json().path("channel").asText().startsWith("#")) {
+      error = "channel_not_found";
+    } else {
+      error = slackErrors.poll();
+    }
+    return error == null
+        ? Answer.json(200, "{'ok': true, 'channel': 'C1', 'ts': '1893456000.000200'}")
+        : Answer.json(200, "{'ok': false, 'error': '%s'}".formatted(error));
+  }
+
+  private static boolean is(Call call, String method, String path) {
+    return call.method().equals(method) && call.target().getPath().equals(path);
+  }
+}
