@@ -44,6 +44,11 @@ public final class Exchange {
       guard.gate(grant.tool(), grant.quota()).obey(grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
+      if (report.isWaiting() || report.need().used() > 0) {
+        guard.keepIfDeleted(report.tool(), now);
+      } else if (!guard.knows(report.tool())) {
+        continue; // Or idle nodes would keep a deleted tool alive in each other for ever.
+      }
       Ledger ledger = ledger(guard.gate(report.tool(), report.quota()), guard.seats.sender(), now);
       if (ledger != null) {
         ledger.hear(from, mail.sender(), report, now);
@@ -59,6 +64,10 @@ public final class Exchange {
     dueAt = now + Pacing.BUSY_MILLIS;
     for (ToolGate gate : guard.gates()) {
       if (now >= gate.reportAt()) {
+        if (!guard.refresh(gate, now)) {
+          ledgers.remove(gate.id);
+          continue;
+        }
         report(gate, self, mail, now);
       }
       dueAt = Math.min(dueAt, gate.reportAt());
@@ -80,7 +89,6 @@ public final class Exchange {
   }
 
   private void report(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
-    guard.refresh(gate);
     gate.tick(now).forEach(Runnable::run);
     Report report = gate.report(!self.seats().isEmpty(), now);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));

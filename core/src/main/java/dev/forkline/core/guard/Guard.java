@@ -5,7 +5,9 @@ import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -18,7 +20,11 @@ public final class Guard implements Gate {
 
   private static final long BACKLOG_MILLIS = 120_000;
 
+  /** The gate of a deleted tool goes once no running workflow has called it for this long. */
+  private static final long DELETED_MILLIS = 60_000;
+
   final Seats seats;
+  private final Map<ToolId, Long> deletedAndUsedAt = new HashMap<>();
   private final Catalog catalog;
   private final Runnable onNews;
   private final ConcurrentNavigableMap<ToolId, ToolGate> gates = new ConcurrentSkipListMap<>();
@@ -39,6 +45,7 @@ public final class Guard implements Gate {
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     Tool tool = current(target);
+    keepIfDeleted(new ToolId(target.namespace(), tool.name()), now);
     return gate(target, tool)
         .confirmed(bucket(tool, target.args()), guessing(target), workflowStartedAt, onGrant, now);
   }
@@ -51,6 +58,7 @@ public final class Guard implements Gate {
 
   @Override
   public Permit adopted(Target target, long now) {
+    keepIfDeleted(new ToolId(target.namespace(), target.tool().name()), now);
     return gate(target, current(target)).adopted(now);
   }
 
@@ -139,12 +147,34 @@ public final class Guard implements Gate {
     return gates.values();
   }
 
-  /** Brings a gate up to date with the catalog. Returns false if its tool is deleted. */
-  boolean refresh(ToolGate gate) {
+  /** Brings a gate up to date with the catalog. Returns false if it is gone, with its tool. */
+  boolean refresh(ToolGate gate, long now) {
     Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
     if (tool != null) {
       gate.redefine(Quota.of(tool));
     }
-    return tool != null;
+    synchronized (deletedAndUsedAt) {
+      if (tool != null || !gate.isUnused()) {
+        deletedAndUsedAt.remove(gate.id);
+      } else if (now - deletedAndUsedAt.computeIfAbsent(gate.id, _ -> now) > DELETED_MILLIS) {
+        deletedAndUsedAt.remove(gate.id);
+        gates.remove(gate.id);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Call it before fetching a gate to queue at, so that the gate cannot go in between. */
+  void keepIfDeleted(ToolId id, long now) {
+    if (catalog.tool(id.namespace(), id.name()) == null) {
+      synchronized (deletedAndUsedAt) {
+        deletedAndUsedAt.put(id, now);
+      }
+    }
+  }
+
+  boolean knows(ToolId id) {
+    return gates.containsKey(id) || catalog.tool(id.namespace(), id.name()) != null;
   }
 }

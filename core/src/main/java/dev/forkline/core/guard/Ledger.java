@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  * learns from the nodes what they hold, and they go on using that meanwhile.
  */
 final class Ledger {
+  /** In roots of the limit, which is how far the number of open calls swings by chance. */
   private static final double RESERVE = 0.5;
 
   final long term;
@@ -58,18 +59,13 @@ final class Ledger {
     Quota quota = local.quota();
     if (!roll.isReady() || (wanting && news)) {
       return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
-    } else if (news && roll.holders().stream().anyMatch(Ledger::isWanting)) {
+    } else if (news && roll.holders().stream().anyMatch(holder -> holder.report.isWaiting())) {
       return sharedAt;
     } else if (wanting && quota.rate() > 0) {
       long least = Pacing.urgentMillis(0, buckets.count());
       return sharedAt + Math.max(least, Math.min((long) (50 / quota.rate()), Pacing.BUSY_MILLIS));
     }
     return sharedAt + (news || wanting ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
-  }
-
-  private static boolean isWanting(Holder holder) {
-    return holder.report.need().queued() > 0
-        || holder.tokenNeeds.values().stream().anyMatch(need -> need.queued() > 0);
   }
 
   void share(List<String> live, BiConsumer<String, Grant> out, long now) {
@@ -83,7 +79,7 @@ final class Ledger {
     }
     if (roll.isReady()) {
       var active = roll.holders().stream().filter(holder -> !holder.isSilent(now)).toList();
-      wanting = active.stream().anyMatch(Ledger::isWanting);
+      wanting = active.stream().anyMatch(holder -> holder.report.isWaiting());
       share(active, quota, out, now);
     }
   }

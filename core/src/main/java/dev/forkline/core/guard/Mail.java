@@ -48,7 +48,11 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
       int slots,
       Need need,
       List<Tokens> tokens,
-      Signs signs) {}
+      Signs signs) {
+    boolean isWaiting() {
+      return need.queued() > 0 || tokens.stream().anyMatch(each -> each.need().queued() > 0);
+    }
+  }
 
   /**
    * What a gate wants of a limit.

@@ -13,7 +13,10 @@ final class Slowdown {
 
   private static final double ENOUGH = 16;
   private static final double MOST_FROM_ONE = 3;
+
+  /** How far off a young baseline is allowed to be, in its standard errors. */
   private static final double DOUBT = 2.5;
+
   private static final int SAMPLES_TO_JUDGE = 16;
 
   /** A run of samples, and whether they were slow. */
@@ -38,7 +41,6 @@ final class Slowdown {
     squares += value * value;
     if (baseline.samples() >= SAMPLES_TO_JUDGE) {
       double rise = Math.min(MOST_FROM_ONE, (value - baseline.level()) / baseline.spread());
-      // A young baseline may itself be off, by about this much.
       evidence += rise - SLACK - DOUBT / Math.sqrt((double) baseline.samples());
     }
     if (evidence > 0 && evidence < ENOUGH) {

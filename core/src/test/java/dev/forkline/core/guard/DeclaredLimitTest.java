@@ -159,6 +159,21 @@ class DeclaredLimitTest {
   }
 
   @Test
+  void aDeletedToolIsForgottenButStillServesTheWorkflowsThatHaveIt() {
+    var site = new Site(3, "'max_concurrency':2", 1);
+    site.run(1_000, 10, site::confirmed);
+
+    site.deleted = true;
+    site.run(200_000);
+    assertThat(site.nodes).allMatch(node -> node.guard.statistics(site.now).isEmpty());
+
+    site.run(100_000, 30, site::confirmed);
+    site.run(100_000);
+    assertThat(site.queued()).isZero();
+    assertThat(site.mostOpen).isEqualTo(2);
+  }
+
+  @Test
   void aToolThatIsMinutesBehindRefusesOnlyItsOwnRunbooks() {
     var site = new Site(1, "'max_concurrency':1", 1);
     site.latency = _ -> 29_000;

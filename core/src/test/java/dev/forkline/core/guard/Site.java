@@ -87,6 +87,7 @@ final class Site implements Catalog, Exchange.Cluster {
   final Set<Call> open = new LinkedHashSet<>();
   Guessing guessing = Guessing.DEFAULT;
   long now = 1_000_000;
+  boolean deleted;
   int mostOpen;
   int refused;
   int letters;
@@ -338,8 +339,8 @@ final class Site implements Catalog, Exchange.Cluster {
   }
 
   @Override
-  public Tool tool(String namespace, String name) {
-    return tool;
+  public @Nullable Tool tool(String namespace, String name) {
+    return deleted ? null : tool;
   }
 
   @Override
