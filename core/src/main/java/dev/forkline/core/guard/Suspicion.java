@@ -58,7 +58,15 @@ final class Suspicion {
       slope = new Slope();
       return false;
     }
-    return Math.abs(slope.value()) < FLAT;
+    boolean flat = Math.abs(slope.value()) < FLAT;
+    if (flat && trialCalls == 0) {
+      // In a sudden burst the counts of open calls lag, which flattens the line. So only a trial
+      // can clear a tool.
+      trialAt = now;
+      slope = new Slope();
+      return false;
+    }
+    return flat;
   }
 
   boolean isRepeated() {
