@@ -1,0 +1,66 @@
+# Finding a limit that nobody declared
+
+A tool that answers 429 says when it is full. One that queues says nothing: its calls just take longer, and they already
+vary by a factor of two. It may also be slower for reasons of its own.
+
+"Lab" figures are from the lab's leaders, planner and guard in virtual time: three coordinators, 5% of peak, seed 1. "Seeds"
+are runs of the scenarios in `FoundLimitTest`.
+
+## Seeing a queue
+
+Calls are measured in cohorts of eight, in the order sent, by the mean of the faster half. A cumulative sum tells a rise from
+chance. If calls take a share *d* longer with *n* open, the tool is working on *n* / (1 + *d*) of them.
+
+Two common designs were only reasoned about. The least latency ever seen is no baseline when healthy calls take from 0.3 to
+10 s. A moving average becomes the overload, given time.
+
+The first version reported each cohort as soon as it was known. At a cold start the quick ones come first, so the baseline
+was too low, and a healthy tool lost 48% of its guesses in one test and 76% in another. Cohorts now report in order, a young
+baseline gets more slack, and its first alarm must be repeated. One seed in 40 still lost 7% for 20 s.
+
+## Full, or just slower?
+
+At one load, these are the same. Only in a queue does latency follow the number of open calls. So the baseline rises only
+when load has changed and latency has not, and if load will not change by itself, guesses are let in to change it.
+
+| Test of "follows" | Ten minutes of steady overload | A tool that becomes 1.3 to 5 times slower |
+| --- | --- | --- |
+| Compare each slow spell with the second one (995c868, and a trial added) | Taken for normal, on the first seed | One of four never got its guesses back |
+| Fit a slope (24a8d65, and its first spells left out) | Taken for normal in 2 seeds of 20 | 95% of guesses back after a minute, in 79 runs of 80 |
+| Allow for noise in the load | 1 seed of 40 | 159 of 160 |
+| Assume some noise in latency too | The same seed | 159 of 160 |
+| And clear a tool only in a trial (kept) | None of 40 | 159 of 160 |
+
+The second row's fault is a textbook one: when the load varies only by errors of measurement, enough points make any line
+look flat, and surely so. I blamed the last seed on too few points, wrongly. Its overload began in one instant, when each node's
+count of the others' calls was stale, so its first points had a long delay at a low load.
+
+## Should confirmed calls be held back?
+
+Never for latency: a wrong guess there would slow real work. For 429s it was measured, on `storm` with no limits declared,
+over one burst and the 75 s after it.
+
+| Confirmed calls | Their 429s, `speculative` | `parallel` | p50, times shorter than `parallel` |
+| --- | --- | --- | --- |
+| Retry with back-off alone | 127,250 | 146,566 | 0.95 |
+| Queue at the gate, aiming at one 429 in 26 attempts | 2,091 | 2,219 | 1.07 |
+| Queue at the gate, aiming at one in 3 (kept) | 14,596 | 15,693 | 1.06 |
+
+The second has fewer 429s, but it would squeeze a tool that refuses one call in twenty, whatever its load, down to one slot.
+The third queued 7% less, too. Its threshold for starting was raised after this run, when a test showed it choking a tool
+that refuses one call in four.
+
+I expected the reserve to keep confirmed calls from 429s that guesses cause. It does not: a declared limit turns a chance
+burst into a few milliseconds in the queue, and a found one turned it into 429s, 24 or more in two minutes in half of 20
+seeds. So confirmed calls now wait for as many places as guesses hold. No seed of 40 then reached 24.
+
+## The price
+
+Finding a limit means passing it, and so does learning that it has grown. With no limits declared, confirmed calls therefore
+do queue longer than in `parallel`, and meet more 429s. Over the whole of `outage` in the lab (995c868), they queued 5 ms
+each against 1, and met 51 429s against 14.
+
+The ceiling first rose with the square of time. In a run of real processes on an overloaded machine, confirmed calls then
+queued for up to 6 s (p99) in one half minute, most likely because a queue at a 4 s tool takes longer to show than the ceiling
+took to rise by half. It now rises by 5% in each call's time. In the lab, up to 30 s after the outage, they then queued 3 ms
+against 2, and met 29 429s against 36.

@@ -1,0 +1,63 @@
+# Sharing a tool's limit
+
+`max_concurrency` and `max_rate` hold for the whole cluster. There can be 24 coordinators and one slot, a call must not
+cost a round trip, and a coordinator can die with calls still open at the tool.
+
+## Options
+
+Only the last was built. The others were reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| Divide the limit evenly | A limit of 20 has no share for 4 of 24 coordinators, and a limit of 1 cannot be divided. |
+| Ask one node for each call | A guess must start now or never, and every call would stop during that node's election. |
+| Log leases in the keeper's shard | Leases move many times a second under load. Each move would cost a round of replication. |
+| Leases that the keeper learns again from their holders | Chosen. |
+
+The keeper counts each node at the most that it could hold, whichever messages have arrived. A slot is given to one node
+only after another has said that it is free. When there are too few, what does not divide goes to the node with the oldest
+waiting workflow. That one rule makes a limit of 1 work in order.
+
+A token is leased the same way, and takes up room in its bucket until it is reported spent. Every node is told when each
+bucket will be full, so the next keeper does not begin with a full one, or with an empty one: a page limited to one an hour
+would be wrong either way.
+
+## A dead coordinator's share
+
+The safe answer is to freeze it for a lease and a time-out, 47 s by default, while the survivors carry more load on less of
+the limit. But only a shard's leader starts calls, and a new leader asks the workers what is open. So once the newest leader
+of every shard has reported, no other node can matter, and the keeper needs no list of members at all. That took two changes
+outside the guard: workers refuse a deposed leader's reads, and they report open reads that no step wants.
+
+## Measured
+
+Three coordinators and two workers as processes, on a busy machine, counted at a tool that sleeps. One run each. "Used" is
+the tool's busy time over the limit, from the first call to the last workflow's end. The last two rows compare a share
+that stays frozen (995c868) with its early return (7ac5c1e). The others are from the first of those.
+
+| Limit | Load | Most open | Used | From the first submission to its call |
+| --- | --- | --- | --- | --- |
+| 1 | 40 reads of 100 ms | 1 | 88% | 68 ms |
+| 1 | 40 writes of 100 ms | 1 | 80% | 133 ms |
+| 20 | 400 reads of 400 ms | 20 | 91% | 69 ms |
+| 10 a second, burst 1 | 50 reads | | 9.8 a second | 32 ms |
+| 20, one coordinator paused for 5 s | 200 reads of 1.5 s | 20 in both | 66%, then 87% | |
+| 20, one coordinator killed | 200 reads of 1.5 s | 20 in both | 70%, then 90% | |
+
+At 20 a second with a burst of 5, the tool's own bucket went 0.11 of a token below empty: 5 ms of jitter on the way there.
+
+A write holds its slot while its intent is replicated, since it may leave the moment that is done. On a machine with seven
+times more runnable threads than cores, `outage` with declared limits fell far behind even in `parallel` (p50 73 s, against
+27 s undeclared), with the wait before the first write. That fits slots of the 0.6 s `page` tool idling through slow commits,
+but was not isolated.
+
+## What went wrong
+
+- A leader that hands a shard over keeps counting its open calls until the new leader does. The grant that told it to stop
+  left it the slots, which it filled again: 5 open on a limit of 4. The first seed of the random test found it.
+- A restarted node was never asked to report, because the ledger knew its name from its last life. Its old share stayed
+  frozen. The test of calls that nobody adopts found it.
+- "No node has had a lease, so this is the first ledger" is false when all of them have restarted. The simulator found it in
+  about one seed of 15,000. Later terms now wait for the workers' answers.
+- The simulator also found a case of two pauses that overlap, which is still open and is in docs/limits.md. Dropping every
+  lease after a pause would close it, but would stop all limited tools after each long collection or stall of the machine.
