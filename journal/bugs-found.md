@@ -1,0 +1,33 @@
+# Bugs that testing found
+
+Each is fixed unless it says otherwise. Seed numbers hold only at the commit before the fix.
+
+## By the simulator
+
+The leader and the desk had passed 57 story tests. Each bug now has one of its own.
+
+| Bug | Harm | The check that fired | How often |
+| --- | --- | --- | --- |
+| A resolve names a step and an attempt, but one step can have several writes in doubt in turn: its items, or a shared key's successive holders. Each began at attempt 1, so a repeated resolve settled the next one. A step now counts on across them. | A wrong output committed, or a page sent twice | A write's output is its own | 4 in 40,000 seeds |
+| After late attempts, a write's deadline doubled past its tool's `deduplicates`. A paused worker woke, still in time, after the resend was applied and forgotten. | A second effect | A write takes effect once | 1 in 40,000 |
+| A doubled order made a forgotten read again under the same name. A new leader adopted the second, and a late report of the first arrived. | A stale result committed as fresh | A read is fresh at its turn | 1 in 300,000 |
+| A late success settled a write while its resend's intent was in the same batch. The intent was never logged, and the resend left anyway. | A write without a replicated intent | A write leaves after its intent | 13 in 40,000 |
+| A cancel did nothing once the deadline had passed. | The workflow failed, and sent its notice after the cancel was answered | No write after a cancel | 151 in 40,000 |
+| A write that was resolved while its sender was silent kept its permit when the leader resigned. | A tool's slot lost until restart | Counts return to zero | 1,026 in 40,000 |
+| A read that was backing off kept a granted permit. If its tool was redefined meanwhile, nothing came back for it. | With `max_concurrency: 1`, the tool was blocked for good | Everything finishes | Under 18 in 20,000 |
+| A worker repeated an outcome only to leaders that had spoken to it. | It kept the outcome for ever, and could not finish draining | Counts return to zero | 100 in 40,000 |
+GUARD
+
+## By other tests
+
+| Bug | Found by |
+| --- | --- |
+| A recovering replica held the highest term that it had heard of only in memory, so a term could be led twice. | `model/recovery.pml` |
+| Repeating the operator's order to resume raised the term each time, and starved the election. | The coordinator's membership test |
+| Group 0 could not start, since Ratis reserves its id. | The first end-to-end run |
+| A state machine could use its log before the replica was built. | A run with an unrelated bug planted |
+| One live value pinned each blob file. After that fix, rounding made expiry free nothing and drop nearly all history. | `ExpiryTest` |
+| A long poll whose client hung up stayed parked in the leader until its wait ended. | `WorkflowsTest` |
+| A release of a hold, retried late, could lift a later hold. | Writing `CatalogStateTest` |
+| Nested repetitions in a regular expression filled the heap. The first fix missed constant patterns. | Trying costly expressions, then that fix's test |
+| An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
