@@ -16,7 +16,8 @@ The leader and the desk had passed 57 story tests. Each bug now has one of its o
 | A write that was resolved while its sender was silent kept its permit when the leader resigned. | A tool's slot lost until restart | Counts return to zero | 1,026 in 40,000 |
 | A read that was backing off kept a granted permit. If its tool was redefined meanwhile, nothing came back for it. | With `max_concurrency: 1`, the tool was blocked for good | Everything finishes | Under 18 in 20,000 |
 | A worker repeated an outcome only to leaders that had spoken to it. | It kept the outcome for ever, and could not finish draining | Counts return to zero | 100 in 40,000 |
-GUARD
+| A new keeper of a tool's limit that heard of no earlier lease took itself for the first. After a restart it granted the whole limit while another shard's calls were open. | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 3 in 60,000 |
+| **Not fixed; stated in [limits](../docs/limits.md).** A coordinator wakes from a pause and wins a shard before it learns that it has lost another, whose new leader is out of touch. | The same | The same. The oracle now excuses this case for 20 s. | 1 in 60,000 |
 
 ## By other tests
 
