@@ -25,6 +25,7 @@ The other side of each was reasoned about, not built.
 | 1 | 240 s | 21,070 | 25 | Bugs 1, 2 and 4; two mistakes of the rig |
 | 2 | 300 s | 26,272 | 20 | Bugs 1, 2 and 4; the rig's starved tools |
 | 1 | 180 s | 15,786 | 18 | Bug 3, with 1 and 2 fixed |
+| 2 | 240 s | 20,993 | 25 | Nothing, at a load average of about 120. Bugs 3 and 4 did not recur, which does not show them fixed. |
 
 ## Bugs in Forkline
 
