@@ -26,6 +26,7 @@ The other side of each was reasoned about, not built.
 | 2 | 300 s | 26,272 | 20 | Bugs 1, 2 and 4; the rig's starved tools |
 | 1 | 180 s | 15,786 | 18 | Bug 3, with 1 and 2 fixed |
 | 2 | 240 s | 20,993 | 25 | Nothing, at a load average of about 120. Bugs 3 and 4 did not recur, which does not show them fixed. |
+| 1 | 60 s, at 20 a second | 1,237 | 8 | Bug 5 |
 
 ## Bugs in Forkline
 
@@ -33,6 +34,7 @@ The other side of each was reasoned about, not built.
 2. `GET ?wait=` returned `running` early, if the status had been `waiting` or `in_doubt` for a moment.
 3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5.
 4. On a starved machine, writes went in doubt on a live worker: one by its time-out, and 156 as "cannot be reached".
+5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. The cause is not known.
 
 ## Mistakes of the rig
 

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class ShortRunTest {
   @Test
-  void aMinuteOfFaultsBreaksNoPromise(@TempDir Path directory) throws Exception {
+  void aMinuteOfFaultsBreaksNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+      throws Exception {
     Path output = directory.resolve("output");
     Process run =
         new ProcessBuilder(
