@@ -49,7 +49,7 @@ At 20 a second with a burst of 5, the tool's own bucket went 0.11 of a token bel
 A write holds its slot while its intent is replicated, since it may leave the moment that is done. On a machine with seven
 times more runnable threads than cores, `outage` with declared limits fell far behind even in `parallel` (p50 73 s, against
 27 s undeclared), with the wait before the first write. That fits slots of the 0.6 s `page` tool idling through slow commits,
-but was not isolated.
+but was not isolated. With the machine about half as loaded, the backlog was gone: p50 23 s.
 
 ## What went wrong
 

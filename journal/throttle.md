@@ -58,6 +58,10 @@ The first two are mostly the predictor's. With room for 30 times the load, the f
 gain from 60 to 90 s after was 1.70, after 1.90. The fall comes by time of arrival, so older workflows go on guessing well
 while the first new ones are wrong.
 
+One run of real processes agreed (3% of peak, limits declared, on a busy machine): a gain of 1.36 and 1.38 before the fall,
+then 1.12 and 1.01 times the calls, with p99 no worse than `parallel`'s. Guessed calls took 15 to 20 s from the first bad
+arrival to fall by two thirds, where the aim is 5 s.
+
 In `storm`, the gain is 1.41 to 1.47 between bursts, as on tools without limits. But a burst of five times the load on tools
 that hold twice leaves a queue for about a minute in every two, most workflows arrive in that minute, and their gain is
 1.03 to 1.08. Dropping the reserve and the band made it worse, 1.10 against 1.13. Letting the oldest workflows' guesses pass
