@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyGuard {
   private static final long WAITER_SILENCE_MILLIS = 5 * KeyClaim.REPEAT_MILLIS;
 
-  private record Waiter(KeyMessage.Claim claim, long heardAt) {}
+  private record Waiter(KeyMessage.Claim claim, long since, long heardAt) {}
 
   private final Context context;
 
@@ -94,7 +94,9 @@ final class KeyGuard {
       } else if (key.receipt() != null) {
         tell(claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (!key.holder().equals(claimant)) {
-        waiters.put(claimant, new Waiter(claim, context.now()));
+        Waiter known = waiters.get(claimant);
+        long since = known == null ? context.now() : known.since();
+        waiters.put(claimant, new Waiter(claim, since, context.now()));
         tellTaken(claimant);
       }
     }
@@ -132,10 +134,10 @@ final class KeyGuard {
       waiters.clear();
       for (Waiter waiter : waiting) {
         WriteId claimant = waiter.claim().claimant();
-        if (receipt == null) {
+        // The receipt may have been long on its way, and the window over before this one asked.
+        if (receipt == null || waiter.since() >= receipt.at() + open.windowMillis()) {
           claim(waiter.claim());
         } else {
-          // They asked while it was open, so they share it however short the window is.
           tell(claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));
         }
       }

@@ -95,6 +95,20 @@ class SharedKeyTest {
   }
 
   @Test
+  void lateReceiptDoesNotLengthenTheWindow() {
+    Story story = twoPagers("");
+    story.deliveringKeyMail = false;
+    story.endWrite(Story.success("{}"));
+    story.pass(10_000);
+    story.keyMail.clear();
+    story.submit("c");
+    story.deliveringKeyMail = true;
+    story.pass(3000);
+    assertThat(story.writtenArgs()).hasSize(2);
+    assertThat(story.get("c").steps()).isEmpty();
+  }
+
+  @Test
   void stepThatCarriesOnKeepsItsKeyInDoubtUntilSomeoneResolvesIt() {
     Story story = twoPagers(", on_doubt: continue");
     story.endWrite(new Outcome.Unknown("500", 0));
