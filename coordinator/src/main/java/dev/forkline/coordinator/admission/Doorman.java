@@ -18,6 +18,7 @@ public final class Doorman implements Admission {
 
   private final LongSupplier clock;
   private final Map<String, Long> lastSubmissions = new ConcurrentHashMap<>();
+  private final Ceiling ceiling = new Ceiling();
   private volatile Load load = new Load(0, 0, Long.MAX_VALUE);
 
   public Doorman(LongSupplier clock) {
@@ -26,6 +27,7 @@ public final class Doorman implements Admission {
 
   public void update(Load next) {
     load = next;
+    ceiling.read(next.level());
     long since = clock.getAsLong() - ACTIVE_MILLIS;
     lastSubmissions.values().removeIf(at -> at < since);
   }
@@ -34,12 +36,13 @@ public final class Doorman implements Admission {
   public @Nullable String refusal(String namespace, int liveInNamespace, int live) {
     lastSubmissions.put(namespace, clock.getAsLong());
     Load now = load;
+    int limit = ceiling.at(live);
     // Namespaces that have stopped submitting do not shield one that goes on.
     boolean big =
         liveInNamespace >= FEW_WORKFLOWS
-            && (long) liveInNamespace * (lastSubmissions.size() + 1) > live;
+            && (long) liveInNamespace * (lastSubmissions.size() + 1) > Math.min(live, limit);
     return switch (now.level()) {
-      case CALM, STOP_GUESSING -> null;
+      case CALM, STOP_GUESSING -> big && live >= limit ? now.cause() : null;
       case REFUSE_THE_BIGGEST -> big ? now.cause() : null;
       case REFUSE_ALL -> now.cause();
     };
@@ -48,7 +51,7 @@ public final class Doorman implements Admission {
   /** Why some new workflows are refused now, or null. */
   public @Nullable String refusing() {
     Load now = load;
-    return now.level().compareTo(Load.Level.REFUSE_THE_BIGGEST) >= 0 ? now.cause() : null;
+    return now.level().refuses() ? now.cause() : null;
   }
 
   /** The same catalog, except that guessing is off while the node is under strain. */

@@ -13,7 +13,11 @@ public record Load(double heap, long lagMillis, long diskFreeBytes) {
     CALM,
     STOP_GUESSING,
     REFUSE_THE_BIGGEST,
-    REFUSE_ALL
+    REFUSE_ALL;
+
+    boolean refuses() {
+      return compareTo(REFUSE_THE_BIGGEST) >= 0;
+    }
   }
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;

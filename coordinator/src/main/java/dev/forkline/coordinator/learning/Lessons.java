@@ -31,6 +31,10 @@ public final class Lessons implements AutoCloseable {
   private static final long SAVE_MILLIS = 60_000;
   private static final long FETCH_MILLIS = 10_000;
   private static final int MAX_QUEUED_GOSSIP = 256;
+  private static final double CORES_FOR_GOSSIP = 0.025 * Runtime.getRuntime().availableProcessors();
+
+  /** How far ahead of its share it may run, so that a cold JVM or a burst loses nothing. */
+  private static final long SAVED_NANOS = 30_000_000_000L;
 
   private final Speculator speculator;
   private final Peers peers;
@@ -40,6 +44,7 @@ public final class Lessons implements AutoCloseable {
   private final Semaphore room = new Semaphore(MAX_QUEUED_GOSSIP);
   private boolean blank = true;
   private boolean unsaved;
+  private long paidAtNanos = System.nanoTime();
 
   public Lessons(Speculator speculator, Peers peers, ClusterClock clock, Path file) {
     this.speculator = speculator;
@@ -103,9 +108,19 @@ public final class Lessons implements AutoCloseable {
           guarded(
               () -> {
                 room.release();
-                unsaved = true;
-                speculator.absorb(gossip.bytes(), clock.now());
+                learnIfAffordable(gossip);
               }));
+    }
+  }
+
+  /** Gossip grows with the whole cluster's load, and must not take this node's CPU with it. */
+  private void learnIfAffordable(Bytes gossip) {
+    long began = System.nanoTime();
+    if (paidAtNanos - began < SAVED_NANOS) {
+      unsaved = true;
+      speculator.absorb(gossip.bytes(), clock.now());
+      long owed = (long) ((System.nanoTime() - began) / CORES_FOR_GOSSIP);
+      paidAtNanos = began + Math.max(0, paidAtNanos - began) + owed;
     }
   }
 

@@ -41,6 +41,22 @@ class DoormanTest {
   }
 
   @Test
+  void afterAnOverloadTheWaitingCrowdComesInGradually() {
+    doorman.refusal("storm", 1_000, 1_000);
+    doorman.update(new Load(0.1, 500, DISK));
+    doorman.update(new Load(0.1, 0, DISK));
+
+    assertThat(doorman.refusal("storm", 900, 900)).isNull();
+    assertThat(doorman.refusal("storm", 1_100, 1_100)).contains("overloaded");
+    assertThat(doorman.refusal("calm", 10, 1_100)).isNull();
+
+    for (int reading = 0; reading < 20; reading++) {
+      doorman.update(new Load(0.1, 0, DISK));
+    }
+    assertThat(doorman.refusal("storm", 5_000, 5_000)).isNull();
+  }
+
+  @Test
   void aFullDiskRefusesEveryoneUntilThereIsRoom() {
     doorman.update(new Load(0.1, 0, 1 << 20));
     assertThat(doorman.refusal("calm", 0, 0)).contains("disk");
