@@ -20,6 +20,8 @@ public final class NodeJvm {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=50",
           "-XX:+ExplicitGCInvokesConcurrent", // Admission asks for one when the heap looks full.
+          // Left to itself, G1 lets garbage fill the heap to where admission stops guessing.
+          "-XX:-G1UseAdaptiveIHOP",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+PerfDisableSharedMem", // Or a busy disk stalls each collection.
           "-XX:+ExitOnOutOfMemoryError",
