@@ -61,7 +61,9 @@ public final class Api {
   private Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
     int node = nextNode();
     try {
-      return http.send(method, nodes.get(node) + "/v1/namespaces/" + path, headers, body);
+      var answer = http.send(method, nodes.get(node) + "/v1/namespaces/" + path, headers, body);
+      avoidedUntil.set(node, 0);
+      return answer;
     } catch (IOException e) {
       avoidedUntil.set(node, Micros.now() + Micros.of(AVOID_SECONDS));
       return new Http.Answer(503, null, ("no answer to " + e.getMessage()).getBytes(UTF_8));
@@ -72,7 +74,12 @@ public final class Api {
     int first = Math.floorMod(turn.getAndIncrement(), nodes.size());
     for (int i = 0; i < nodes.size(); i++) {
       int node = (first + i) % nodes.size();
-      if (avoidedUntil.get(node) < Micros.now()) {
+      long until = avoidedUntil.get(node);
+      long now = Micros.now();
+      // A node that failed gets one request at a time, since each may wait long for a connection.
+      if (until == 0
+          || (until < now
+              && avoidedUntil.compareAndSet(node, until, now + Micros.of(AVOID_SECONDS)))) {
         return node;
       }
     }
