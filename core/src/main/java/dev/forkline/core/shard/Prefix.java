@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -84,8 +85,13 @@ final class Prefix {
     if (read.effect() == ToolEffect.LIVE_READ) {
       return length - 1;
     }
+    // A doubt that a step carries on from is no end of its write until that is committed.
+    boolean serial = submission.mode() == Mode.SERIAL;
     for (Step barrier : barriers.reversed()) {
-      if (barrier.tool() == null || barrier.poll() != null || affects(tool(barrier), read)) {
+      if (serial
+          || barrier.tool() == null
+          || barrier.poll() != null
+          || affects(tool(barrier), read)) {
         return barrier.index();
       }
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import java.util.List;
@@ -120,6 +122,21 @@ class CommitRuleTest {
     story.reply("check", "{'broken':true}");
     story.reply("up", "{'ok':true}");
     assertThat(story.readsOf("check")).hasSize(2);
+  }
+
+  @Test
+  void serialReadWaitsUntilADoubtThatItFollowsIsCommitted() {
+    var story =
+        new Story("steps: [{id: say, tool: chat, on_doubt: continue}, {id: look, tool: logs}]");
+    story.ask(
+        new Request.Submit(
+            Story.key("a"), "story", Story.json("{}"), Mode.SERIAL, false, "t", null));
+    story.replicating = false;
+    story.endWrite(new Outcome.Unknown("500", 0));
+    assertThat(story.reads).isEmpty();
+    story.replicating = true;
+    story.pass(1);
+    assertThat(story.reads).hasSize(1);
   }
 
   @Test
