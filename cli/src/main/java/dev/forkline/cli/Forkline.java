@@ -37,6 +37,7 @@ import dev.forkline.cli.workflow.WatchCommand;
 import dev.forkline.client.ForklineException;
 import dev.forkline.faults.FaultsCommand;
 import dev.forkline.runbook.Durations;
+import dev.forkline.runbook.Wording;
 import dev.forkline.sim.SimCommand;
 import dev.forkline.sim.lab.LabCommand;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -173,9 +175,19 @@ public final class Forkline {
       return Exit.USAGE;
     }
     Terminal.complain(command, String.valueOf(mistake.getMessage()));
-    UnmatchedArgumentException.printSuggestions(mistake, command.getErr());
+    if (mistake instanceof UnmatchedArgumentException unknown) {
+      suggest(command, unknown.getUnmatched().getFirst());
+    }
     Terminal.complain(command, "See `" + command.getCommandSpec().qualifiedName() + " --help`.");
     return Exit.USAGE;
+  }
+
+  private static void suggest(CommandLine command, String typed) {
+    var choices = new ArrayList<>(command.getSubcommands().keySet());
+    choices.addAll(command.getCommandSpec().optionsMap().keySet());
+    String name = command.getCommandSpec().qualifiedName();
+    Wording.meant(typed, choices)
+        .ifPresent(word -> Terminal.complain(command, "Did you mean `" + name + " " + word + "`?"));
   }
 
   private static int failed(Exception thrown, CommandLine command, ParseResult parsed)

@@ -5,9 +5,10 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /** The phrases that messages about a user's mistakes share. */
-final class Wording {
+public final class Wording {
   private static final int MAX_QUOTED_CHARS = 80;
 
   private Wording() {}
@@ -24,15 +25,22 @@ final class Wording {
 
   /** Names the choice that {@code typed} is a slip for, or else gives {@code otherwise}. */
   static String fix(String typed, Collection<String> choices, String otherwise) {
+    return meant(typed, choices).map(near -> "Change it to " + quote(near) + ".").orElse(otherwise);
+  }
+
+  /** The choice that {@code typed} is a slip for, if any is near enough. */
+  public static Optional<String> meant(String typed, Collection<String> choices) {
     int allowed = Math.max(1, Math.min(3, typed.length() / 3));
     String plain = typed.toLowerCase(Locale.ROOT);
     return choices.stream()
         .filter(choice -> Math.abs(choice.length() - typed.length()) <= allowed)
         .map(choice -> Map.entry(choice, distance(plain, choice.toLowerCase(Locale.ROOT))))
         .filter(near -> near.getValue() <= allowed)
-        .min(Map.Entry.<String, Integer>comparingByValue().thenComparing(Map.Entry::getKey))
-        .map(near -> "Change it to " + quote(near.getKey()) + ".")
-        .orElse(otherwise);
+        .min(
+            Map.Entry.<String, Integer>comparingByValue()
+                .thenComparing(near -> near.getKey().length() != typed.length())
+                .thenComparing(Map.Entry::getKey))
+        .map(Map.Entry::getKey);
   }
 
   /** Edits between two words, where swapping neighbours counts as one. */
