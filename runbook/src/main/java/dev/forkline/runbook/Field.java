@@ -111,7 +111,7 @@ public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> m
 
   public int integer(int min, int max, int otherwise) {
     boolean fits =
-        node.isIntegralNumber()
+        node.canConvertToExactIntegral() // A program may well write 10 as 10.0.
             && node.canConvertToInt()
             && node.intValue() >= min
             && node.intValue() <= max;

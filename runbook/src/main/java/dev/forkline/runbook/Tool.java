@@ -92,10 +92,12 @@ public final class Tool {
             : null;
 
     maxConcurrency = tool.get("max_concurrency").integer(1, MAX_COUNT, 0);
-    maxRate = readRate(tool);
-    maxBurst =
-        tool.get("max_burst").integer(1, MAX_COUNT, maxRate == 0 ? 0 : (int) Math.max(1, maxRate));
-    maxRatePer = tool.get("max_rate_per").text();
+    maxRate = readRate(tool.get("max_rate"));
+    int burst = tool.get("max_burst").integer(1, MAX_COUNT, (int) Math.max(1, maxRate));
+    String ratePer = tool.get("max_rate_per").text();
+    // Without a rate there is no bucket: the limits are then learned, for the tool as a whole.
+    maxBurst = maxRate == 0 ? 0 : burst;
+    maxRatePer = maxRate == 0 ? null : ratePer;
 
     Field neverGuess = tool.get("never_guess");
     neverGuess.object(List.of("args", "output"));
@@ -155,11 +157,7 @@ public final class Tool {
     return Collections.unmodifiableSet(names);
   }
 
-  private static double readRate(Field tool) {
-    Field field = tool.get("max_rate");
-    if (!field.present()) {
-      tool.forbid("means nothing without \"max_rate\"", "max_burst", "max_rate_per");
-    }
+  private static double readRate(Field field) {
     double rate = field.node().doubleValue();
     return field.expect(
             rate > 0 && rate <= MAX_COUNT,

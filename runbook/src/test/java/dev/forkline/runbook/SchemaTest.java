@@ -79,7 +79,7 @@ class SchemaTest {
         "{kind: tool, name: t, effect: read, url: 'http://h', timeout: 30}",
         "{kind: tool, name: t, effect: read, url: 'http://h', retries: 3}",
         "{kind: tool, name: t, effect: read, url: 'http://h', deduplicates: 1h}",
-        "{kind: tool, name: t, effect: read, url: 'http://h', max_burst: 3}",
+        "{kind: tool, name: t, effect: read, url: 'http://h', max_rate: 1, max_burst: 0.5}",
         "{kind: tool, name: t, effect: read, url: 'http://h', max_concurrency: 0}",
         "{kind: tool, name: t, effect: read, url: 'http://h', mcp: {tool: x}, path: /x}",
         "{kind: tool, name: t, effect: read, url: 'https://h', tls: {cert: C}}",
