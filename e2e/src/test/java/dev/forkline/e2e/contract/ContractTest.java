@@ -1,0 +1,48 @@
+package dev.forkline.e2e.contract;
+
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Every story that needs no fault, all at once on one cluster. */
+class ContractTest {
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Definitions extends DefinitionStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Submissions extends SubmissionStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Values extends ValueStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Retries extends RetryStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Ordering extends OrderingStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Limits extends LimitStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class SharedKeys extends SharedKeyStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Following extends FollowingStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Intervening extends InterveningStories {}
+
+  /** One at a time, since each command is a JVM. */
+  @Nested
+  class CommandLine extends CommandLineStories {}
+}

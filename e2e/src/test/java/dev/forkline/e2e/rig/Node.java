@@ -1,0 +1,71 @@
+package dev.forkline.e2e.rig;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** One entry of cluster.json, and the process that now runs it. */
+public final class Node {
+  private final JsonNode entry;
+  private final Path log;
+  private volatile long pid;
+
+  Node(JsonNode entry, Path directory) {
+    this.entry = entry;
+    this.log = directory.resolve(id() + "-by-hand.log");
+    this.pid = entry.path("pid").asLong();
+  }
+
+  public String id() {
+    return entry.path("id").asText();
+  }
+
+  public String role() {
+    return entry.path("role").asText();
+  }
+
+  public String api() {
+    return entry.path("api").asText();
+  }
+
+  public Path data() {
+    return Path.of(entry.path("data").asText());
+  }
+
+  /** Where a node that {@link #start} started prints. */
+  public Path log() {
+    return log;
+  }
+
+  /** Runs the entry's {@code command}, from a directory that has nothing to do with it. */
+  public Process start() {
+    try {
+      Process process =
+          new ProcessBuilder(entry.path("command").valueStream().map(JsonNode::asText).toList())
+              .directory(new File("/"))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
+              .start();
+      pid = process.pid();
+      return process;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void signal(String name) {
+    Command.run("sh", "-c", "kill -" + name + " " + pid).exits(0);
+  }
+
+  public void kill() {
+    ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+    Patience.await(id() + " exits").until(() -> !isRunning());
+  }
+
+  /** A zombie that nobody reaps has no command. */
+  public boolean isRunning() {
+    return ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
+  }
+}
