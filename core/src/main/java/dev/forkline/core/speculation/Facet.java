@@ -2,7 +2,6 @@ package dev.forkline.core.speculation;
 
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
@@ -88,18 +87,6 @@ final class Facet {
 
   /** Whether it stays clear of all that the tool marks as never to be guessed. */
   boolean mayBeGuessed(Tool tool) {
-    for (JsonPointer marked : tool.neverGuessOutputs()) {
-      for (JsonPointer read : usage.leaves()) {
-        // The output of a for_each step is a list of replies.
-        if (overlap(marked, read) || (read.mayMatchElement() && overlap(marked, read.tail()))) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private static boolean overlap(JsonPointer one, JsonPointer other) {
-    return (one + "/").startsWith(other + "/") || (other + "/").startsWith(one + "/");
+    return tool.allowsGuessAt(usage);
   }
 }

@@ -3,11 +3,11 @@ package dev.forkline.core.speculation;
 import dev.forkline.core.speculation.Prospect.Chance;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -232,11 +232,9 @@ final class ForkTree {
   }
 
   private boolean guessesMarkedArgument(Step step) {
-    Set<String> marked = outlook.tool(step).neverGuessArgs();
-    for (Use use : marked.isEmpty() ? List.<Use>of() : step.uses()) {
-      // Any argument may take its value from the for_each list.
-      boolean feeds = use.argument() == null || marked.contains(use.argument());
-      if (feeds && !use.inCondition() && scope.view(use.step()) == null) {
+    Tool tool = outlook.tool(step);
+    for (Use use : tool.neverGuessArgs().isEmpty() ? List.<Use>of() : step.uses()) {
+      if (use.feedsMarkedArgument(tool) && scope.view(use.step()) == null) {
         return true;
       }
     }

@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class RealPath {
     outlook
         .runbook()
         .steps()
-        .forEach(step -> isBarrier[step.index()] = Barriers.isOne(outlook, step));
+        .forEach(step -> isBarrier[step.index()] = Ordering.isBarrier(outlook::tool, step));
     scope = outlook.scope();
   }
 
@@ -61,8 +62,7 @@ final class RealPath {
       scope = scope.with(step.index(), NullNode.getInstance());
     } else if (demand instanceof Demand.Invalid) {
       fail(step);
-    } else if (demand instanceof Demand.Calls calls
-        && Barriers.allPassed(outlook, barriers, step)) {
+    } else if (demand instanceof Demand.Calls calls && mayPass(barriers, step)) {
       var result = Result.of(outlook, step, calls, scope);
       if (result.view() != null) {
         scope = scope.with(step.index(), result.view());
@@ -139,5 +139,18 @@ final class RealPath {
   /** The first step that is too far ahead, or that a sure failure keeps the workflow from. */
   int end() {
     return end;
+  }
+
+  /** Whether a step may be called now, although these barriers before it have not finished. */
+  private boolean mayPass(List<Step> barriers, Step step) {
+    if (!Ordering.mayStartEarly(outlook::tool, step)) {
+      return false;
+    }
+    for (Step barrier : barriers) {
+      if (Ordering.holdsBack(outlook::tool, barrier, step)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

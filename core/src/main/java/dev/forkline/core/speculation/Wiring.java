@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.Use;
@@ -57,7 +58,7 @@ final class Wiring {
 
   private void connect(Outlook outlook, Step step) {
     Links own = links.get(step.index());
-    own.early = Barriers.mayStartEarly(outlook, step);
+    own.early = Ordering.mayStartEarly(outlook::tool, step);
     boolean reads = step.tool() != null && outlook.tool(step).effect() != ToolEffect.WRITE;
     own.evaluated = own.early || (reads && !own.offers.isEmpty());
     if (own.evaluated) {
@@ -68,9 +69,7 @@ final class Wiring {
     }
     for (int index = Math.max(0, step.index() - REACH); index < step.index(); index++) {
       Step earlier = outlook.runbook().steps().get(index);
-      if (own.early
-          && Barriers.isOne(outlook, earlier)
-          && Barriers.holdsBack(outlook, earlier, step)) {
+      if (own.early && Ordering.holdsBack(outlook::tool, earlier, step)) {
         own.barriers.add(index);
         links.get(index).holdsBack = true;
       }
