@@ -40,6 +40,17 @@ class TestCommandTest {
   }
 
   @Test
+  void theManualsExamplePasses() throws IOException {
+    String example = Files.readString(Path.of("../docs/testing.md")).split("```(yaml)?")[1];
+    String examples = Path.of("../examples").toAbsolutePath() + "/";
+
+    forkline(
+            "test",
+            Files.writeString(directory.resolve("t.yaml"), example.replace("../", examples)))
+        .exits(0);
+  }
+
+  @Test
   void yearsOfWaitingPassAtOnce() throws IOException {
     test("{name: a, " + REPLIES + ", expect: {output: '2038-03-20T00:00:00Z'}}").exits(0);
   }

@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,24 @@ class SchemaTest {
     assertThat(reading.problems()).isEmpty();
     assertThat(reading.documents())
         .hasSizeGreaterThan(4)
+        .allSatisfy(
+            document ->
+                assertThat(SCHEMA.validate(document.source().toString(), InputFormat.JSON))
+                    .isEmpty());
+  }
+
+  @Test
+  void theExampleFilesPassTheSchema() throws IOException {
+    var files = new ArrayList<SourceFile>();
+    for (String directory : List.of("tools", "runbooks")) {
+      try (Stream<Path> entries = Files.list(Path.of("../examples", directory))) {
+        for (Path file : entries.toList()) {
+          files.add(new SourceFile(file.toString(), Files.readAllBytes(file)));
+        }
+      }
+    }
+    assertThat(Documents.read(files, Map.of()).documents())
+        .hasSizeGreaterThanOrEqualTo(files.size())
         .allSatisfy(
             document ->
                 assertThat(SCHEMA.validate(document.source().toString(), InputFormat.JSON))

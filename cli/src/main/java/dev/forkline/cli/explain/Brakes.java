@@ -55,14 +55,9 @@ record Brakes(Graph graph, Learned learned) {
   }
 
   private @Nullable String input(Step read, Step input) {
-    if (!graph.mayGuess(read, input)) {
-      return "%s needs the real output of %s, %s."
-          .formatted(
-              read.id(),
-              input.id(),
-              graph.isMarked(read, input)
-                  ? "because of never_guess"
-                  : "which is a " + graph.kind(input));
+    if (graph.isMarked(read, input)) {
+      return "%s needs the real output of %s, because of never_guess."
+          .formatted(read.id(), input.id());
     }
     Double accuracy = learned.accuracy(input);
     if (accuracy == null || accuracy >= POOR_ACCURACY) {

@@ -55,11 +55,6 @@ final class Graph {
         .findFirst();
   }
 
-  /** Whether a read may be sent on a guess at the output of one of its inputs. */
-  boolean mayGuess(Step read, Step input) {
-    return !Ordering.isBarrier(this::tool, input) && !isMarked(read, input);
-  }
-
   /** Whether {@code never_guess} covers something that the read takes from the input. */
   boolean isMarked(Step read, Step input) {
     return input.tool() != null

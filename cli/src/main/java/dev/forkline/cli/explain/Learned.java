@@ -26,8 +26,11 @@ final class Learned {
     return named;
   }
 
-  /** The step's usual time, or else its tool's mean; null if neither was ever called. */
+  /** The step's usual time, or else its tool's mean; null if nothing was ever called. */
   @Nullable Long millis(Step step) {
+    if (step.tool() == null) {
+      return null;
+    }
     long median = row(steps, step.id()).path("median_ms").asLong();
     if (median > 0) {
       return median;
@@ -48,7 +51,7 @@ final class Learned {
     return row(tools, tool).path("throttled").valueStream().map(JsonNode::asText).toList();
   }
 
-  private static JsonNode row(Map<String, JsonNode> rows, @Nullable String name) {
+  private static JsonNode row(Map<String, JsonNode> rows, String name) {
     return rows.getOrDefault(name, MissingNode.getInstance());
   }
 }

@@ -31,7 +31,7 @@ record Schedule(long time, List<String> path) {
       if (mode != Mode.SERIAL && graph.mayStartEarly(step)) {
         start = graph.barrier(step).map(each -> confirmed.get(each.index())).orElse(End.START);
         for (Step input : graph.inputs(step)) {
-          if (mode == Mode.PARALLEL || !graph.mayGuess(step, input)) {
+          if (mode == Mode.PARALLEL || graph.isMarked(step, input)) {
             start = start.orLater(ends.get(input.index()));
           }
         }

@@ -49,8 +49,11 @@ final class Recording {
         }
       }
     }
-    if (state.has("in_doubt")) {
-      replies.put(state.at("/in_doubt/step").asText(), List.of(silence()));
+    // What it stopped at, in doubt or at its deadline, never gave a reply.
+    int committed = state.path("steps").size();
+    if (committed < runbook.steps().size() && !failedAtAStep()) {
+      Step open = runbook.steps().get(committed);
+      replies.put(open.id(), isWait(open) ? List.of() : List.of(silence()));
     }
     replies.values().removeIf(List::isEmpty);
     line(2, replies.isEmpty() ? "replies: {}" : "replies:");
@@ -64,7 +67,7 @@ final class Recording {
   private static List<JsonNode> replies(Step step, JsonNode entry) {
     String status = entry.path("status").asText();
     JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
-    if (status.equals("skipped") || (step.tool() == null && !step.isApproval())) {
+    if (status.equals("skipped") || isWait(step)) {
       return List.of();
     }
     if (status.equals("in_doubt") || step.isApproval()) {
@@ -83,6 +86,15 @@ final class Recording {
                     .<ObjectNode>set("args", entry.path("args").path(i))
                     .set("output", output.get(i)))
         .toList();
+  }
+
+  private boolean failedAtAStep() {
+    JsonNode last = state.path("steps").path(state.path("steps").size() - 1);
+    return last.path("status").asText().equals("failed") && !last.has("carried_on");
+  }
+
+  private static boolean isWait(Step step) {
+    return step.tool() == null && !step.isApproval();
   }
 
   private void expectation() {

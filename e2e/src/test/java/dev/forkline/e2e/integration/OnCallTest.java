@@ -137,6 +137,18 @@ class OnCallTest {
         .contains("step \"logs\"", "\"limit\":6");
   }
 
+  @Test
+  void aRunThatMissedItsDeadlineCanBeRecorded() throws Exception {
+    machine.write(
+        "definitions/hurried.yaml",
+        "{kind: runbook, name: hurried, deadline: 1s, steps: [{id: ask, approval: {message: Go?}}]}");
+    site.apply("default");
+    site.run("missed", "hurried", "{}");
+
+    assertStatus(site.ended("missed"), "failed");
+    record("missed");
+  }
+
   private static JsonNode triage(String id, String service) throws InterruptedException {
     return site.run(id, "error-triage", "{'service': '" + service + "'}");
   }

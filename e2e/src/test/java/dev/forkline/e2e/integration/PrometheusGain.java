@@ -2,6 +2,7 @@ package dev.forkline.e2e.integration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,13 +17,14 @@ import org.junit.jupiter.api.io.TempDir;
  * Measures upstream-outage in each mode, on real Prometheus and Alertmanager with a delay in front.
  * The modes get the same alerts at the same moments, each in its own namespace.
  *
- * <p>{@code bin/test -pl e2e -am -Dtest=PrometheusGain -Dnoise=0.25 -Dgap=1000}
+ * <p>{@code bin/test -pl e2e -am -Dtest=PrometheusGain -Dnoise=0.25 -Dlimit=10}
  */
 class PrometheusGain {
   private static final List<String> MODES = List.of("serial", "parallel", "speculative");
   private static final int WARM_UP = Integer.getInteger("warmup", 60);
   private static final int MEASURED = Integer.getInteger("measured", 100);
   private static final int GAP_MILLIS = Integer.getInteger("gap", 1000);
+  private static final int LIMIT = Integer.getInteger("limit", 10);
   private static final double NOISE = Double.parseDouble(System.getProperty("noise", "0.25"));
 
   @Test
@@ -34,6 +36,9 @@ class PrometheusGain {
       LongSupplier delay = () -> Math.round(500 * Math.exp(0.3 * random.nextGaussian()));
       Stub prometheus = machine.own(Stub.inFrontOf(monitoring.prometheus, delay));
       site.tools("prometheus", prometheus.url());
+      Path tool = directory.resolve("definitions/prometheus.yaml");
+      Files.writeString(
+          tool, Files.readString(tool).replace("max_concurrency: 10", "max_concurrency: " + LIMIT));
       site.tools("alertmanager", machine.own(Stub.inFrontOf(monitoring.alertmanager, delay)).url());
       for (String mode : MODES) {
         site.forkline("namespace", "create", mode).exits(0);
