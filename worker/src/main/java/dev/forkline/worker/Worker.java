@@ -127,7 +127,8 @@ public final class Worker implements AutoCloseable {
       case DeskEffect.Tell(var to, var message) ->
           coordinators.tell(to, new Uplink.Report(message));
       case DeskEffect.TellAll(var message) -> coordinators.tellAll(new Uplink.Report(message));
-      case DeskEffect.MakeRead(var call) -> caller.read(call, reporter(call));
+      case DeskEffect.MakeRead(var call, var deadline) ->
+          caller.read(call, deadline, reporter(call));
       case DeskEffect.SendWrite(var call, var deadline) ->
           caller.write(call, deadline, reporter(call));
       case DeskEffect.Connect(var tool) -> caller.warm(tool);

@@ -143,7 +143,7 @@ final class Trial {
 
   private void work(ToWorker order) {
     switch (order) {
-      case ToWorker.Read(var call, _) ->
+      case ToWorker.Read(var call, _, _) ->
           report(new FromWorker.ReadEnded(call.id(), answer(call), 0));
       case ToWorker.Release(var call, var write, _) -> {
         writes.add(new Sent(Tool.of(call.tool()).name(), call.args()));

@@ -120,6 +120,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   @Override
+  public void joined(WorkerId worker) {
+    terms().forEach(term -> term.post(new Event.WorkerJoined(worker)));
+  }
+
+  @Override
   public void lost(WorkerId worker) {
     terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }

@@ -30,6 +30,8 @@ public final class WorkerPool implements Workers, Link.Handler {
   public interface Listener {
     void reported(WorkerId worker, FromWorker message);
 
+    void joined(WorkerId worker);
+
     void lost(WorkerId worker);
 
     /** Says which shards will send a draining worker nothing more. */
@@ -200,8 +202,12 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   private synchronized void up(WorkerLink worker) {
+    boolean wasUp = worker.up;
     worker.up = worker.link.isOpen();
     publishRoster();
+    if (worker.up && !wasUp) {
+      listener.joined(worker.id);
+    }
   }
 
   private synchronized void down(WorkerLink worker, String why) {

@@ -117,8 +117,7 @@ public final class Guard implements Gate {
   }
 
   private void seatsChanged() {
-    boolean anyLeft = !seats.sender().seats().isEmpty();
-    gates.values().forEach(gate -> gate.seatsChanged(anyLeft));
+    gates.values().forEach(ToolGate::seatsChanged);
   }
 
   /** A worker has gone out of touch, and so cannot tell a new leader what it has open. */

@@ -151,6 +151,7 @@ final class Ledger {
     var lease =
         new Lease(
             holder.sender.life(),
+            holder.sender.revision(),
             holder.leaseUntil,
             slots,
             guessSlots,

@@ -99,6 +99,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    * A gate's share of a tool.
    *
    * @param life of the node that it is for
+   * @param revision of that node's seats, as the ledger knew them
    * @param slots how many calls it may have open
    * @param guessSlots it may start a guess while it has fewer open than this
    * @param elsewhere calls that the other nodes have open
@@ -108,6 +109,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    */
   public record Lease(
       long life,
+      long revision,
       long until,
       int slots,
       int guessSlots,

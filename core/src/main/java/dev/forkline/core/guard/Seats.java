@@ -10,6 +10,11 @@ import java.util.TreeMap;
 final class Seats {
   private final long life;
   private final Map<Integer, Seat> seats = new TreeMap<>();
+
+  /** For each seat, the revision that first had it. */
+  private final Map<Integer, Long> firstRevisions = new TreeMap<>();
+
+  private volatile long oldestRevision = Long.MAX_VALUE;
   private volatile Sender sender;
   private long workerLostAt;
 
@@ -20,6 +25,7 @@ final class Seats {
 
   synchronized void seated(int shard, long term, long now) {
     seats.put(shard, new Seat(shard, term, false, now));
+    firstRevisions.put(shard, revision() + 1);
     publish();
   }
 
@@ -33,6 +39,7 @@ final class Seats {
 
   synchronized void resigned(int shard) {
     seats.remove(shard);
+    firstRevisions.remove(shard);
     publish();
   }
 
@@ -41,7 +48,13 @@ final class Seats {
   }
 
   private void publish() {
+    oldestRevision = firstRevisions.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
     sender = new Sender(life, sender.revision() + 1, List.copyOf(seats.values()));
+  }
+
+  /** Whether it still leads a shard that it led at that revision, in the same term. */
+  boolean keptAnySince(long revision) {
+    return oldestRevision <= revision;
   }
 
   Sender sender() {

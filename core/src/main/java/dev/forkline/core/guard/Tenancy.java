@@ -40,6 +40,14 @@ final class Tenancy {
     lease = null;
   }
 
+  /**
+   * A ledger may forget a node once every shard that it knew it to lead has another leader. So a
+   * lease is good only while one of those is kept.
+   */
+  boolean isOutlived(Seats seats) {
+    return lease != null && !seats.keptAnySince(lease.revision());
+  }
+
   boolean hasLapsed(long now) {
     return lease != null && now >= lease.until();
   }

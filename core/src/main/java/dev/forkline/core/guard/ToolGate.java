@@ -238,6 +238,7 @@ final class ToolGate {
       tenancy.renew(lease, grant.quota(), now);
       lease.transfers().forEach(lanes::take);
       lingering.free(lease.countedRevision(), now);
+      endOutlivedLease();
     }
     boolean moved = lease == null || lease.transfers().stream().anyMatch(t -> t.tokens() != 0);
     if (moved || tenancy.slots(quota) != before) {
@@ -251,12 +252,15 @@ final class ToolGate {
     return serve(now);
   }
 
-  /** A node that leads no shard may be forgotten by the ledger, so it must start from nothing. */
-  synchronized void seatsChanged(boolean anyLeft) {
-    if (!anyLeft) {
+  synchronized void seatsChanged() {
+    endOutlivedLease();
+    hurry();
+  }
+
+  private void endOutlivedLease() {
+    if (tenancy.isOutlived(seats)) {
       endLease();
     }
-    hurry();
   }
 
   private void endLapsedLease(long now) {

@@ -7,8 +7,16 @@ import java.util.List;
 
 /** From a shard's leader to a worker. A worker never retries a call by itself. */
 public sealed interface ToWorker {
-  /** Make this read, report it, and keep its result until it is forgotten. */
-  record Read(ToolCall call, Version version) implements ToWorker {}
+  /**
+   * Make this read, unless the worker's clock has passed {@code deadline}. Report it, and keep its
+   * result until it is forgotten.
+   */
+  record Read(ToolCall call, Version version, long deadline) implements ToWorker {
+    /** A read that may leave at any time. */
+    public Read(ToolCall call, Version version) {
+      this(call, version, Long.MAX_VALUE);
+    }
+  }
 
   /**
    * These reads are cancelled or committed: drop their results. One that is still open is left to

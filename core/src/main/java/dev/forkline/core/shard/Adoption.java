@@ -1,9 +1,13 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** Takes over the reads that earlier leaders left at workers, so that they are not made again. */
@@ -11,44 +15,82 @@ final class Adoption {
   /** How long new reads wait for the slowest worker's answer. */
   private static final long PATIENCE_MILLIS = 400;
 
+  /** Workers that lost the same coordinators dial again within this long of each other. */
+  private static final long GATHER_MILLIS = 2_000;
+
+  /**
+   * After this long, a worker that connects has nothing of an earlier leader's worth asking for.
+   */
+  private static final long ASK_FOR_MILLIS = 300_000;
+
   private final Context context;
   private final Attempts attempts;
   private final Runs runs;
-  private final long askedAt;
-  private final Set<WorkerId> awaited;
+  private final long askUntil;
+  private final Map<WorkerId, Long> firstAskedAt = new HashMap<>();
+  private final Set<WorkerId> unanswered = new HashSet<>();
+
+  /** Those of the unanswered that are still in touch. */
+  private final Set<WorkerId> awaited = new HashSet<>();
+
   private final Alarms.Alarm patience;
-  private int unanswered;
+  private final Alarms.Alarm gathered;
+
+  /** It began with live workflows and no worker, so it cannot yet know who has their calls. */
+  private boolean gathering;
+
+  private boolean tookOver;
 
   Adoption(Context context, Attempts attempts, Runs runs) {
     this.context = context;
     this.attempts = attempts;
     this.runs = runs;
-    askedAt = context.now();
-    awaited = new LinkedHashSet<>(context.node.workers().all());
-    unanswered = awaited.size();
+    askUntil = context.now() + ASK_FOR_MILLIS;
     patience = context.alarms.make(this::finish);
-    var adopt = new ToWorker.Adopt(context.seat.shard(), context.seat.term());
-    awaited.forEach(worker -> context.send(worker, adopt));
-    if (runs.count() > 0 && !awaited.isEmpty()) {
-      attempts.setAdopting(true);
-    }
+    gathered = context.alarms.make(this::onGathered);
+    context.node.workers().all().forEach(this::ask);
+    gathering = runs.count() > 0 && awaited.isEmpty();
+    attempts.setAdopting(runs.count() > 0 && !awaited.isEmpty());
   }
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
   void begin() {
     context.node.gate().seated(context.seat.shard(), context.seat.term(), context.now());
-    if (unanswered == 0 && runs.count() == 0) {
-      context.node.gate().tookOver(context.seat.shard(), context.now());
-    }
+    context.node.workers().all().stream()
+        .filter(worker -> !firstAskedAt.containsKey(worker))
+        .forEach(this::onJoined);
+    tellGateIfDone();
     if (attempts.isAdopting()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
+  }
+
+  /** One that was asked before is asked again, since its link may have lost the question. */
+  void onJoined(WorkerId worker) {
+    boolean isFirst = gathering && firstAskedAt.isEmpty();
+    boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
+    if (isFirst) {
+      attempts.setAdopting(true);
+      patience.ringBy(context.now() + PATIENCE_MILLIS);
+      gathered.ringBy(context.now() + GATHER_MILLIS);
+    }
+    if (isFirst || isNew || unanswered.contains(worker)) {
+      ask(worker);
+    }
+  }
+
+  private void ask(WorkerId worker) {
+    firstAskedAt.putIfAbsent(worker, context.now());
+    unanswered.add(worker);
+    awaited.add(worker);
+    context.send(worker, new ToWorker.Adopt(context.seat.shard(), context.seat.term()));
   }
 
   void onHolding(WorkerId worker, FromWorker.Holding holding) {
     if (holding.term() != context.seat.term() || !awaited.contains(worker)) {
       return;
     }
+    long askedAt = requireNonNull(firstAskedAt.get(worker));
     for (FromWorker.HeldRead held : holding.reads()) {
       Run run = runs.get(held.version().workflow());
       // The worker measured the age after we asked, so this errs on the old side.
@@ -57,11 +99,22 @@ final class Adoption {
         attempts.forget(worker, held.call());
       }
     }
-    holding.open().forEach(read -> attempts.countStray(read, askedAt - read.ageMillis()));
-    if (--unanswered == 0) {
+    holding.open().forEach(read -> attempts.countStray(read, context.now() - read.ageMillis()));
+    unanswered.remove(worker);
+    tellGateIfDone();
+    expectNothingFrom(worker);
+  }
+
+  private void onGathered() {
+    gathering = false;
+    tellGateIfDone();
+  }
+
+  private void tellGateIfDone() {
+    if (!tookOver && !gathering && unanswered.isEmpty()) {
+      tookOver = true;
       context.node.gate().tookOver(context.seat.shard(), context.now());
     }
-    expectNothingFrom(worker);
   }
 
   void expectNothingFrom(WorkerId worker) {

@@ -46,9 +46,9 @@ final class Attempts {
     this.adopting = adopting;
   }
 
-  void track(Attempt attempt, Tool tool) {
+  void track(Attempt attempt, long withinMillis, Tool tool) {
     var lease = new Lease(context, requireNonNull(attempt.permit), () -> onExpired(attempt));
-    lease.expireAfter(attempt.sentAt, tool);
+    lease.expireAfter(attempt.sentAt, withinMillis, tool);
     open.put(attempt.id, new Open(attempt, lease));
   }
 
@@ -59,7 +59,7 @@ final class Attempts {
       var target = new Gate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
       Gate.Permit permit = context.node.gate().adopted(target, context.now());
       var lease = new Lease(context, permit, () -> strays.remove(id));
-      lease.expireAfter(sentAt, target.tool());
+      lease.expireAfter(sentAt, 0, target.tool());
       strays.put(id, lease);
     }
   }

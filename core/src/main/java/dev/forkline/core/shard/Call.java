@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The attempts at one version of a read, and the real result of the first that ends it. */
 final class Call implements Outlook.Call {
+  private static final long SEND_WITHIN_MILLIS = 2000;
+
   private final Reads reads;
   private final Context context;
   private final Step step;
@@ -31,6 +33,7 @@ final class Call implements Outlook.Call {
   private @Nullable String error;
   private int tries;
   private int failures;
+  private int unsent;
   private long retryAt;
 
   /** The end of the pause that the tool itself asked for. */
@@ -118,6 +121,11 @@ final class Call implements Outlook.Call {
     return true;
   }
 
+  /** It grows each time that it was too short, so that a slow worker still gets the call out. */
+  long sendWithinMillis() {
+    return SEND_WITHIN_MILLIS << Math.min(unsent, 4);
+  }
+
   /** Counts an attempt as this call's. */
   void add(Attempt attempt) {
     attempts.add(attempt);
@@ -135,7 +143,10 @@ final class Call implements Outlook.Call {
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, long pause, _) -> retry(attempt, reason, pause);
         case Outcome.Unknown(String reason, long pause) -> retry(attempt, reason, pause);
-        case Outcome.NotSent() -> retryAt = context.now() + 1;
+        case Outcome.NotSent() -> {
+          unsent++;
+          retryAt = context.now() + 1;
+        }
       }
     }
     if (winner == null) {

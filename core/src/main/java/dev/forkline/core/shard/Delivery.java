@@ -214,7 +214,7 @@ final class Delivery {
     long deadline = context.node.workers().clockMillis(worker) + within;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     change(machine -> machine.release(attempt, now));
-    senders.expect(attempt, permit);
+    senders.expect(attempt, within, permit);
     WriteId id = order.id();
     var call =
         new ToolCall(

@@ -26,6 +26,9 @@ public sealed interface Event {
   /** A shard's leader, maybe this one, sent a message. */
   record Told(KeyMessage message) implements Event {}
 
+  /** A worker has connected, or is heard from again. */
+  record WorkerJoined(WorkerId worker) implements Event {}
+
   /** A worker's link broke or fell silent. The worker may still be running. */
   record WorkerLost(WorkerId worker) implements Event {}
 

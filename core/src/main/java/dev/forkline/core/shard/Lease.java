@@ -32,8 +32,9 @@ final class Lease {
             });
   }
 
-  void expireAfter(long sentAt, Tool tool) {
-    expiry.ringBy(sentAt + tool.timeoutMillis() + REPORT_GRACE_MILLIS);
+  /** The call may leave its worker up to {@code withinMillis} after it was ordered. */
+  void expireAfter(long orderedAt, long withinMillis, Tool tool) {
+    expiry.ringBy(orderedAt + tool.timeoutMillis() + Math.max(withinMillis, REPORT_GRACE_MILLIS));
   }
 
   void end(@Nullable Outcome outcome, long tookMillis) {

@@ -89,7 +89,12 @@ final class Reads {
   void dispatch(Attempt attempt, Step step, Tool tool) {
     Submission submission = prefix.submission();
     Version version = attempt.call.version();
-    attempts.track(attempt, tool);
+    // Once its lease is over, a late order would be one call more than the tool allows.
+    boolean limited = tool.maxConcurrency() > 0 || tool.maxRate() > 0;
+    long within = limited ? attempt.call.sendWithinMillis() : 0;
+    long deadline =
+        limited ? context.node.workers().clockMillis(attempt.worker) + within : Long.MAX_VALUE;
+    attempts.track(attempt, within, tool);
     var call =
         new ToolCall(
             attempt.id,
@@ -100,7 +105,7 @@ final class Reads {
             attempt.guessed,
             null,
             submission.traceParent());
-    context.send(attempt.worker, new ToWorker.Read(call, version));
+    context.send(attempt.worker, new ToWorker.Read(call, version, deadline));
   }
 
   /** Takes over an earlier leader's read, unless no step could use it. */
@@ -123,7 +128,8 @@ final class Reads {
             held.call(), worker, call, Attempt.Kind.ADOPTED, held.speculative(), sentAt, permit);
     call.add(attempt);
     if (outcome == null) {
-      attempts.track(attempt, tool);
+      // The worker may have got to it as late as this, and its time-out runs from then.
+      attempts.track(attempt, context.now() - held.ageMillis() - sentAt, tool);
     } else {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());

@@ -29,12 +29,14 @@ final class Senders {
   private static final class Contact {
     final Write.Attempt attempt;
     final Lease lease;
+    final long withinMillis;
     long askAt = Alarms.NEVER;
     int unanswered;
 
-    Contact(Write.Attempt attempt, Lease lease) {
+    Contact(Write.Attempt attempt, Lease lease, long withinMillis) {
       this.attempt = attempt;
       this.lease = lease;
+      this.withinMillis = withinMillis;
     }
   }
 
@@ -52,13 +54,14 @@ final class Senders {
   }
 
   /** An attempt of this leader's, which is not asked about before it is dispatched. */
-  void expect(Write.Attempt attempt, Gate.Permit permit) {
-    contacts.put(attempt.call(), new Contact(attempt, new Lease(context, permit, () -> {})));
+  void expect(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
+    contacts.put(
+        attempt.call(), new Contact(attempt, new Lease(context, permit, () -> {}), withinMillis));
   }
 
   /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
   void inherit(Write.Attempt attempt, Gate.Target target) {
-    expect(attempt, context.node.gate().adopted(target, context.now()));
+    expect(attempt, 0, context.node.gate().adopted(target, context.now()));
     watch(attempt.call(), context.now());
   }
 
@@ -71,7 +74,7 @@ final class Senders {
     Contact contact = contacts.get(call);
     if (contact != null) {
       contact.askAt = askAt;
-      contact.lease.expireAfter(context.now(), tool);
+      contact.lease.expireAfter(context.now(), contact.withinMillis, tool);
     }
   }
 

@@ -12,8 +12,8 @@ public sealed interface DeskEffect {
   /** Send this to every coordinator that there is a link to. */
   record TellAll(FromWorker message) implements DeskEffect {}
 
-  /** Make this read, once. */
-  record MakeRead(ToolCall call) implements DeskEffect {}
+  /** Make this read, once. {@code deadline} is as for a write. */
+  record MakeRead(ToolCall call, long deadline) implements DeskEffect {}
 
   /**
    * Send this write, once. If the clock has passed {@code deadline} when its first byte is about to

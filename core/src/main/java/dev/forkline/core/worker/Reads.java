@@ -55,11 +55,11 @@ final class Reads {
       tell(from, new FromWorker.ReadEnded(call, known.outcome, known.tookMillis));
     } else if (open.containsKey(call)) {
       return;
-    } else if (refused || mayBeForgotten(call)) {
+    } else if (refused || now > order.deadline() || mayBeForgotten(call)) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
       open.put(call, new Read(order, now, from));
-      effects.accept(new DeskEffect.MakeRead(order.call()));
+      effects.accept(new DeskEffect.MakeRead(order.call(), order.deadline()));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.speculation.Outlook;
+import dev.forkline.runbook.Tool;
 import org.junit.jupiter.api.Test;
 
 /** What a leader owes the gate, the workers and the planner for each read. */
@@ -126,6 +127,39 @@ class CallAccountingTest {
     assertThat(story.reads).isEmpty();
     story.admit();
     assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void readOfALimitedToolHoldsItsPermitForAsLongAsItsWorkerMayHaveItOpen() {
+    story.stage.redefine("logs", "max_concurrency", 5);
+    story.submit("a");
+    long firstDeadline = story.reads.getLast().deadline();
+    story.end(story.reads.getLast(), new Outcome.NotSent());
+    story.pass(1);
+    long deadline = story.reads.getLast().deadline();
+    assertThat(deadline).isGreaterThan(firstDeadline + 1_000);
+
+    long timeout = Tool.of(story.reads.getLast().call().tool()).timeoutMillis();
+    story.pass(deadline + timeout - story.stage.clockMillis(Story.WORKER) - 1);
+    assertThat(story.census().openAttempts()).isOne();
+    story.pass(1);
+    assertThat(story.census().openAttempts()).isZero();
+  }
+
+  @Test
+  void leaderSeatedBeforeAnyWorkerAsksThoseThatConnectLater() {
+    story.submit("a");
+    ToWorker.Read read = story.reads.getFirst();
+    story.failOverWithNoWorker();
+    story.pass(5_000);
+    assertThat(story.permits.tookOver).isFalse();
+
+    story.connect(new FromWorker.HeldRead(read.call().id(), read.version(), false, 1, null, 0));
+    assertThat(story.permits.open).isOne();
+    assertThat(story.permits.tookOver).as("other workers may be about to connect").isFalse();
+    story.pass(3_000);
+    assertThat(story.permits.tookOver).isTrue();
+    assertThat(story.reads).containsExactly(read);
   }
 
   @Test

@@ -14,6 +14,8 @@ final class Permits implements Gate {
   /** While true, confirmed calls queue. */
   boolean full;
 
+  boolean tookOver;
+
   /** Permits that have not ended, queued or granted. */
   int open;
 
@@ -22,6 +24,11 @@ final class Permits implements Gate {
   void grantAll() {
     queue.forEach(Runnable::run);
     queue.clear();
+  }
+
+  @Override
+  public void tookOver(int shard, long now) {
+    tookOver = true;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
@@ -29,6 +31,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** While true, the planner wakes each workflow every millisecond. */
   boolean planning = true;
 
+  boolean connected = true;
   boolean holding;
   boolean workerStopped;
   @Nullable String refusal;
@@ -49,9 +52,10 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   /** Changes one field of a tool. */
-  void redefine(String tool, String field, String value) {
+  void redefine(String tool, String field, Object value) {
+    JsonNode node = new JsonMapper().valueToTree(value);
     tools.computeIfPresent(
-        tool, (_, source) -> Json.of(((ObjectNode) source.tree()).put(field, value)));
+        tool, (_, source) -> Json.of(((ObjectNode) source.tree()).set(field, node)));
   }
 
   @Override
@@ -114,13 +118,13 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
-  public WorkerId pick() {
-    return Story.WORKER;
+  public @Nullable WorkerId pick() {
+    return connected ? Story.WORKER : null;
   }
 
   @Override
   public List<WorkerId> all() {
-    return List.of(Story.WORKER);
+    return connected ? List.of(Story.WORKER) : List.of();
   }
 
   @Override

@@ -106,6 +106,23 @@ final class Story {
     report(new FromWorker.Holding(0, term, List.of(held)));
   }
 
+  void failOverWithNoWorker() {
+    leader.resign(now);
+    stage.connected = false;
+    permits.tookOver = false;
+    leader = elect();
+    on(new Event.TimePassed());
+  }
+
+  /** The worker dials in, and hands over these reads if it is asked. */
+  void connect(FromWorker.HeldRead... held) {
+    stage.connected = true;
+    on(new Event.WorkerJoined(WORKER));
+    if (otherOrders.contains(new ToWorker.Adopt(0, term))) {
+      report(new FromWorker.Holding(0, term, List.of(held)));
+    }
+  }
+
   static WorkflowKey key(String id) {
     return new WorkflowKey("default", id);
   }

@@ -147,7 +147,7 @@ final class Drill implements Catalog, Workers {
 
   private void deliver(Leader leader, MemoryStore store, Event event) {
     for (Effect effect : leader.on(event, now)) {
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _))) {
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _))) {
         long took = took(call);
         reply(took, new FromWorker.ReadEnded(call.id(), answer(call), took));
       } else if (effect instanceof Effect.Send(_, ToWorker.Release(var call, var write, _))) {

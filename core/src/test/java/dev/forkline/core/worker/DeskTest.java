@@ -51,6 +51,13 @@ class DeskTest {
   }
 
   @Test
+  void aReadThatLayUnreadPastItsDeadlineIsNeverMade() {
+    assertThat(from("c0", new ToWorker.Read(call(CALL), VERSION, DEADLINE), DEADLINE + 1))
+        .containsExactly(new Tell("c0", new FromWorker.ReadEnded(CALL, NOT_SENT, 0)));
+    assertThat(desk.openCalls()).isZero();
+  }
+
+  @Test
   void anOutcomeIsRepeatedToEveryCoordinatorUntilItIsCommitted() {
     assertThat(from("c0", release(CALL), 0))
         .containsExactly(new DeskEffect.SendWrite(call(CALL), DEADLINE));
@@ -132,7 +139,8 @@ class DeskTest {
 
   @Test
   void aDoubledReadIsMadeOnce() {
-    assertThat(from("c0", read(CALL), 0)).containsExactly(new DeskEffect.MakeRead(call(CALL)));
+    assertThat(from("c0", read(CALL), 0))
+        .containsExactly(new DeskEffect.MakeRead(call(CALL), Long.MAX_VALUE));
     assertThat(from("c0", read(CALL), 1)).isEmpty();
     var reported = end(CALL, PAGED, 5);
     assertThat(from("c0", read(CALL), 6)).isEqualTo(reported);
@@ -146,7 +154,8 @@ class DeskTest {
     assertThat(from("c0", read(CALL), 7))
         .containsExactly(new Tell("c0", new ReadEnded(CALL, NOT_SENT, 0)));
     var next = new CallId(3, 1, 2);
-    assertThat(from("c0", read(next), 8)).containsExactly(new DeskEffect.MakeRead(call(next)));
+    assertThat(from("c0", read(next), 8))
+        .containsExactly(new DeskEffect.MakeRead(call(next), Long.MAX_VALUE));
   }
 
   @Test

@@ -70,6 +70,10 @@ final class Coordinator extends Host {
     }
   }
 
+  void joined(WorkerId worker) {
+    terms.values().forEach(term -> term.post(new Event.WorkerJoined(worker)));
+  }
+
   void lost(WorkerId worker) {
     limiter.guard.workerLost(clock());
     terms.values().forEach(term -> term.post(new Event.WorkerLost(worker)));

@@ -42,6 +42,7 @@ final class Links implements Workers {
       }
     }
     before.stream().filter(worker -> !up.contains(worker)).forEach(node::lost);
+    up.stream().filter(worker -> !before.contains(worker)).forEach(node::joined);
   }
 
   private boolean hears(Worker worker) {

@@ -116,7 +116,7 @@ final class Term {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
     for (Effect effect : leader.on(event, node.clock())) {
-      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _)) && call.speculative()) {
+      if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
       }
       if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {

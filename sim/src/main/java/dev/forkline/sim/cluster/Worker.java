@@ -101,7 +101,7 @@ final class Worker extends Host {
           tell(cluster.coordinator(coordinator), report);
       case DeskEffect.TellAll(var report) ->
           cluster.coordinators.forEach(node -> tell(node, report));
-      case DeskEffect.MakeRead(var call) -> new OpenCall(call).send(false);
+      case DeskEffect.MakeRead(var call, long deadline) -> makeRead(call, deadline);
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
       case DeskEffect.Connect _ -> {}
     }
@@ -112,13 +112,25 @@ final class Worker extends Host {
         this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
   }
 
+  private void makeRead(ToolCall call, long deadline) {
+    if (isInTime(call, deadline)) {
+      new OpenCall(call).send(false);
+    }
+  }
+
   private void sendWrite(ToolCall call, long deadline) {
+    if (isInTime(call, deadline)) {
+      cluster.nemesis.atLastCheck(this);
+      run(() -> new OpenCall(call).send(clock() > deadline));
+    }
+  }
+
+  /** Ends a call that is not. */
+  private boolean isInTime(ToolCall call, long deadline) {
     if (clock() > deadline) {
       after(0, () -> handle(new DeskEvent.CallEnded(call.id(), new Outcome.NotSent())));
-      return;
     }
-    cluster.nemesis.atLastCheck(this);
-    run(() -> new OpenCall(call).send(clock() > deadline));
+    return clock() <= deadline;
   }
 
   @Nullable String leftovers() {

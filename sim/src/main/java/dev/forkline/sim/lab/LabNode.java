@@ -89,7 +89,7 @@ final class LabNode implements Workers {
   private void work(ToWorker message) {
     long sentAt = agenda.now();
     switch (message) {
-      case ToWorker.Read(var call, _) ->
+      case ToWorker.Read(var call, _, _) ->
           tools.call(
               call,
               outcome ->

@@ -54,8 +54,8 @@ public final class Caller {
   }
 
   /** Reports one outcome, from any thread. */
-  public void read(ToolCall call, Consumer<Outcome> report) {
-    threadFor(call.tool()).execute(() -> start(call, false, Long.MAX_VALUE, report));
+  public void read(ToolCall call, long deadline, Consumer<Outcome> report) {
+    threadFor(call.tool()).execute(() -> start(call, false, deadline, report));
   }
 
   /** As {@link #read}, but a success may follow a time-out. */
