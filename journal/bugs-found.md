@@ -4,7 +4,7 @@ Each is fixed unless it says otherwise. Seed numbers hold only at the commit bef
 
 ## By the simulator
 
-The leader and the desk had passed 57 story tests. Each bug now has one of its own.
+The leader and the desk had passed 57 story tests. Each of their bugs now has one of its own. The last three are the guard's.
 
 | Bug | Harm | The check that fired | How often |
 | --- | --- | --- | --- |
@@ -17,7 +17,8 @@ The leader and the desk had passed 57 story tests. Each bug now has one of its o
 | A read that was backing off kept a granted permit. If its tool was redefined meanwhile, nothing came back for it. | With `max_concurrency: 1`, the tool was blocked for good | Everything finishes | Under 18 in 20,000 |
 | A worker repeated an outcome only to leaders that had spoken to it. | It kept the outcome for ever, and could not finish draining | Counts return to zero | 100 in 40,000 |
 | A new keeper of a tool's limit that heard of no earlier lease took itself for the first. After a restart it granted the whole limit while another shard's calls were open. | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 3 in 60,000 |
-| **Not fixed; stated in [limits](../docs/limits.md).** A coordinator wakes from a pause and wins a shard before it learns that it has lost another, whose new leader is out of touch. | The same | The same. The oracle now excuses this case for 20 s. | 1 in 60,000 |
+| **Not fixed; stated in [limits](../docs/limits.md).** A deposed leader that does not know it still counts in the guard. Its stale seat makes a ledger believe that every open call is counted (seeds 260329, 473892 and 848820 at f514d9c), or its old ledger grants its own node a slot that has moved on (54897). | The same | The same | 4 in 1,000,000 |
+| **Not fixed; stated there too.** A leader with no worker links and no live workflow says that it counts every earlier call (665530, 840123). A new cluster needs that, to start without a wait. | The same | The same | 2 in 1,000,000 |
 
 ## By other tests
 
@@ -27,6 +28,15 @@ The leader and the desk had passed 57 story tests. Each bug now has one of its o
 | Repeating the operator's order to resume raised the term each time, and starved the election. | The coordinator's membership test |
 | Group 0 could not start, since Ratis reserves its id. | The first end-to-end run |
 | A state machine could use its log before the replica was built. | A run with an unrelated bug planted |
+| Closing a replica could deadlock inside Ratis, whose log joins its eviction thread while holding the lock that the thread waits for. We stop that thread first. A close that Ratis begins by itself can still meet it. | `BackupTest` hung, and so did a control in `bin/check-planted` |
+| A newcomer whose seeds lacked the metadata leader never joined. | Growing a cluster of real processes |
+| A cold node stalled submissions for 3 s on its return. | A fault probe |
+| An approval or a resolve took effect, and was answered 409. | `forkline faults` |
+| A long poll answered `running` before its wait was over. | `forkline faults` |
+| The slot of a call that was handed to a new leader was used again: 5 calls on a limit of 4. | The guard's random lease test |
+| The guard never polled a restarted node, let random 429s choke a tool, took a cold start for a queue, and took steady or sudden overload for normal. | The guard's stories |
+| The predictor stored chance matches as echoes, and undercounted hedges. | `forkline lab` |
+| Half a surrogate pair in a reply made gossip, and the codec, throw. | `oddValueCostsAtMostItsGuess` |
 | One live value pinned each blob file. After that fix, rounding made expiry free nothing and drop nearly all history. | `ExpiryTest` |
 | A long poll whose client hung up stayed parked in the leader until its wait ended. | `WorkflowsTest` |
 | A release of a hold, retried late, could lift a later hold. | Writing `CatalogStateTest` |

@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.runbook.Tool;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a leader owes the gate, the workers and the planner for each read. */
@@ -170,5 +171,42 @@ class CallAccountingTest {
     story.end(story.reads.getFirst(), new Outcome.Unknown("500", 1000));
     story.admit();
     assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void sureReadStartsEarlyAsAConfirmedCall() {
+    story.submit("a");
+    story.stage.sure = true;
+    story.guess("a", "second", "{'of':'cart'}");
+    assertThat(story.readsOf("second")).singleElement().matches(read -> !read.call().speculative());
+  }
+
+  @Test
+  void newLeaderCountsAnUnwantedReadUntilItEnds() {
+    story.submit("a");
+    ToWorker.Read read = story.reads.getFirst();
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.permits.takeovers = 0;
+    story.elect();
+    assertThat(story.permits.takeovers).isZero();
+
+    var open = new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10);
+    story.report(new FromWorker.Holding(0, 2, List.of(), List.of(open)));
+    story.pass(30_000);
+    assertThat(story.permits.takeovers).isOne();
+    assertThat(story.permits.open).isOne();
+    story.report(new FromWorker.ReadDropped(read.call().id(), Story.success("null"), 1));
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void readOfAToolThatWasRedefinedSinceIsNotAdopted() {
+    story.submit("a");
+    ToWorker.Read read = story.reads.getFirst();
+    story.stage.redefine("logs", "url", "http://127.0.0.1/fixed");
+    story.failOver(new FromWorker.HeldRead(read.call().id(), read.version(), false, 1, null, 0));
+    story.pass(1000);
+    assertThat(story.forgotten()).containsExactly(read.call().id());
+    assertThat(story.readsOf("first")).hasSize(2);
   }
 }

@@ -95,4 +95,15 @@ class OperatorViewTest {
     story.send(new Request.Get(Story.key("a"), 0, 1000, Status.RUNNING, 9));
     assertThat(story.census()).isEqualTo(new Census(1, 0, 0, 1, 1, 1));
   }
+
+  @Test
+  void watcherWhoseClientHasGoneIsDroppedUnanswered() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    long id = story.send(new Request.Get(Story.key("a"), 0, 1000, Status.RUNNING, 9));
+    story.on(new Event.Abandoned(id, Story.key("a")));
+    assertThat(story.census().watchers()).isZero();
+    story.pass(2000);
+    assertThat(story.answers).doesNotContainKey(id);
+  }
 }

@@ -32,6 +32,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+  /** While true, the planner says that its reads rest on no guess. */
+  boolean sure;
+
   boolean holding;
   boolean workerStopped;
   @Nullable String refusal;
@@ -81,7 +84,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
                 && guess.workflow().equals(outlook.submission().key())) {
               guesses.remove(guess);
               var bid = new Gate.Bid(1, 1, step.index() == outlook.turn());
-              wants.add(new Want(outlook.version(step, guess.args()), false, bid));
+              wants.add(new Want(outlook.version(step, guess.args()), sure, sure ? null : bid));
             }
           }
         }

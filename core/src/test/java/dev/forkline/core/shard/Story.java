@@ -88,22 +88,27 @@ final class Story {
     Reading reading = Documents.read(List.of(new SourceFile("story.yaml", text)), Map.of());
     assertThat(reading.problems()).isEmpty();
     stage = new Stage(reading.documents(), () -> now);
-    leader = elect();
+    leader = newLeader();
     pass(1);
   }
 
-  private Leader elect() {
+  private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
     return new Leader(new Seat(0, 1, ++term), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */
   void failOver(FromWorker.HeldRead... held) {
+    elect();
+    report(new FromWorker.Holding(0, term, List.of(held)));
+  }
+
+  /** A new leader takes over what is committed, and has not heard from the worker yet. */
+  void elect() {
     leader.resign(now);
-    leader = elect();
+    leader = newLeader();
     replicating = true;
     on(new Event.TimePassed());
-    report(new FromWorker.Holding(0, term, List.of(held)));
   }
 
   void failOverWithNoWorker() {

@@ -319,4 +319,16 @@ class WriteTest {
     assertThat(story.permits.open).isZero();
     assertThat(story.writes).isEmpty();
   }
+
+  @Test
+  void resendLateInTheWindowExpiresWithIt() {
+    Story story = writing("ticket");
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.permits.full = true;
+    story.pass(44_000);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.admit();
+    assertThat(story.writes.get(1).deadline() - story.writes.get(0).deadline())
+        .isEqualTo(45_000 - 4_000);
+  }
 }

@@ -166,6 +166,8 @@ class DeskTest {
       end(new CallId(3, 1, i), large, 0);
     }
     assertThat(desk.remembered()).isEqualTo((int) (Reads.MAX_KEPT_BYTES >> 20) - 1);
+    tick(Reads.MAX_KEPT_MILLIS - 1);
+    assertThat(desk.remembered()).isPositive();
     tick(Reads.MAX_KEPT_MILLIS);
     assertThat(desk.remembered()).isZero();
   }

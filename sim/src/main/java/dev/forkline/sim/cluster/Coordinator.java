@@ -55,9 +55,6 @@ final class Coordinator extends Host {
 
   Term lead(ShardLog log, Seat seat) {
     withTerm(seat.shard(), Term::resign);
-    if (terms.values().stream().anyMatch(Term::isUnawareOfSilentSuccessor)) {
-      cluster.oracle.limitsMayBeExceeded();
-    }
     var term = new Term(cluster, this, log, seat);
     terms.put(seat.shard(), term);
     return term;

@@ -57,10 +57,6 @@ final class ShardLog {
     return term.equals(latest) && !electing;
   }
 
-  boolean isLedOutOfTouch(Coordinator asker) {
-    return latest != null && !latest.node.equals(asker) && !latest.node.isInTouch();
-  }
-
   @Nullable Coordinator believedLeader() {
     Term term = previous != null && !previous.isOver() && dice.chance(0.4) ? previous : latest;
     return term == null ? null : term.node;

@@ -198,11 +198,6 @@ final class Term {
     }
   }
 
-  /** Whether its shard has gone to a coordinator that is out of touch, and it has not heard so. */
-  boolean isUnawareOfSilentSuccessor() {
-    return !over && log.isLedOutOfTouch(node);
-  }
-
   boolean isOver() {
     return over;
   }

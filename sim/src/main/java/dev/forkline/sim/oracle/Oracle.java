@@ -24,14 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Is told each thing as it happens, and throws a {@link Violation} at the first that must not. */
 public final class Oracle {
-  /** A guard's lease, and the longest call that it can have started. */
-  private static final long STALE_LEASE_MILLIS = 20_000;
-
   private final World world;
   private final History history = new History();
   private final WriteRules writes;
   private final LogRules log;
-  private long limitsHoldFrom;
 
   public Oracle(World world, List<Script> scripts) {
     this.world = world;
@@ -110,7 +106,7 @@ public final class Oracle {
   /** A paused worker or a late order can make a call that its leader has stopped counting. */
   private void checkLimit(Exchange sent) {
     int limit = sent.tool.maxConcurrency();
-    if (limit > 0 && world.mix().harmsOnlyCoordinators() && world.now() >= limitsHoldFrom) {
+    if (limit > 0 && world.mix().harmsOnlyCoordinators()) {
       String namespace = sent.call.workflow().namespace();
       long open =
           history.exchanges.stream()
@@ -160,14 +156,6 @@ public final class Oracle {
   /** Every coordinator now holds this tool's writes, or some no longer does. */
   public void held(String tool, boolean everywhere) {
     writes.held(tool, everywhere);
-  }
-
-  /**
-   * The one documented gap in a declared limit: a coordinator wins a shard before it learns that it
-   * has lost another, whose new leader is out of touch.
-   */
-  public void limitsMayBeExceeded() {
-    limitsHoldFrom = world.now() + STALE_LEASE_MILLIS;
   }
 
   public void died(WorkerId worker) {
