@@ -4,7 +4,7 @@ Each is fixed unless it says otherwise. Seed numbers hold only at the commit bef
 
 ## By the simulator
 
-The leader and the desk had passed 57 story tests. Each of their bugs now has one of its own. The last three are the guard's.
+The leader and the desk had passed 56 story tests. Each of their bugs now has one of its own. The last three are the guard's.
 
 | Bug | Harm | The check that fired | How often |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The leader and the desk passed 57 story tests, each a race that someone had thought of. We needed the ones that nobody
+The leader and the desk passed 56 story tests, each a race that someone had thought of. We needed the ones that nobody
 had. The first 2,000 seeds failed 68 times, for four different reasons. [Bugs found](bugs-found.md) lists all eleven.
 
 ## Choices
@@ -44,7 +44,7 @@ No seed broke a rule about steps, writes or answers, and all the others finished
 | We misread seed 54897 from its last lines, and had the oracle excuse the case that we thought we saw. The seed still failed. | The excuse was in force during the million, and has been removed. The guard's messages showed the real cause. |
 | To save events, an idle guard's timer stopped with news unsent. Workflows hung, and it looked like the guard's fault. | It runs on for half a second after any news. |
 
-We expected the bugs in the commit rule for reads. Only one was near it, and that was in the worker. Five were in writes.
+We expected the bugs in the commit rule for reads. Only one was near it, and that was in the worker. Six of the eight in the leader and the desk concerned writes.
 
 ## Planted bugs
 
