@@ -32,6 +32,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
 
