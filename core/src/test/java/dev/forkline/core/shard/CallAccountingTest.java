@@ -186,14 +186,14 @@ class CallAccountingTest {
     story.submit("a");
     ToWorker.Read read = story.reads.getFirst();
     story.ask(new Request.Cancel(Story.key("a"), "test"));
-    story.permits.takeovers = 0;
+    story.permits.tookOver = false;
     story.elect();
-    assertThat(story.permits.takeovers).isZero();
+    assertThat(story.permits.tookOver).isFalse();
 
     var open = new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10);
     story.report(new FromWorker.Holding(0, 2, List.of(), List.of(open)));
     story.pass(30_000);
-    assertThat(story.permits.takeovers).isOne();
+    assertThat(story.permits.tookOver).isTrue();
     assertThat(story.permits.open).isOne();
     story.report(new FromWorker.ReadDropped(read.call().id(), Story.success("null"), 1));
     assertThat(story.permits.open).isZero();

@@ -19,9 +19,6 @@ final class Permits implements Gate {
   /** Permits that have not ended, queued or granted. */
   int open;
 
-  /** How many leaders have said that they count every call of their predecessors. */
-  int takeovers;
-
   private final List<Runnable> queue = new ArrayList<>();
 
   void grantAll() {
@@ -52,11 +49,6 @@ final class Permits implements Gate {
   @Override
   public Permit adopted(Target target, long now) {
     return new Counted(true);
-  }
-
-  @Override
-  public void tookOver(int shard, long now) {
-    takeovers++;
   }
 
   private final class Counted implements Permit {

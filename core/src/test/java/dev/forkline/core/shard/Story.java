@@ -112,11 +112,9 @@ final class Story {
   }
 
   void failOverWithNoWorker() {
-    leader.resign(now);
     stage.connected = false;
     permits.tookOver = false;
-    leader = elect();
-    on(new Event.TimePassed());
+    elect();
   }
 
   /** The worker dials in, and hands over these reads if it is asked. */
