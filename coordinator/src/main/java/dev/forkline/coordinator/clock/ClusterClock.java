@@ -23,6 +23,9 @@ public final class ClusterClock {
    */
   private static final long TOLERANCE_MILLIS = 200;
 
+  /** Two clocks that agree with the median can differ by this much. */
+  public static final long MAX_SKEW_MILLIS = 2 * TOLERANCE_MILLIS;
+
   /** How long a start waits for a majority that agrees, before it settles for those it has. */
   private static final long PATIENCE_MILLIS = 10_000;
 

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.shard;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.Topic;
@@ -163,7 +164,12 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   Term newTerm(Log log, long term, ShardStore store) {
-    var seat = new Seat(log.group(), node.metadata().requireTopology().shards(), term);
+    var seat =
+        new Seat(
+            log.group(),
+            node.metadata().requireTopology().shards(),
+            term,
+            ClusterClock.MAX_SKEW_MILLIS);
     return new Term(seat, log, store, node, leaders::get, threads);
   }
 

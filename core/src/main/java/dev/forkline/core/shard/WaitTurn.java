@@ -9,6 +9,7 @@ final class WaitTurn implements Turn {
   private final Run run;
   private final Entry entry;
   private final Phase.Sleeping phase;
+  private final long endsAt;
 
   WaitTurn(Run run, Entry entry, Demand.Wait demand) {
     this.run = run;
@@ -17,13 +18,16 @@ final class WaitTurn implements Turn {
             ? logged
             : new Phase.Sleeping(
                 entry.step().id(), entry.turnAt(), entry.turnAt() + demand.millis());
+    // Another node's clock set an inherited end, and a wait must not be short.
+    boolean inherited = run.progress().phase() instanceof Phase.Sleeping;
+    endsAt = phase.until() + (inherited ? entry.context().seat.clockLeadMillis() : 0);
     this.entry = new Entry(entry.context(), entry.step(), phase.since());
   }
 
   @Override
   public Verdict poll() {
-    if (entry.context().now() < phase.until()) {
-      run.wakeAt(phase.until());
+    if (entry.context().now() < endsAt) {
+      run.wakeAt(endsAt);
       return new Verdict.Pending(phase);
     }
     return new Verdict.Confirmed(entry.completed(null, Json.NULL, entry.timing()));

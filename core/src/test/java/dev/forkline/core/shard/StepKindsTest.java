@@ -32,6 +32,18 @@ class StepKindsTest {
   }
 
   @Test
+  void newLeaderWhoseClockMayBeAheadDoesNotCutAWaitShort() {
+    var story = new Story("steps: [{id: pause, wait: 5s}, {id: check, tool: logs}]");
+    story.submit("a");
+    story.clockLeadMillis = 400;
+    story.failOver();
+    story.pass(5399);
+    assertThat(story.reads).isEmpty();
+    story.pass(1);
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
   void onlyAnApprovalInTimeLetsTheWriteGo() {
     var story =
         new Story("steps: [{id: ok, approval: {message: Go, timeout: 5s}}, {id: act, tool: page}]");

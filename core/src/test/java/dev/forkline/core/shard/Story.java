@@ -72,6 +72,9 @@ final class Story {
   /** While false, no batch commits. */
   boolean replicating = true;
 
+  /** What the next leader is told of its clock. */
+  long clockLeadMillis;
+
   /** While false, messages about shared keys wait in {@link #keyMail}. */
   boolean deliveringKeyMail = true;
 
@@ -94,7 +97,7 @@ final class Story {
 
   private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
-    return new Leader(new Seat(0, 1, ++term), store, node, now);
+    return new Leader(new Seat(0, 1, ++term, clockLeadMillis), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */
