@@ -11,7 +11,8 @@ import java.util.List;
  *
  * <p>Times are milliseconds from now, in arrays by a step's place after the turn, and by sample.
  * Every other call is assumed to start at once. Otherwise each of two calls that matter only
- * together would wait for the other.
+ * together would wait for the other. Steps that cannot start early, such as writes, run one after
+ * another once all before them have ended.
  */
 final class Timeline {
   private final List<Level> levels;
@@ -20,7 +21,10 @@ final class Timeline {
   /** When a step's likeliest call ends. */
   private final float[][] end;
 
-  /** How much longer the reads take after that, because the guess at its output missed. */
+  /** How much longer the reads take after that, because later steps must wait for their turn. */
+  private final float[][] tail;
+
+  /** The tail, or more if the guess at its output missed. */
   private final float[][] aftermath;
 
   /** The same for a new call of the step, even if the likeliest has a result. */
@@ -32,18 +36,26 @@ final class Timeline {
   /** The odds that a step's result refutes a guess. */
   private final double[] doubt;
 
+  /** The tail of the step before the turn. */
+  private float[] inTurn = new float[SAMPLES];
+
   Timeline(ForkTree tree, List<Candidate> candidates, TrackRecord record, long now) {
     levels = tree.levels;
     int count = levels.size();
     timings = new Timing[count];
     end = new float[count][SAMPLES];
+    tail = new float[count][];
     aftermath = new float[count][SAMPLES];
     newAftermath = new float[count][SAMPLES];
     followers = new float[count][SAMPLES];
     doubt = new double[count];
+    boolean racing = false;
     for (Level level : levels.reversed()) {
-      if (level.isInRace()) {
+      // The writes after the last read add the same to every future.
+      racing |= level.isInRace();
+      if (racing && !level.sure) {
         timings[level.place] = record.timing(level.step.id());
+        takeTurn(level);
         chargeSources(tree, level);
       }
     }
@@ -60,9 +72,31 @@ final class Timeline {
     }
   }
 
+  /**
+   * Gives a step its tail, and adds its own time to that of earlier steps if it cannot be early.
+   */
+  private void takeTurn(Level level) {
+    int place = level.place;
+    tail[place] = inTurn;
+    raise(aftermath[place], inTurn);
+    raise(newAftermath[place], inTurn);
+    if (!level.links.early) {
+      float[] own = remaining(place, 0);
+      add(own, aftermath[place]);
+      inTurn = inTurn.clone();
+      raise(inTurn, own, Luck.RUNS.ranks(place), level.mayRunOdds());
+    }
+  }
+
   /** Adds the time of calling a step again to what a miss costs at each step that it reads. */
   private void chargeSources(ForkTree tree, Level level) {
     float[] redo = redo(level);
+    for (int barrier : level.links.barriers) {
+      int place = level.place - (level.step.index() - barrier);
+      if (place >= 0) {
+        raise(aftermath[place], redo);
+      }
+    }
     for (Facet facet : level.links.evaluated ? level.links.needs : level.links.condition) {
       Level source = tree.unsureSource(facet);
       if (source != null) {
@@ -119,21 +153,18 @@ final class Timeline {
   private float[] latest(int places) {
     var times = new float[SAMPLES];
     for (int rest = places; rest != 0; rest &= rest - 1) {
-      float[] ends = end[Integer.numberOfTrailingZeros(rest)];
-      for (int sample = 0; sample < SAMPLES; sample++) {
-        times[sample] = Math.max(times[sample], ends[sample]);
-      }
+      raise(times, end[Integer.numberOfTrailingZeros(rest)]);
     }
     return times;
   }
 
   /** When the reads end, leaving out one step, if the guesses at some others are right. */
   private float[] endWithout(int place, int guessedRight) {
-    float[] times = latest(guessedRight);
+    float[] times = inTurn.clone();
     for (Level level : levels) {
-      if (level.isInRace() && level.place != place && (guessedRight & 1 << level.place) == 0) {
+      if (level.links.early && !level.sure && level.place != place) {
         float[] ends = end[level.place];
-        float[] after = aftermath[level.place];
+        float[] after = ((guessedRight & 1 << level.place) == 0 ? aftermath : tail)[level.place];
         for (int sample = 0; sample < SAMPLES; sample++) {
           times[sample] = Math.max(times[sample], ends[sample] + after[sample]);
         }
@@ -231,6 +262,12 @@ final class Timeline {
       if (Luck.happens(ranks[sample], odds)) {
         times[sample] = Math.max(times[sample], floors[sample]);
       }
+    }
+  }
+
+  private static void raise(float[] times, float[] floors) {
+    for (int sample = 0; sample < SAMPLES; sample++) {
+      times[sample] = Math.max(times[sample], floors[sample]);
     }
   }
 
