@@ -1,13 +1,12 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.port.Catalog.Guessing;
+
 /**
  * The calls that one node may still waste at one tool. A speculative call is paid for when it
  * starts and refunded if it is needed, so the bound holds whatever the odds claimed.
  */
 final class WasteBudget {
-  /** Wasted calls for each needed one, unless an operator says otherwise. */
-  static final double DEFAULT_RATIO = 1;
-
   /** Lets a runbook that is seldom run, or a burst after a quiet night, guess from the start. */
   private static final double DEFAULT_ADVANCE = 500;
 
@@ -29,7 +28,7 @@ final class WasteBudget {
   }
 
   static WasteBudget byDefault() {
-    return new WasteBudget(DEFAULT_RATIO, DEFAULT_ADVANCE);
+    return new WasteBudget(Guessing.DEFAULT_BUDGET, DEFAULT_ADVANCE);
   }
 
   static WasteBudget of(double ratio) {

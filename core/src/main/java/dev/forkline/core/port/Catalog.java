@@ -26,5 +26,8 @@ public interface Catalog {
    */
   record Guessing(boolean enabled, @Nullable Double budget, boolean unlimited) {
     public static final Guessing DEFAULT = new Guessing(true, null, false);
+
+    /** The calls that any one tool may have wasted for each confirmed one. */
+    public static final double DEFAULT_BUDGET = 1.5;
   }
 }

@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
  */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Expert {
-  static final int BYTES = 700;
+  static final int BYTES = 1_350;
 
   private static final int SHARES = 8;
   private static final int KINDS = 4 * SHARES * 2;
@@ -32,6 +32,8 @@ final class Expert {
   private float repeatRate = 0.6f;
 
   private float repeatTrials = 3;
+  private final Horizon horizon = new Horizon();
+
   private long latestKey;
   private float echoRate;
   private float echoTrials;
@@ -49,6 +51,8 @@ final class Expert {
 
   /** Scores a tally against the real answer, before the tally counts it. */
   void score(Tally tally, int meaning, boolean changed) {
+    Tally.Entry first = tally.entries().getFirst();
+    horizon.score(tally.taughtAt(), odds(tally, first), first.meaning() == meaning);
     float limit = changed ? MAX_TRIALS_AFTER_A_CHANGE : MAX_TRIALS;
     for (Tally.Entry entry : tally.entries()) {
       int kind = kind(tally, entry);
@@ -57,6 +61,11 @@ final class Expert {
     }
     repeatTrials = Math.min(repeatTrials + 1, limit);
     repeatRate += ((tally.isLatest(meaning) ? 1 : 0) - repeatRate) / repeatTrials;
+  }
+
+  /** Whether a tally dates from before a change to all of this clue's answers. */
+  boolean isOutdated(Tally tally) {
+    return horizon.hides(tally.taughtAt());
   }
 
   private static int kind(Tally tally, Tally.Entry entry) {
@@ -84,6 +93,11 @@ final class Expert {
       }
       latestKey = clue.key();
     }
+    return echoes();
+  }
+
+  /** Whether answers repeat this clue more often than by chance. */
+  boolean echoes() {
     return echoRate > MIN_ECHO_RATE;
   }
 

@@ -13,6 +13,15 @@ public interface Predictor {
   /** Learns from a real result, and says whether the first guess would have been right. */
   boolean learn(Question question, Answer answer);
 
+  /**
+   * Offers a real result for arguments that were guessed wrong, and says whether it was of use. It
+   * may mislead: a tool asked about the wrong culprit need not answer as it would about the right
+   * one.
+   */
+  default boolean overhear(Question question, Answer answer) {
+    return false;
+  }
+
   /** All that it has learned, in pieces that {@link #load} takes one by one. */
   List<byte[]> save();
 

@@ -77,6 +77,21 @@ public final class TablePredictor implements Predictor {
     return right;
   }
 
+  @Override
+  public boolean overhear(Question question, Answer answer) {
+    Slot slot = slots.get(question.topic());
+    if (slot == null) {
+      return false;
+    }
+    boolean useful;
+    synchronized (slot) {
+      useful = slot.tables.overhear(question, answer);
+      recount(slot);
+    }
+    makeRoom();
+    return useful;
+  }
+
   private Trust trust(Topic topic) {
     return trusts.computeIfAbsent(Runbook.of(topic), _ -> new Trust());
   }

@@ -9,10 +9,11 @@ import java.util.List;
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Tally {
   private static final int MAX_ENTRIES = 5;
-  private static final int OWN_BYTES = 150;
+  private static final int OWN_BYTES = 160;
   private static final int ENTRY_BYTES = 70;
   private static final float KEPT = 0.97f;
   private static final float KEPT_IF_FORGETFUL = 0.5f;
+  private static final float TOO_LUCKY = 0.001f;
 
   /** An answer, known by the hash of its meaning, with its latest example as a pattern. */
   record Entry(int meaning, Json pattern, float weight) {}
@@ -22,12 +23,19 @@ final class Tally {
   private int latest;
   private int streak;
 
+  private float shareBeforeStreak;
+  private long taughtAt;
+
   /** Counts an answer. {@code forgetful} says that old counts are of little use. */
-  void add(int meaning, Json pattern, boolean forgetful) {
-    streak = isLatest(meaning) ? streak + 1 : 1;
+  void add(int meaning, Json pattern, boolean forgetful, long lesson) {
+    if (!isLatest(meaning)) {
+      streak = 0;
+      shareBeforeStreak = (weightOf(meaning) + 0.3f) / (total + 1.5f);
+    }
+    streak++;
     latest = meaning;
-    // The same unusual answer several times in a row is more often drift than chance.
-    boolean drifts = streak > 2 && entries.getFirst().meaning() != meaning;
+    taughtAt = lesson;
+    boolean drifts = isDrifting();
     float kept = drifts ? KEPT / streak : forgetful ? KEPT_IF_FORGETFUL : KEPT;
     float weight = 1;
     total = total * kept + 1;
@@ -43,6 +51,22 @@ final class Tally {
       }
     }
     insert(new Entry(meaning, pattern, weight));
+  }
+
+  /** Whether an unusual answer has come more times in a row than chance explains. */
+  private boolean isDrifting() {
+    return streak > 2
+        && entries.getFirst().meaning() != latest
+        && Math.pow(shareBeforeStreak, streak) < TOO_LUCKY;
+  }
+
+  private float weightOf(int meaning) {
+    for (Entry entry : entries) {
+      if (entry.meaning() == meaning) {
+        return entry.weight();
+      }
+    }
+    return 0;
   }
 
   private void insert(Entry entry) {
@@ -63,6 +87,11 @@ final class Tally {
   /** The weight of all answers, those that have dropped out included. */
   float total() {
     return total;
+  }
+
+  /** The number of its topic's lesson that it counted last. */
+  long taughtAt() {
+    return taughtAt;
   }
 
   boolean isLatest(int meaning) {

@@ -31,6 +31,9 @@ final class TopicTables {
   private static final double MIN_RUNNER_UP_ODDS = 0.06;
   private static final double MAX_ODDS = 0.99;
 
+  /** Overheard answers only get a tally started, so that real ones soon outweigh them. */
+  private static final double MAX_OVERHEARD = 4;
+
   /** One clue's tally for a question, if it has one, with the odds of its first entry. */
   private record Opinion(Expert expert, long key, @Nullable Tally tally, double odds) {
     boolean isRight(int meaning) {
@@ -50,6 +53,7 @@ final class TopicTables {
   private final transient Trust trust = new Trust();
   private long tallyBytes;
   private int latestMeaning;
+  private long lessonNumber;
 
   Forecast guess(Question question, Trust runbook) {
     Opinion general = opinion(STEP, 0);
@@ -134,6 +138,7 @@ final class TopicTables {
       return false;
     }
     int meaning = Echoes.toPattern(answer.meaning(), echoed).hashCode();
+    lessonNumber++;
     boolean changed = runbook.isShaken() || trust.isShaken();
 
     Opinion general = opinion(STEP, 0);
@@ -145,7 +150,7 @@ final class TopicTables {
       Opinion opinion = opinion(clue.name(), clue.key());
       best = opinion.expert().matters() ? surer(best, opinion) : best;
       credit(opinion, plain, meaning);
-      if (opinion.expert().keeps(clue.key(), opinion.tally() != null)) {
+      if (opinion.expert().keeps(clue.key(), tallies.containsKey(clue.key()))) {
         lessons.add(opinion);
       }
     }
@@ -158,6 +163,23 @@ final class TopicTables {
     }
     lessons.forEach(opinion -> count(opinion, meaning, pattern, changed));
     return right;
+  }
+
+  /** Counts an answer for its arguments alone, if little is known about those. */
+  boolean overhear(Question question, Answer answer) {
+    Opinion opinion = onArguments(question);
+    if (opinion == null || (opinion.tally() != null && opinion.tally().total() > MAX_OVERHEARD)) {
+      return false;
+    }
+    List<Clue> echoed = cluesOf(question);
+    echoed.removeIf(clue -> !admits(clue) || !expert(clue.name()).echoes());
+    Json pattern = Json.of(Echoes.toPattern(answer.example(), echoed));
+    if (pattern.size() > MAX_EXAMPLE_BYTES) {
+      return false;
+    }
+    lessonNumber++;
+    add(opinion, Echoes.toPattern(answer.meaning(), echoed).hashCode(), pattern, false);
+    return true;
   }
 
   private boolean admits(Clue clue) {
@@ -191,14 +213,17 @@ final class TopicTables {
   }
 
   private void count(Opinion opinion, int meaning, Json pattern, boolean changed) {
-    Tally tally = tallies.get(opinion.key());
-    if (tally == null) {
-      tally = new Tally();
-    } else {
-      tallyBytes -= tally.bytes();
-      opinion.expert().score(tally, meaning, changed);
+    if (opinion.tally() != null) {
+      opinion.expert().score(opinion.tally(), meaning, changed);
     }
-    tally.add(meaning, pattern, changed || opinion.expert().isNoisy());
+    add(opinion, meaning, pattern, changed);
+  }
+
+  private void add(Opinion opinion, int meaning, Json pattern, boolean changed) {
+    Tally old = tallies.get(opinion.key());
+    tallyBytes -= old == null ? 0 : old.bytes();
+    Tally tally = opinion.tally() == null ? new Tally() : opinion.tally();
+    tally.add(meaning, pattern, changed || opinion.expert().isNoisy(), lessonNumber);
     tallyBytes += tally.bytes();
     tallies.putLast(opinion.key(), tally);
     if (tallies.size() > MAX_TALLIES) {
@@ -232,6 +257,9 @@ final class TopicTables {
   private Opinion opinion(String clue, long key) {
     Expert expert = expert(clue);
     Tally tally = tallies.get(key);
+    if (tally != null && expert.isOutdated(tally)) {
+      tally = null;
+    }
     double odds = tally == null ? 0 : expert.odds(tally, tally.entries().getFirst());
     return new Opinion(expert, key, tally, odds);
   }

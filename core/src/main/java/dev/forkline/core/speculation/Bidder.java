@@ -23,6 +23,9 @@ final class Bidder {
   /** The waits that are weighed against starting now, in typical reads. */
   private static final double[] DELAYS = {0.25, 0.5, 1};
 
+  /** A call that waits also tells later ones its result later, which the timeline leaves out. */
+  private static final double PATIENCE = 0.8;
+
   private static final double LONG_SHOT_ODDS = 0.17;
 
   /** Most of a slow call's time would be slow again, so only an early second attempt can win. */
@@ -114,7 +117,7 @@ final class Bidder {
     for (double reads : DELAYS) {
       double delay = reads * terms.typicalMillis();
       double refutedByThen = 1 - Math.pow(odds, stakes.doubtSettledWithin(delay));
-      if (odds * stakes.costOfDelay(delay) < price * refutedByThen) {
+      if (odds * stakes.costOfDelay(delay) < PATIENCE * price * refutedByThen) {
         return true;
       }
     }
@@ -145,7 +148,8 @@ final class Bidder {
   private void hedge(Candidate candidate) {
     Timeline.Stakes stakes = timeline().stakes(candidate);
     double saved = candidate.odds() * stakes.gainOfHedge(candidate.elapsedMillis(now));
-    if (saved > price(candidate, true)) {
+    // The timeline flatters a guessed path, whose other calls may not have started.
+    if (saved * candidate.odds() > price(candidate, true)) {
       want(candidate, new Bid(candidate.odds(), saved, true));
     }
   }
@@ -169,7 +173,7 @@ final class Bidder {
     if (timeline == null) {
       timeline = new Timeline(tree, candidates, record, now);
       double wait = (waitedMillis + timeline.untilEnd()) / (ORDINARY_WAIT * terms.typicalMillis());
-      urgency = Math.clamp(wait, 1 / MAX_URGENCY, MAX_URGENCY);
+      urgency = Math.clamp(Math.sqrt(wait), 1, MAX_URGENCY);
     }
     return timeline;
   }

@@ -83,12 +83,28 @@ final class Evaluations {
     return prospects.getLast();
   }
 
-  /** Drops the forks of a step that is confirmed, and returns how many calls they wasted. */
-  int retire(Outlook outlook, List<Outlook.Call> used) {
-    int wasted = 0;
+  /** The forks that have a real result, other than from these calls. */
+  List<Prospect> answeredBesides(List<Outlook.Call> used, Outlook outlook, Scope scope) {
+    var answered = new ArrayList<Prospect>(0);
+    for (Prospect prospect : prospects) {
+      if (!used.containsAll(prospect.calls(outlook))) {
+        prospect.lookForResult(outlook, scope);
+        if (prospect.view() != null && prospect.view().isContainerNode()) {
+          answered.add(prospect);
+        }
+      }
+    }
+    return answered;
+  }
+
+  /** Drops the forks of a step that is confirmed, and counts their calls. */
+  Ledger.Bill retire(Outlook outlook, boolean ran, List<Outlook.Call> used) {
+    int refuted = 0;
+    int hedges = 0;
     for (Prospect prospect : prospects) {
       for (Outlook.Call call : prospect.calls(outlook)) {
-        wasted += (used.contains(call) ? 0 : 1) + (prospect.hedged ? 1 : 0);
+        refuted += used.contains(call) ? 0 : 1;
+        hedges += prospect.hedged ? 1 : 0;
       }
     }
     prospects.clear();
@@ -96,7 +112,7 @@ final class Evaluations {
     unforeseen.chances.clear();
     calls.clear();
     skips.clear();
-    return wasted;
+    return new Ledger.Bill(ran ? Math.max(1, used.size()) : 0, refuted, hedges);
   }
 
   private static Scope assume(List<Value> values, Scope real) {

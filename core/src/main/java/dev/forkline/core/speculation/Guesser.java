@@ -107,7 +107,23 @@ final class Guesser {
       if (mayBeGuessed(facet)) {
         JsonNode meaning = evaluations(index).realValue(facet, real.scope()).meaning;
         var answer = new Answer(meaning, facet.cut(view));
-        learning.teach(record, new Lesson.Answered(question(facet, arguments(args)), answer));
+        learning.teach(
+            record, new Lesson.Answered(question(facet, arguments(args)), answer, false));
+      }
+    }
+  }
+
+  /** Passes on what the tool really said to a confirmed step's refuted forks. */
+  void teachRefuted(Step step, List<Outlook.Call> used) {
+    for (Facet facet : wiring.of(step.index()).offers) {
+      if (mayBeGuessed(facet)) {
+        Evaluations own = evaluations(step.index());
+        for (Prospect prospect : own.answeredBesides(used, outlook, real.scope())) {
+          JsonNode view = requireNonNull(prospect.view());
+          var answer = new Answer(facet.meaning(real.scope(), view), facet.cut(view));
+          var question = new Question(facet.topic, arguments(prospect.demand), inputs);
+          learning.teach(record, new Lesson.Answered(question, answer, true));
+        }
       }
     }
   }

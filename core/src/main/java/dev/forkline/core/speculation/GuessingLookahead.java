@@ -38,6 +38,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     real = new RealPath(outlook);
     guesser = new Guesser(outlook, real, wiring, learning, record);
     terms = new Terms(wiring.earlyReads(), catalog, record, tactics);
+    record.ledger.opened();
   }
 
   @Override
@@ -89,8 +90,11 @@ final class GuessingLookahead implements Planner.Lookahead {
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
-    int wasted = guesser.evaluations(step.index()).retire(outlook, calls);
-    record.ledger.add(ran && step.tool() != null ? Math.max(1, calls.size()) : 0, wasted);
+    guesser.teachRefuted(step, calls);
+    Ledger.Bill bill = guesser.evaluations(step.index()).retire(outlook, ran, calls);
+    if (step.tool() != null) {
+      terms.charge(step, bill);
+    }
   }
 
   private static long tookMillis(StepRecord.Timing timing, List<Outlook.Call> calls) {
@@ -101,5 +105,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   }
 
   @Override
-  public void close(long now) {}
+  public void close(long now) {
+    record.ledger.closed();
+  }
 }

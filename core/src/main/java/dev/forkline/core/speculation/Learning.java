@@ -67,11 +67,13 @@ final class Learning {
 
   /** Learns from a result that this node has seen, and keeps it for the others. */
   void teach(TrackRecord record, Lesson lesson) {
-    if (lesson instanceof Lesson.Answered(_, Answer answer)
+    if (lesson instanceof Lesson.Answered(_, Answer answer, _)
         && roomAfter(answer.example(), MAX_ANSWER_SIZE) < 0) {
       return;
     }
-    learn(record, lesson);
+    if (!learn(record, lesson)) {
+      return;
+    }
     // A node that sees a step often enough soon knows its time without help.
     if (lesson instanceof Lesson.Timed timed
         && record.timing(timed.step()).latency().calls() > MAX_TIMES_TOLD) {
@@ -100,12 +102,18 @@ final class Learning {
     return left;
   }
 
-  private void learn(TrackRecord record, Lesson lesson) {
+  /** Says whether the lesson was of any use. */
+  private boolean learn(TrackRecord record, Lesson lesson) {
     switch (lesson) {
-      case Lesson.Answered(var question, var answer) ->
-          record.guessed(question.topic(), predictor.learn(question, answer));
+      case Lesson.Answered(var question, var answer, boolean refuted) -> {
+        if (refuted) {
+          return predictor.overhear(question, answer);
+        }
+        record.guessed(question.topic(), predictor.learn(question, answer));
+      }
       case Lesson.Timed timed -> record.timed(timed.step(), timed.millis());
     }
+    return true;
   }
 
   byte @Nullable [] gossip() {
@@ -122,7 +130,7 @@ final class Learning {
     for (Lesson lesson : News.decode(gossip)) {
       TrackRecord record =
           switch (lesson) {
-            case Lesson.Answered(var question, _) ->
+            case Lesson.Answered(var question, _, _) ->
                 record(question.topic().namespace(), question.topic().runbook());
             case Lesson.Timed timed -> record(timed.namespace(), timed.runbook());
           };

@@ -5,8 +5,8 @@ import dev.forkline.core.predictor.Question;
 
 /** Something real that one coordinator has seen, and tells the others. Never a guess. */
 sealed interface Lesson {
-  /** A step gave this answer. */
-  record Answered(Question question, Answer answer) implements Lesson {}
+  /** A step gave this answer; if {@code refuted}, to arguments that its workflow did not need. */
+  record Answered(Question question, Answer answer, boolean refuted) implements Lesson {}
 
   /** A step's tool took this long. */
   record Timed(String namespace, String runbook, String step, long millis) implements Lesson {}

@@ -17,20 +17,8 @@ import java.util.TreeMap;
  * the gate has to refuse any.
  */
 final class Terms {
-  /** The budget of wasted calls for each confirmed one, at which the prices are as set here. */
-  private static final double DEFAULT_BUDGET = 0.75;
-
-  /** The least that a wasted call costs, in typical reads. */
+  /** The least that wasting a typical read costs at the default budget, as a share of its time. */
   private static final double BASE_PRICE = 0.09;
-
-  /** Any call gets dear once this share of the budget is spent. */
-  private static final double NEARLY_SPENT = 0.77;
-
-  /** Past this share, hedges and long shots cost {@link #LUXURY_PRICE}. */
-  private static final double LITTLE_SPENT = 0.36;
-
-  private static final double LUXURY_PRICE = 0.25;
-  private static final double STEEPNESS = 15;
 
   /**
    * When first guesses miss this often, the tools are likely in trouble and need no extra calls.
@@ -101,21 +89,19 @@ final class Terms {
    * @param luxury whether it is a hedge or a long shot
    */
   double priceMillis(Step step, boolean luxury) {
-    double budget = budget(guessing(step));
-    double spent = record.ledger.waste() / budget;
-    double price = BASE_PRICE * riseAfter(NEARLY_SPENT, spent);
-    if (luxury) {
-      price = Math.max(price, Math.min(LUXURY_PRICE, BASE_PRICE * riseAfter(LITTLE_SPENT, spent)));
-    }
-    return price * typicalMillis * DEFAULT_BUDGET / budget;
+    // A slow call holds its tool for longer, but the budget counts calls.
+    double size = Math.cbrt(meanMillis(step) / typicalMillis);
+    double thrift = Guessing.DEFAULT_BUDGET / budget(guessing(step));
+    return BASE_PRICE * typicalMillis * size * thrift * record.ledger.surcharge(tool(step), luxury);
   }
 
-  private static double riseAfter(double knee, double spent) {
-    return Math.exp(STEEPNESS * Math.clamp(spent - knee, 0, 1));
+  /** Enters a confirmed step's calls in the ledger. */
+  void charge(Step step, Ledger.Bill bill) {
+    record.ledger.add(tool(step), bill, budget(guessing(step)));
   }
 
   private static double budget(Guessing guessing) {
-    return requireNonNullElse(guessing.budget(), DEFAULT_BUDGET);
+    return requireNonNullElse(guessing.budget(), Guessing.DEFAULT_BUDGET);
   }
 
   private Guessing guessing(Step step) {

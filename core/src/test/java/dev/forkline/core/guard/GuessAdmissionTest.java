@@ -82,7 +82,8 @@ class GuessAdmissionTest {
     site.run(60_000, 100, () -> hedgeOften(site));
 
     ToolStatistics seen = site.statistics();
-    assertThat(seen.speculative()).isBetween(seen.confirmed(), seen.confirmed() + 500);
+    assertThat(seen.speculative() / Guessing.DEFAULT_BUDGET)
+        .isBetween((double) seen.confirmed(), seen.confirmed() + 500.0);
     assertThat(seen.throttle()).isEqualTo(Throttle.BUDGET);
   }
 
