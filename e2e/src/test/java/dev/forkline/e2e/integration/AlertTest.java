@@ -60,10 +60,11 @@ class AlertTest {
       assertThat(started).hasSize(1);
       JsonNode state = site.ended(started.getFirst());
       assertStatus(state, "completed");
+      // Which steps are guessed depends on the room that this node has at the tool just then.
       assertThat(slowPrometheus.callsOf(started.getFirst()))
           .filteredOn(call -> call.header("Forkline-Speculative").equals("true"))
           .extracting(call -> call.parameter("query"))
-          .contains(step(state, "pod").at("/args/query").asText());
+          .containsAnyElementsOf(state.path("steps").findValuesAsText("query"));
       assertThat(step(state, "pod").at("/output/0/metric/pod").asText()).isEqualTo("back-0-0");
       assertThat(step(state, "pod").at("/output/0/value/0").asDouble())
           .as("the query is pinned to the workflow's start")
