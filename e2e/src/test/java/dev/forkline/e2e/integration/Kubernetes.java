@@ -1,6 +1,7 @@
 package dev.forkline.e2e.integration;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.Authority;
 import java.io.IOException;
@@ -17,7 +18,7 @@ final class Kubernetes {
 
   Kubernetes(Machine machine) throws Exception {
     this.machine = machine;
-    int port = Machine.freePorts(3);
+    int port = LocalCluster.freePorts();
     url = "https://127.0.0.1:" + port;
     authority = Authority.in(machine.directory.resolve("pki"));
     admin = authority.issue("apiserver", List.of());

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,8 +15,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A scratch directory, with the processes and servers that a test has started for it. */
@@ -44,23 +40,6 @@ final class Machine implements AutoCloseable {
 
   Machine(Path directory) {
     this.directory = directory;
-  }
-
-  /** The first of some free ports in a row, below those that the system hands to clients. */
-  static int freePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(1000, 21_000, 22_000 - count)
-        .filter(first -> IntStream.range(first, first + count).allMatch(Machine::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   <T extends AutoCloseable> T own(T resource) {

@@ -4,6 +4,7 @@ import static dev.forkline.e2e.integration.Site.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.rig.LocalCluster;
 import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -64,7 +65,7 @@ class McpTest {
   }
 
   private static String serve(Machine machine) throws Exception {
-    int port = Machine.freePorts(1);
+    int port = LocalCluster.freePorts();
     ProcessBuilder command =
         machine.command(
             "node",
