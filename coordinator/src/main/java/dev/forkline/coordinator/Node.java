@@ -10,6 +10,7 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.learning.Lessons;
+import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
 import dev.forkline.coordinator.membership.LoneFounder;
 import dev.forkline.coordinator.membership.Mover;
@@ -36,8 +37,6 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.predictor.Predictor;
-import dev.forkline.core.predictor.TablePredictor;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
@@ -64,7 +63,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.ServiceLoader;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -130,7 +128,7 @@ final class Node implements Coordinator {
     mesh = new Mesh(Contact.of(config), network, clock);
     metadata = own(new MetadataCopy(mesh, founding, this::take));
     Catalog catalog = doorman.shedding(metadata.catalog());
-    speculator = new Speculator(catalog, predictor(), Tactics.ALL);
+    speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
     shards =
         own(
@@ -181,13 +179,6 @@ final class Node implements Coordinator {
     pulse.start(network.bootstrap().config().group());
     metadata.start();
     mover.start();
-  }
-
-  /** One on the class path replaces the built-in one. */
-  private static Predictor predictor() {
-    return ServiceLoader.load(Predictor.class)
-        .findFirst()
-        .orElseGet(() -> new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES));
   }
 
   private static Network network(NodeConfig config) {

@@ -3,6 +3,7 @@ package dev.forkline.cli.node;
 import dev.forkline.transport.Role;
 import dev.forkline.worker.WorkerMain;
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +47,7 @@ public final class NodeJvm {
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
         .forEach(command::add);
-    command.addAll(List.of("-cp", classPath()));
+    command.addAll(List.of("-cp", classPath(role)));
     command.add(role == Role.WORKER ? WorkerMain.class.getName() : COORDINATOR_MAIN);
     command.add(config.toString());
     return command;
@@ -62,8 +63,18 @@ public final class NodeJvm {
     return "-Dforkline.node=" + config;
   }
 
-  private static String classPath() {
-    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+  private static String classPath(Role role) {
+    var entries =
+        new ArrayList<>(List.of(System.getProperty("java.class.path").split(File.pathSeparator)));
+    String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
+    if (role == Role.COORDINATOR && !predictor.isEmpty()) {
+      if (!Files.isRegularFile(Path.of(predictor))) {
+        throw new IllegalArgumentException(
+            "FORKLINE_PREDICTOR must name a jar, but there is no file " + predictor);
+      }
+      entries.add(predictor);
+    }
+    return entries.stream()
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
         .collect(Collectors.joining(File.pathSeparator));
   }

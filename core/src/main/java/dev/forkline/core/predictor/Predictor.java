@@ -23,8 +23,10 @@ public interface Predictor {
   }
 
   /** All that it has learned, in pieces that {@link #load} takes one by one. */
-  List<byte[]> save();
+  default List<byte[]> save() {
+    return List.of();
+  }
 
   /** Takes in one piece of what {@link #save} gave, on this node or on another. */
-  void load(byte[] piece);
+  default void load(byte[] piece) {}
 }
