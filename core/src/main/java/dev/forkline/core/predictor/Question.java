@@ -9,4 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param arguments null if they are not known yet, which asks for the answers that any would get
  * @param context the workflow's inputs, and the earlier outputs that are known for real
  */
-public record Question(Topic topic, @Nullable List<Clue> arguments, List<Clue> context) {}
+public record Question(Topic topic, @Nullable List<Clue> arguments, List<Clue> context) {
+  /** Whether no earlier output of its workflow is known. */
+  public boolean opensWorkflow() {
+    return context.stream().noneMatch(clue -> Clue.isOutput(clue.name()));
+  }
+}

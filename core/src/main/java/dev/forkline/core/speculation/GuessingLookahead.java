@@ -55,6 +55,9 @@ final class GuessingLookahead implements Planner.Lookahead {
     if (terms.typicalMillis() < QUICK_MILLIS && now < turnAt + QUICK_MILLIS) {
       return new Plan(wants, turnAt + QUICK_MILLIS);
     }
+    if (!terms.unlimited() && record.ledger.upset.holds(now)) {
+      return new Plan(wants, now + Upset.HOLD_MILLIS);
+    }
     var tree = new ForkTree(outlook, real, wiring, guesser, terms);
     Plan guessed = new Bidder(outlook, tree, record, terms, now, now - racingSince).plan();
     wants.addAll(guessed.wants());

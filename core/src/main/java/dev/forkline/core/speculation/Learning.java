@@ -109,7 +109,7 @@ final class Learning {
         if (refuted) {
           return predictor.overhear(question, answer);
         }
-        record.guessed(question.topic(), predictor.learn(question, answer));
+        record.guessed(question, predictor.learn(question, answer));
       }
       case Lesson.Timed timed -> record.timed(timed.step(), timed.millis());
     }

@@ -38,6 +38,8 @@ final class Ledger {
   /** One confirmed step's calls: those that gave its output, those for other arguments, hedges. */
   record Bill(int needed, int refuted, int hedges) {}
 
+  final Upset upset = new Upset();
+
   /** Holds only the tools that are in debt. */
   private final Map<String, Double> toolDebts = new ConcurrentHashMap<>();
 

@@ -1,5 +1,6 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.core.predictor.Question;
 import dev.forkline.core.predictor.Topic;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,13 +77,15 @@ final class TrackRecord {
     timings.put(step, new Timing(latency, refresh ? latency.quantiles() : old.quantiles()));
   }
 
-  synchronized void guessed(Topic topic, boolean right) {
+  synchronized void guessed(Question question, boolean right) {
+    Topic topic = question.topic();
     forgetIfFull();
     double outcome = right ? 1 : 0;
     Rate old = accuracies.get(topic);
     accuracies.put(topic, (old == null ? Rate.NONE : old).plus(outcome, 100));
     // A topic's first result could not have been guessed, and says nothing about the next.
     if (old != null) {
+      ledger.upset.guessed(old.mean(), right, question.opensWorkflow());
       accuracy = accuracy.plus(outcome, 50);
       usualAccuracy = usualAccuracy.plus(outcome, 1_000);
     }

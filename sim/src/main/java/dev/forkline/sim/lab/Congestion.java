@@ -9,6 +9,9 @@ final class Congestion {
   static final class Count {
     long queuedMillis;
     long refused;
+
+    /** The guessed calls that the tools got beside them. */
+    long guessed;
   }
 
   private final NavigableMap<Long, Count> seconds = new TreeMap<>();
@@ -22,6 +25,7 @@ final class Congestion {
     for (Count second : seconds.subMap(fromSecond, fromSecond + length).values()) {
       sum.queuedMillis += second.queuedMillis;
       sum.refused += second.refused;
+      sum.guessed += second.guessed;
     }
     return sum;
   }

@@ -80,7 +80,7 @@ public final class LabCommand implements Runnable {
     List<Setup> setups = workloads.stream().map(this::setup).toList();
     spec.commandLine()
         .getOut()
-        .println("workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused");
+        .println("workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused,guessed");
     setups.forEach(this::report);
   }
 
@@ -125,7 +125,7 @@ public final class LabCommand implements Runnable {
     var out = spec.commandLine().getOut();
     out.printf(
         Locale.ROOT,
-        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d%n",
+        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d%n",
         workload,
         from,
         figures.workflows(),
@@ -134,7 +134,8 @@ public final class LabCommand implements Runnable {
         figures.ceiling(),
         figures.calls(),
         met.queuedMillis / 1_000,
-        met.refused);
+        met.refused,
+        met.guessed);
     out.flush();
   }
 }

@@ -46,8 +46,10 @@ final class LabSlots {
       }
       ends.add(now + wait + millis);
     }
-    if (!guessed) {
-      Congestion.Count second = congestion.at(now);
+    Congestion.Count second = congestion.at(now);
+    if (guessed) {
+      second.guessed++;
+    } else {
       second.refused += refused ? 1 : 0;
       second.queuedMillis += refused ? 0 : wait;
     }
