@@ -17,6 +17,11 @@ public interface Gate {
   /** Asks for a guessed or hedged call. It is granted now, or not at all. */
   @Nullable Permit speculative(Target target, Bid bid, long now);
 
+  /** Whether the last guess was refused only because idle nodes hold the room, for a moment. */
+  default boolean expectsRoom(Target target) {
+    return false;
+  }
+
   /** Counts a call that an earlier leader started, and that is still open. */
   Permit adopted(Target target, long now);
 

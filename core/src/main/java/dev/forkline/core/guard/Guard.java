@@ -57,6 +57,11 @@ public final class Guard implements Gate {
   }
 
   @Override
+  public boolean expectsRoom(Target target) {
+    return gate(target, target.tool()).expectsRoom();
+  }
+
+  @Override
   public Permit adopted(Target target, long now) {
     keepIfDeleted(new ToolId(target.namespace(), target.tool().name()), now);
     return gate(target, current(target)).adopted(now);

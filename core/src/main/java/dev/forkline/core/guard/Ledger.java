@@ -30,6 +30,10 @@ final class Ledger {
   private final LimitFinder finder;
   private final Refusals refusals = new Refusals();
   private long sharedAt;
+
+  /** Until then, idle shares are moved at once, to a node that had no place for a guess. */
+  private long hurryUntil;
+
   private boolean news;
   private boolean wanting;
 
@@ -50,6 +54,9 @@ final class Ledger {
       buckets.heard(report.tokens());
       finder.observe(report.signs(), roll.open(), now);
       refusals.observe(report.signs(), roll.open(), now);
+      if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
+        hurryUntil = now + Pacing.BUSY_MILLIS;
+      }
     }
     news = true;
   }
@@ -57,7 +64,7 @@ final class Ledger {
   /** When {@link #share} is next due. */
   long dueAt() {
     Quota quota = local.quota();
-    if (!roll.isReady() || (wanting && news)) {
+    if (!roll.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
       return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
     } else if (news && roll.holders().stream().anyMatch(holder -> holder.report.isWaiting())) {
       return sharedAt;

@@ -19,6 +19,13 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return concurrency > 0 || rate > 0;
   }
 
+  /**
+   * Whether a guess that finds no place, with so few calls open, has only come to the wrong node.
+   */
+  boolean isRoomy(int open) {
+    return concurrency > 0 && 2 * open <= concurrency;
+  }
+
   /** When a call that was let through at {@code startedAt} no longer counts, answered or not. */
   long overAt(long startedAt) {
     return startedAt + timeoutMillis + GRACE_MILLIS;

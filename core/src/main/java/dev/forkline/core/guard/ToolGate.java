@@ -41,6 +41,7 @@ final class ToolGate {
   private long reportedAt;
   private boolean busy;
   private boolean urgent;
+  private boolean cramped;
 
   /** {@code onNews} runs, under the lock, when a report should not wait for its time. */
   ToolGate(ToolId id, Quota quota, Seats seats, Runnable onNews) {
@@ -87,6 +88,10 @@ final class ToolGate {
     Lane lane = lanes.openForGuess(bucket, now);
     WasteBudget budget = guessing.unlimited() ? null : purse.budget(guessing);
     Throttle objection = guessing.enabled() ? objection(lane, budget, bid, now) : Throttle.OFF;
+    cramped = objection == Throttle.DECLARED_LIMIT && quota.isRoomy(open() + tenancy.elsewhere());
+    if (cramped) {
+      hurry();
+    }
     if (lane == null || objection != Throttle.NONE) {
       tally.refused(objection, now);
       return null;
@@ -99,6 +104,10 @@ final class ToolGate {
     lanes.spend(lane);
     grant(pass, now);
     return pass;
+  }
+
+  synchronized boolean expectsRoom() {
+    return cramped;
   }
 
   /** With no budget the guard is off, and only what the tool declares still holds. */

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class Call implements Outlook.Call {
   private static final long SEND_WITHIN_MILLIS = 2000;
 
+  /** How soon, and how often, a guess asks again while the gate fetches room from other nodes. */
+  private static final long ROOM_MILLIS = 25;
+
+  private static final int MAX_ASKS_FOR_ROOM = 3;
+
   private final Reads reads;
   private final Context context;
   private final Step step;
@@ -34,6 +39,7 @@ final class Call implements Outlook.Call {
   private int tries;
   private int failures;
   private int unsent;
+  private int asksForRoom;
   private long retryAt;
 
   /** The end of the pause that the tool itself asked for. */
@@ -100,10 +106,13 @@ final class Call implements Outlook.Call {
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
     }
-    Gate.Permit permit =
-        context.node.gate().speculative(reads.target(tool, version), bid, context.now());
-    if (permit != null
-        && !send(bid.hedge() ? Attempt.Kind.HEDGE : Attempt.Kind.GUESS, guessed, permit)) {
+    Gate.Target target = reads.target(tool, version);
+    Gate.Permit permit = context.node.gate().speculative(target, bid, context.now());
+    if (permit == null) {
+      if (asksForRoom < MAX_ASKS_FOR_ROOM && context.node.gate().expectsRoom(target)) {
+        reads.wakeAt(context.now() + (ROOM_MILLIS << asksForRoom++));
+      }
+    } else if (!send(bid.hedge() ? Attempt.Kind.HEDGE : Attempt.Kind.GUESS, guessed, permit)) {
       permit.settle(false, context.now());
     }
   }

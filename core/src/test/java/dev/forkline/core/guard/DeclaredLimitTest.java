@@ -2,8 +2,10 @@ package dev.forkline.core.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.port.Catalog.Guessing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,24 @@ class DeclaredLimitTest {
 
     assertThat(site.mostOpen).isEqualTo(30);
     assertThat(site.open).hasSize(30);
+  }
+
+  @Test
+  void aLeaseFromBeforeItsNodeLostEveryShardIsVoid() {
+    var seats = new Seats(7);
+    var quota = new Quota(1, 0, 0, 30_000);
+    var gate = new ToolGate(new ToolId("default", "logs"), quota, seats, () -> {});
+    seats.seated(0, 1, 0);
+    var late =
+        new Mail.Lease(
+            7, seats.revision(), 15_000, 1, 0, 0, 0, List.of(), Map.of(), Mail.Finding.NONE);
+    seats.resigned(0);
+    seats.seated(0, 3, 2_000);
+
+    gate.obey(new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
+
+    assertThat(gate.confirmed(Lane.COMMON, Guessing.DEFAULT, 0, () -> {}, 2_000).isGranted())
+        .isFalse();
   }
 
   @Test

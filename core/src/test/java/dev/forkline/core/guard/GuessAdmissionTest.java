@@ -26,6 +26,25 @@ class GuessAdmissionTest {
   }
 
   @Test
+  void aLoneWorkflowGetsTheIdleNodesPlacesWithinMoments() {
+    var site = new Site(3, "'max_concurrency':10", 1);
+    site.latency = _ -> 500;
+    site.confirmed(1, "cart");
+    site.run(10_000);
+
+    site.confirmed(0, "checkout");
+    int wanted = 4;
+    for (int ask = 0; ask < 3; ask++) {
+      for (int left = wanted; left > 0; left--) {
+        wanted -= site.guess(0, new Gate.Bid(0.9, 500, false), true) ? 1 : 0;
+      }
+      site.run(25);
+    }
+
+    assertThat(wanted).isZero();
+  }
+
+  @Test
   void scarceRoomGoesToTheBestBids() {
     var site = new Site(1, "'max_concurrency':100", 1);
     site.latency = _ -> site.about(1_000, 0.5);

@@ -256,7 +256,11 @@ final class Site implements Catalog, Exchange.Cluster {
 
   /** Returns whether it was let through. It is settled a second later. */
   boolean guess(Gate.Bid bid, boolean needed) {
-    var call = new Call(random.nextInt(SHARDS), "checkout");
+    return guess(random.nextInt(SHARDS), bid, needed);
+  }
+
+  boolean guess(int shard, Gate.Bid bid, boolean needed) {
+    var call = new Call(shard, "checkout");
     Node node = leaders.get(call.shard);
     Gate.Permit permit = node == null ? null : node.guard.speculative(target(call), bid, now);
     if (permit != null) {

@@ -44,6 +44,11 @@ final class CountedGate implements Gate {
   }
 
   @Override
+  public boolean expectsRoom(Target target) {
+    return gate.expectsRoom(target);
+  }
+
+  @Override
   public Permit adopted(Target target, long now) {
     return new Counted(target, gate.adopted(target, now), false);
   }

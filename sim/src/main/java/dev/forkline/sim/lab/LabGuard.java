@@ -73,6 +73,11 @@ final class LabGuard implements Gate, Exchange.Cluster {
   }
 
   @Override
+  public boolean expectsRoom(Target target) {
+    return guard.expectsRoom(target);
+  }
+
+  @Override
   public Permit adopted(Target target, long now) {
     return guard.adopted(target, now);
   }
