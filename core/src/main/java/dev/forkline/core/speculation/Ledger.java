@@ -22,18 +22,18 @@ final class Ledger {
   /** Debts are the logarithm of a factor on the price. Beyond these they are forgiven. */
   private static final double MAX_DEBT = 5;
 
-  private static final double MAX_LUXURY_DEBT = 1;
+  private static final double MAX_LUXURY_DEBT = 0.6;
 
   /**
    * The calls that make a debt of 1. A price shows in the waste only as workflows go on, so it
    * would swing if it moved before a good part of them had.
    */
-  private static final int CALLS_PER_WORKFLOW = 7;
+  private static final int CALLS_PER_WORKFLOW = 4;
 
   private static final int LEAST_CALLS = 300;
 
   /** Luxuries are a small part of the calls, so their price can move faster without swinging. */
-  private static final double LUXURY_PACE = 3;
+  private static final double LUXURY_PACE = 2;
 
   /** One confirmed step's calls: those that gave its output, those for other arguments, hedges. */
   record Bill(int needed, int refuted, int hedges) {}
