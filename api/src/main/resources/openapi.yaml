@@ -1090,6 +1090,7 @@ components:
         step: {type: string}
         attempt: {type: integer}
         sender_stopped: {type: boolean}
+        args: {description: The arguments that were sent. Lists leave them out.}
         reason: {type: string}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
     Step:

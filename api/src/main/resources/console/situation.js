@@ -74,11 +74,9 @@ function doubt(visit, workflow, doubt, next) {
     h("blockquote", { tabIndex: 0 }, reason),
     h(
       "div",
-      "planned",
-      next?.id === step && [
-        p(`It calls the tool “${next.tool}”. The runbook gives its arguments as:`),
-        payload(next.args ?? "{}", `${step}-arguments`),
-      ],
+      "sent",
+      p(next?.id === step ? `The tool “${next.tool}” was sent:` : "It was sent with:"),
+      payload(doubt.args ?? "{}", `${step}-arguments`),
     ),
     p(
       `The outcome of attempt ${attempt} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,

@@ -38,6 +38,7 @@ interface Doubt {
   step: string;
   attempt: number;
   sender_stopped: boolean;
+  args?: Payload;
   reason: string;
   shared_from?: string;
 }
@@ -85,7 +86,6 @@ interface Step {
 interface PlannedStep {
   id: string;
   tool?: string;
-  args?: Payload;
 }
 
 interface Timeline {

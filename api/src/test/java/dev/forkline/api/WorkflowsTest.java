@@ -121,8 +121,12 @@ class WorkflowsTest {
 
   @Test
   void aPersonSettlesADoubtByItsAttempt() {
-    team.put("/runbooks/r", "steps: [{id: wake, tool: flaky}]").expect(201);
-    int attempt = team.run("w", "r").at("/in_doubt/attempt").asInt();
+    team.put("/runbooks/r", "steps: [{id: wake, tool: flaky, args: {n: \"${{ 1 + 1 }}\"}}]")
+        .expect(201);
+    JsonNode doubt = team.run("w", "r").path("in_doubt");
+    int attempt = doubt.path("attempt").asInt();
+    assertThat(doubt.path("args")).hasToString("{\"n\":2}");
+    assertThat(team.get("/workflows").text()).contains("sender_stopped").doesNotContain("args");
     assertThat(RIG.root.get("/metrics").text())
         .containsPattern("forkline_workflows_in_doubt\\{namespace=\"team\\d+\"} 1.0");
     String resolve =

@@ -29,9 +29,13 @@ public record Summary(
     Progress progress = last.progress();
     Status status = progress.status();
     int committed = progress.committed();
-    return progress.phase() instanceof Phase.Ended ended
+    Phase phase =
+        progress.phase() instanceof Phase.Doubting(var step, var doubt)
+            ? new Phase.Doubting(step, doubt.withoutArgs())
+            : progress.phase();
+    return phase instanceof Phase.Ended ended
         ? new Summary(key, runbook, status, startedAt, ended.at(), committed, null)
-        : new Summary(key, runbook, status, startedAt, 0, committed, progress.phase());
+        : new Summary(key, runbook, status, startedAt, 0, committed, phase);
   }
 
   /** Whether it waits for an approval, a resolution or the release of a hold. */

@@ -15,6 +15,14 @@ public interface Catalog {
   /** Whether an operator holds this write. */
   boolean holds(String namespace, String runbook, String tool);
 
+  /**
+   * Whether no write may be released for now, as when this copy may lack a hold that has been
+   * answered. Ask it before {@link #holds}, whose answer is then at least as recent.
+   */
+  default boolean pausesWrites() {
+    return false;
+  }
+
   /** The strictest of the settings for the cluster, the namespace, the runbook and the tool. */
   Guessing guessing(String namespace, String runbook, String tool);
 

@@ -68,7 +68,7 @@ final class Delivery {
 
   @Nullable Doubt doubt() {
     return state.stage() instanceof Write.Stage.InDoubt(String reason)
-        ? new Doubt(order.id(), state.attempts(), state.senders().isEmpty(), reason)
+        ? new Doubt(order.id(), state.attempts(), state.senders().isEmpty(), reason, order.args())
         : null;
   }
 
@@ -176,15 +176,16 @@ final class Delivery {
   }
 
   private void releaseFrom(long at) {
+    boolean paused = context.node.catalog().pausesWrites();
     boolean wasHeld = held;
     WorkflowKey workflow = order.id().workflow();
     held = context.node.catalog().holds(workflow.namespace(), order.runbook(), tool.name());
     if (held != wasHeld) {
       onChange.run();
     }
-    if (held || context.now() < at) {
+    if (held || paused || context.now() < at) {
       leaveQueue();
-      alarm.ringBy(held ? context.now() + Backoff.RECHECK_MILLIS : at);
+      alarm.ringBy(held || paused ? context.now() + Backoff.RECHECK_MILLIS : at);
       return;
     }
     if (ticket == null) {

@@ -57,6 +57,9 @@ public record Progress(
   /** The size of its JSON values. */
   public long bytes() {
     long bytes = phase instanceof Phase.Ended end && end.output() != null ? end.output().size() : 0;
+    if (phase instanceof Phase.Doubting shown) {
+      bytes += shown.doubt().args().size();
+    }
     for (StepRecord item : items) {
       bytes += item.bytes();
     }

@@ -61,6 +61,7 @@ class SharedKeyTest {
     story.pass(20_000);
     story.failOver();
     assertThat(story.doubt("b")).isEqualTo(story.doubt("a"));
+    assertThat(story.doubt("b").args()).hasToString("{\"by\":\"a\"}");
 
     story.resolve("b", "wake", 1, "{}", false);
 

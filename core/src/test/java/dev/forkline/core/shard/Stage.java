@@ -37,6 +37,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean sure;
 
   boolean holding;
+  boolean pausing;
   boolean workerStopped;
   @Nullable String refusal;
   int liveInNamespace;
@@ -114,6 +115,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean holds(String namespace, String name, String tool) {
     return holding;
+  }
+
+  @Override
+  public boolean pausesWrites() {
+    return pausing;
   }
 
   @Override

@@ -101,6 +101,20 @@ class WriteTest {
   }
 
   @Test
+  void leaderThatMayHaveMissedAHoldReleasesNothingAndAsksForNoPerson() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.stage.pausing = true;
+    story.submit("a");
+    story.pass(20_000);
+    assertThat(story.writes).isEmpty();
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+
+    story.stage.pausing = false;
+    story.pass(200);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
   void holdThatOutlastsTheWindowEndsInDoubt() {
     Story story = writing("ticket");
     story.stage.holding = true;

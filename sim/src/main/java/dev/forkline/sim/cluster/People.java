@@ -86,7 +86,8 @@ final class People {
     for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
       Write.State state = write.state();
       if (write.order().id().equals(id) && state.stage() instanceof Write.Stage.InDoubt(var why)) {
-        var doubt = new Doubt(id, state.attempts(), state.senders().isEmpty(), why);
+        var doubt =
+            new Doubt(id, state.attempts(), state.senders().isEmpty(), why, write.order().args());
         resolve(id.workflow(), id.step(), doubt.attemptOnceCarriedOn(), doubt);
         return true;
       }
