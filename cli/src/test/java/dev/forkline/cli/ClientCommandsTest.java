@@ -154,7 +154,9 @@ class ClientCommandsTest {
   void doubtsAreResolvedAloneOrTogetherAfterAPreview() {
     for (String id : List.of("doubt-1", "doubt-2", "doubt-3")) {
       assertThat(client("run", "triage", "who=lost", "--id", id).exits(Exit.NEEDS_PERSON).out())
-          .contains("forkline resolve " + id + " --step wake --attempt 1");
+          .contains(
+              "forkline resolve " + id + " --step wake --attempt 1",
+              "sent with: {\"who\":\"lost\"}");
     }
     client("resolve", "doubt-1", "--applied", "--attempt", 7).exits(Exit.REFUSED);
     client("resolve", "doubt-1", "--applied", "--output", "{\"n\":1}").exits(0);
@@ -162,9 +164,24 @@ class ClientCommandsTest {
 
     assertThat(client("resolve", "--all", "--applied").exits(0).out())
         .contains("2 would be resolved");
-    assertThat(client("resolve", "--all", "--applied", "--yes").exits(0).out())
-        .contains("2 resolved, 0 refused");
+    client("resolve", "--all", "--applied", "--yes").exits(Exit.USAGE);
+    String stale = previewCode();
+    client("run", "triage", "who=lost", "--id", "unseen").exits(Exit.NEEDS_PERSON);
+    assertThat(
+            client("resolve", "--all", "--applied", "--yes", "--preview", stale)
+                .exits(Exit.REFUSED)
+                .err())
+        .contains("nothing was done");
+    assertThat(
+            client("resolve", "--all", "--applied", "--yes", "--preview", previewCode())
+                .exits(0)
+                .out())
+        .contains("3 resolved, 0 refused");
     client("watch", "doubt-3").exits(0);
+  }
+
+  private static String previewCode() {
+    return client("resolve", "--all", "--applied", "--json").exits(0).json().path("code").asText();
   }
 
   @Test

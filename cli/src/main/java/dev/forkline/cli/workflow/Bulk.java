@@ -1,5 +1,7 @@
 package dev.forkline.cli.workflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.terminal.Exit;
@@ -7,6 +9,7 @@ import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import java.time.Duration;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,13 +31,38 @@ final class Bulk {
     }
   }
 
-  /** Finds the workflows that fit, and if confirmed, changes exactly those. */
-  JsonNode send(Cluster cluster, Request route, ObjectNode selection, ObjectNode change)
+  /** A short name for exactly these workflows, steps and attempts. */
+  static String code(JsonNode preview) {
+    var checksum = new CRC32C();
+    for (JsonNode row : preview.path("workflows")) {
+      checksum.update(
+          "%s %s %s\n"
+              .formatted(row.path("id"), row.path("step"), row.path("attempt"))
+              .getBytes(UTF_8));
+    }
+    return "%08x".formatted(checksum.getValue());
+  }
+
+  /**
+   * Finds the workflows that fit, and if confirmed, changes exactly those.
+   *
+   * @param seen the {@link #code} that they must still have; null to take whatever fits now
+   */
+  JsonNode send(
+      Cluster cluster,
+      Request route,
+      ObjectNode selection,
+      ObjectNode change,
+      @Nullable String seen)
       throws InterruptedException {
     filter.fields().forEach(selection::put);
     JsonNode preview = cluster.send(route.post(selection).safeToRepeat());
     if (!confirmed || preview.path("workflows").isEmpty()) {
       return preview;
+    }
+    if (seen != null && !seen.equals(code(preview))) {
+      throw new IllegalArgumentException(
+          "The list has changed since that preview, so nothing was done. Look at it again, without --yes.");
     }
     change.set("workflows", preview.path("workflows"));
     var result =
@@ -42,7 +70,7 @@ final class Bulk {
     return result.set("more", preview.path("more"));
   }
 
-  int report(JsonNode result, boolean json, String done, Terminal terminal) {
+  int report(JsonNode result, boolean json, String done, String confirmation, Terminal terminal) {
     JsonNode rows = result.path("workflows");
     long refused = rows.valueStream().filter(row -> row.has("error")).count();
     if (json) {
@@ -52,7 +80,7 @@ final class Bulk {
       terminal.line(
           confirmed
               ? "%d %s, %d refused.".formatted(rows.size() - refused, done, refused)
-              : "%d would be %s. Add --yes to do it.".formatted(rows.size(), done));
+              : "%d would be %s. Add %s to do it.".formatted(rows.size(), done, confirmation));
     }
     if (result.path("more").asBoolean()) {
       terminal.note("More fit the filters than one request takes. Run it again for the rest.");

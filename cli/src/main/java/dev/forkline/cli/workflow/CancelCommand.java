@@ -37,9 +37,10 @@ public final class CancelCommand extends WorkflowCommand {
     }
     ObjectNode selection = status == null ? object() : object().put("status", status);
     return bulk.report(
-        bulk.send(cluster, route("bulk", "cancel"), selection, object()),
+        bulk.send(cluster, route("bulk", "cancel"), selection, object(), null),
         json,
         "cancelled",
+        "--yes",
         terminal);
   }
 }

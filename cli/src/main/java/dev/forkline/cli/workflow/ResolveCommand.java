@@ -48,6 +48,12 @@ public final class ResolveCommand extends WorkflowCommand {
 
   @Mixin Bulk bulk;
 
+  @Option(
+      names = "--preview",
+      paramLabel = "CODE",
+      description = "With --yes: the code of the list that you looked at.")
+  @Nullable String preview;
+
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
     bulk.check(id, terminal);
@@ -78,15 +84,22 @@ public final class ResolveCommand extends WorkflowCommand {
     if (attempt != null) {
       throw terminal.misuse("--attempt is for one workflow.");
     }
+    // A doubt that arose after the preview is one that nobody has looked into.
+    if (bulk.confirmed && preview == null) {
+      throw terminal.misuse(
+          "Run it without --yes first, and give the --preview code that it prints.");
+    }
     ObjectNode selection = step == null ? object() : object().put("step", step);
     ObjectNode verdict =
         applied
             ? object().put("outcome", "applied").set("output", reply)
             : object().put("outcome", "not_applied").put("force", force);
-    return bulk.report(
-        bulk.send(cluster, route("bulk", "resolve"), selection, verdict),
-        json,
-        "resolved",
-        terminal);
+    var result =
+        (ObjectNode) bulk.send(cluster, route("bulk", "resolve"), selection, verdict, preview);
+    String code = Bulk.code(result);
+    if (!bulk.confirmed) {
+      result.put("code", code);
+    }
+    return bulk.report(result, json, "resolved", "--yes --preview " + code, terminal);
   }
 }
