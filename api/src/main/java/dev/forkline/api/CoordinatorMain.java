@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ public final class CoordinatorMain {
    * Takes the path of a config file. Exits with 2 if that is wrong, and 1 if the node cannot start.
    */
   public static void main(String[] args) throws InterruptedException {
+    LogFile.keepBounded();
     try {
       if (args.length != 1) {
         throw new IllegalArgumentException("Give the path of a coordinator's config file.");

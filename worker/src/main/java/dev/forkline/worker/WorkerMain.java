@@ -1,5 +1,6 @@
 package dev.forkline.worker;
 
+import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class WorkerMain {
       System.err.println("usage: WorkerMain CONFIG");
       System.exit(2);
     }
+    LogFile.keepBounded();
     try {
       run(NodeConfig.read(Path.of(args[0])));
     } catch (IllegalArgumentException | UncheckedIOException e) {

@@ -45,6 +45,9 @@ final class WatchedTransport extends NioTransport implements Transport {
             }
             var watch = ConnectionWatch.attach(channel, patience);
             context.fireChannelRead(channel); // Gives it its event loop.
+            if (!channel.isOpen()) {
+              return; // A server that is stopping closes it instead.
+            }
             watch.start();
             connections.incrementAndGet();
             channel.closeFuture().addListener(_ -> connections.decrementAndGet());

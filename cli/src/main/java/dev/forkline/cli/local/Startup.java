@@ -8,11 +8,13 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.config.LogFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -157,7 +159,9 @@ final class Startup {
   }
 
   private List<String> command(LocalNode node) {
-    return NodeJvm.command(node.config().role(), node.file(), flags.apply(node));
+    var all = new ArrayList<>(flags.apply(node));
+    all.add("-D" + LogFile.PROPERTY + "=" + node.log());
+    return NodeJvm.command(node.config().role(), node.file(), all);
   }
 
   private ClusterFile.Node entry(LocalNode node) {

@@ -42,6 +42,18 @@ final class Supervisor implements Owner {
     void run(Engine engine) throws IOException;
   }
 
+  /**
+   * Ratis closes a replica when the others tell it that it is no member. If it closes one for a
+   * fault, it logs that itself, or reports it through {@link #failed}.
+   */
+  private static final class ClosedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ClosedException() {
+      super("the others said that it is no member, or its log could not be written");
+    }
+  }
+
   private final HostConfig config;
   private final GroupDir dir;
   private final Peers peers;
@@ -163,7 +175,7 @@ final class Supervisor implements Owner {
 
   private void tend(Gate current) throws IOException, InterruptedException {
     if (!current.engine().alive()) {
-      throw new IOException("its log says that it is no member, or could not be written");
+      throw new ClosedException();
     }
     if (dir.freeBytes() < MIN_FREE_BYTES) {
       throw new IOException("the disk is full");
@@ -183,7 +195,11 @@ final class Supervisor implements Owner {
   private void recoverFrom(Throwable cause) throws InterruptedException {
     installing = false;
     stoppedFor = "another try, after: " + cause.getMessage();
-    LOG.error("Group {} stopped here, and will start again", dir.group(), cause);
+    if (cause instanceof ClosedException) {
+      LOG.info("Group {} was closed here, as happens when it moves away", dir.group());
+    } else {
+      LOG.error("Group {} stopped here, and will start again", dir.group(), cause);
+    }
     if (cause instanceof CorruptSnapshotException) {
       try {
         dir.setAsideSnapshot();
