@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.local.ClusterFile;
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -110,6 +111,16 @@ class LocalClusterTest {
     forkline("members", "add", "c1", "--dir", cluster).exits(0);
 
     forkline("approve", "w", "--dir", cluster).exits(0);
+  }
+
+  @Test
+  @Tag("long")
+  void founderThatWasAloneIsToldOfThoseWhoJoinIt() throws Exception {
+    Path cluster = up("one", 1, "--workers", 0);
+
+    forkline("up", "--dir", cluster, "--coordinators", 3).exits(0);
+
+    assertThat(NodeConfig.read(cluster.resolve("config/c0.yaml")).coordinators()).hasSize(3);
   }
 
   private Path up(String name, int coordinators, Object... more) {

@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +27,20 @@ class OfflineCommandsTest {
       assertThat(forkline(command, "--help").exits(0).out()).contains("Usage: forkline " + command);
       assertThat(completion).contains(command);
     }
+  }
+
+  @Test
+  void initNeedsAConfigThatNamesACoordinatorForEachReplica() throws IOException {
+    String config = "{id: c0, role: coordinator, data: c0, token: t, shards: 1, %s}";
+    Path file = directory.resolve("c0.yaml");
+    Files.writeString(file, config.formatted("coordinators: [\"127.0.0.1:7401\"]"));
+    assertThat(forkline("init", file).exits(Exit.REFUSED).err()).contains("at least 3 addresses");
+    assertThat(directory.resolve("c0")).doesNotExist();
+
+    Files.writeString(file, config.formatted("replicas: 1"));
+    forkline("init", file).exits(0);
+    assertThat(Files.getPosixFilePermissions(directory.resolve("c0")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test

@@ -29,7 +29,7 @@ class ReleaseTest {
 
         forkline certs c0
         cat >c0.yaml <<END
-        {id: c0, role: coordinator, data: c0, shards: 2, token: $FORKLINE_TOKEN,
+        {id: c0, role: coordinator, data: c0, shards: 2, replicas: 1, token: $FORKLINE_TOKEN,
          api: "127.0.0.1:$2", listen: "127.0.0.1:$(($2 + 1))",
          tls: {ca: certs/ca.pem, cert: certs/c0.pem, key: certs/c0.key}}
         END

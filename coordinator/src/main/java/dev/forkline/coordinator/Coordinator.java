@@ -48,12 +48,12 @@ public interface Coordinator extends AutoCloseable {
 
   /**
    * Like {@link #found}, for a new cluster that starts with what a backup holds, and holds every
-   * write until an operator releases it. Give it a token of its own, so that no node of the old
-   * cluster can reach it.
+   * write until an operator releases it. It has the backup's shards and the config's replicas, and
+   * must have a token of its own.
    */
   static void restore(NodeConfig config, List<Contact> founders, Path backup) throws IOException {
     try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
-      data.restore(config.id(), founders, backup);
+      data.restore(config, founders, backup);
     }
   }
 

@@ -12,12 +12,14 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.coordinator.process.Trees;
 import dev.forkline.replication.host.Hosts;
+import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,10 @@ final class DataDirectory implements AutoCloseable {
   private final FileChannel lock;
 
   DataDirectory(Path root) throws IOException {
-    this.root = Files.createDirectories(root);
+    // It will hold every input and output, so a new one is for its owner alone.
+    var ownerOnly =
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+    this.root = Files.createDirectories(root, ownerOnly);
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock()) {
@@ -53,6 +58,10 @@ final class DataDirectory implements AutoCloseable {
   /** For a backup that is being made or restored. */
   Path checkpoints() {
     return root.resolve("checkpoints");
+  }
+
+  Path allegiance() {
+    return root.resolve("cluster");
   }
 
   Path unmovedGroups() {
@@ -89,10 +98,16 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
-  void restore(String self, List<Contact> founders, Path file) throws IOException {
+  void restore(NodeConfig config, List<Contact> founders, Path file) throws IOException {
+    String self = config.id();
     Path unpacked = checkpoints();
     try (var backup = new Unpacker(file)) {
       Manifest manifest = backup.manifest();
+      if (manifest.cameFrom(config.token())) {
+        throw new IOException(
+            "The config has the token of the cluster that %s came from. Give the new cluster a new one, so that the old one's workers and clients cannot reach it."
+                .formatted(file));
+      }
       Topology old = manifest.metadata().topology();
       // Every founder derives the same identity, and it is never the old cluster's.
       String seed =
@@ -100,7 +115,8 @@ final class DataDirectory implements AutoCloseable {
               + manifest.takenAt()
               + founders.stream().map(Contact::toString).sorted().toList();
       String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
-      Topology topology = new Founding(id, founders, old.shards(), old.replicas()).topology();
+      Topology topology =
+          new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
       requireFounder(self, topology);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
@@ -112,7 +128,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void requireFounder(String self, Topology topology) throws IOException {
-    if (Files.exists(replication()) || Files.exists(foundingFile())) {
+    if (Files.exists(replication()) || Files.exists(foundingFile()) || Files.exists(allegiance())) {
       throw new IOException(root + " has been used. A new cluster needs an empty data directory.");
     }
     if (!topology.coordinators().containsKey(self)) {

@@ -2,6 +2,7 @@ package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.transport.config.NodeConfig;
 import java.util.List;
 import java.util.UUID;
 
@@ -32,6 +33,13 @@ public record Founding(String clusterId, List<Contact> coordinators, int shards,
   public static Founding of(List<Contact> coordinators) {
     return new Founding(
         UUID.randomUUID().toString(), coordinators, DEFAULT_SHARDS, DEFAULT_REPLICAS);
+  }
+
+  /** The replicas that a coordinator's config asks for. */
+  public static int replicasOf(NodeConfig config) {
+    return config.duties() instanceof NodeConfig.Coordinator duties && duties.replicas() != 0
+        ? duties.replicas()
+        : DEFAULT_REPLICAS;
   }
 
   Topology topology() {

@@ -12,6 +12,7 @@ import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
+import dev.forkline.coordinator.membership.Allegiance;
 import dev.forkline.coordinator.membership.LoneFounder;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
@@ -126,8 +127,9 @@ final class Node implements Coordinator {
     Network network = own(network(config));
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
+    var allegiance = new Allegiance(data.allegiance(), mesh);
     metadata = own(new MetadataCopy(mesh, founding, this::take));
-    Catalog catalog = doorman.shedding(metadata.catalog());
+    Catalog catalog = doorman.guarding(metadata.catalog(), metadata::isCurrent);
     speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
     shards =
@@ -162,7 +164,7 @@ final class Node implements Coordinator {
     host =
         own(
             Hosts.start(
-                hostConfig(duties),
+                hostConfig(duties, allegiance),
                 log ->
                     log.group() == Topology.METADATA
                         ? metadataReplica.machine(log)
@@ -195,13 +197,14 @@ final class Node implements Coordinator {
         budget > 0 ? budget : Retention.DEFAULT.diskBudgetBytes());
   }
 
-  private HostConfig hostConfig(NodeConfig.Coordinator duties) {
+  private HostConfig hostConfig(NodeConfig.Coordinator duties, Allegiance allegiance) {
     TlsFiles tls = config.tls();
     return new HostConfig(
         config.id(),
         duties.replication().resolve(),
         data.replication(),
         config.token(),
+        allegiance::clusterId,
         tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()));
   }
 
@@ -234,6 +237,7 @@ final class Node implements Coordinator {
 
   private void take(Metadata copy) {
     loneFounder.note(copy.topology());
+    doorman.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
     follow(copy);
     preloader.take(copy.catalog());
   }
@@ -287,8 +291,9 @@ final class Node implements Coordinator {
 
   @Override
   public @Nullable String whyNotReady() {
-    return stopping
-        ? "This coordinator is stopping."
+    String closed = stopping ? "This coordinator is stopping." : doorman.closedFor();
+    return closed != null
+        ? closed
         : Readiness.check(id(), host.logs().stream().map(Log::status).toList(), metadata, clock);
   }
 
@@ -336,7 +341,7 @@ final class Node implements Coordinator {
 
   @Override
   public void backup(OutputStream out) throws IOException {
-    Backup.write(mesh, metadata, now(), out);
+    Backup.write(mesh, metadata, config.token(), now(), out);
   }
 
   @Override

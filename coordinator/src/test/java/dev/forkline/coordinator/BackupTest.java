@@ -52,6 +52,11 @@ class BackupTest {
       meanwhile.finish();
 
       assertDamageIsRefused(file, restored);
+      NodeConfig fresh = restored.configs().getFirst();
+      String oldToken = old.configs().getFirst().token();
+      var reused = new NodeConfig("c0", "a", fresh.coordinators(), oldToken, null, fresh.duties());
+      assertThatThrownBy(() -> Coordinator.restore(reused, restored.contacts(), file))
+          .hasMessageContaining("Give the new cluster a new one");
       for (NodeConfig config : restored.configs()) {
         Coordinator.restore(config, restored.contacts(), file);
       }

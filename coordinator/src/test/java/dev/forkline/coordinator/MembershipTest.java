@@ -1,5 +1,6 @@
 package dev.forkline.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.store.Query;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +71,23 @@ class MembershipTest {
 
       assertAllKept(cluster, traffic.finish());
     }
+  }
+
+  @Test
+  void aReplicaThatMovesAwayLogsNoError() throws IOException {
+    PrintStream standard = System.err;
+    var log = new ByteArrayOutputStream();
+    try (var cluster = TestCluster.start(directory, 3, 4)) {
+      System.setErr(new PrintStream(log, true, UTF_8));
+      cluster.start("c3");
+      awaitBalance(cluster, 4);
+      TestCluster.await(
+          "a replica to leave",
+          () -> log.toString(UTF_8).contains("has left this node") ? null : "none");
+    } finally {
+      System.setErr(standard);
+    }
+    assertThat(log.toString(UTF_8)).contains("was closed here").doesNotContain("ClosedException");
   }
 
   @Test
@@ -143,6 +166,62 @@ class MembershipTest {
       founder.join();
       awaitBalance(cluster, 3);
       assertAllKept(cluster, later);
+    }
+  }
+
+  @Test
+  void aFounderTakesNoWorkflowUntilEveryGroupHasItsReplicas() throws IOException {
+    try (var cluster = new TestCluster(directory, 3)) {
+      var alone = new Founding("test", cluster.contacts().subList(0, 1), 12, 3);
+      Coordinator.found(cluster.configs().getFirst(), alone);
+      cluster.start("c1");
+      cluster.start("c2");
+      Node founder = cluster.start("c0");
+      cluster.stop("c2");
+      TestCluster.await("a catalog", () -> founder.catalogIsCurrent() ? null : "none");
+      cluster.defineRunbooks();
+
+      assertThat(founder.whyNotReady()).contains("still forming");
+      assertThat(
+              founder
+                  .ask(TestCluster.submission("early", "page"), TestCluster.PATIENCE_MILLIS)
+                  .join())
+          .isInstanceOfSatisfying(
+              Reply.Refused.class, no -> assertThat(no.toString()).contains("still forming"));
+
+      cluster.start("c2");
+      cluster.awaitReady();
+      cluster.ask(TestCluster.submission("early", "page"));
+    }
+  }
+
+  @Test
+  void aCoordinatorWithoutTheMetadataGroupReleasesNoWrite() throws IOException {
+    try (var cluster = new TestCluster(directory, 2)) {
+      var founding = new Founding("test", cluster.contacts(), 1, 1);
+      for (NodeConfig config : cluster.configs()) {
+        Coordinator.found(config, founding);
+      }
+      cluster.startAll();
+      cluster.defineRunbooks();
+      cluster.ask(TestCluster.submission("open", "ask-first"));
+      cluster.ask(TestCluster.untilNot(Status.RUNNING, "open"));
+      String keeper = founding.topology().group(Topology.METADATA).leader();
+      Node leader = cluster.node(founding.topology().group(0).leader());
+      assertThat(leader.id()).isNotEqualTo(keeper);
+
+      cluster.stop(keeper);
+      TestCluster.await("the lease to end", () -> leader.catalogIsCurrent() ? "current" : null);
+      cluster.ask(new Request.Decide(TestCluster.key("open"), "ok", true, "", "test"));
+      var aWhile =
+          new Request.Get(TestCluster.key("open"), 0, 2_000, Status.RUNNING, Integer.MAX_VALUE);
+      assertThat(cluster.ask(aWhile).progress().status()).isEqualTo(Status.RUNNING);
+      assertThat(cluster.tools.pages("open")).isZero();
+
+      cluster.start(keeper);
+      cluster.awaitReady();
+      cluster.ask(TestCluster.untilNot(Status.RUNNING, "open"));
+      assertThat(cluster.tools.pages("open")).isOne();
     }
   }
 

@@ -194,7 +194,7 @@ final class TestCluster implements AutoCloseable {
     tools.close();
   }
 
-  private void defineRunbooks() {
+  void defineRunbooks() {
     defineTool("echo", ToolEffect.READ, "read");
     defineTool("page", ToolEffect.WRITE, "write");
     String look =

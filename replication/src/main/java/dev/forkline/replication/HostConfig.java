@@ -2,6 +2,7 @@ package dev.forkline.replication;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param dataDir a directory of the host's own, on the same file system as the machines' files, so
  *     that snapshots can be hard links
  * @param token the secret that all nodes of the cluster share
+ * @param cluster gives the cluster's id, or null until this node has learned it. Only nodes with
+ *     the same id connect, so the disks of two clusters never meet, whatever their tokens.
  * @param tls null for plain TCP
  */
 public record HostConfig(
@@ -17,6 +20,7 @@ public record HostConfig(
     InetSocketAddress bind,
     Path dataDir,
     String token,
+    Supplier<@Nullable String> cluster,
     @Nullable Tls tls,
     Tuning tuning) {
 
@@ -40,8 +44,13 @@ public record HostConfig(
   }
 
   public HostConfig(
-      String nodeId, InetSocketAddress bind, Path dataDir, String token, @Nullable Tls tls) {
-    this(nodeId, bind, dataDir, token, tls, Tuning.DEFAULT);
+      String nodeId,
+      InetSocketAddress bind,
+      Path dataDir,
+      String token,
+      Supplier<@Nullable String> cluster,
+      @Nullable Tls tls) {
+    this(nodeId, bind, dataDir, token, cluster, tls, Tuning.DEFAULT);
   }
 
   @Override

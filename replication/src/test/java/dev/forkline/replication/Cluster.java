@@ -77,6 +77,7 @@ final class Cluster implements AutoCloseable {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node)),
               dir(node),
               "token of " + root,
+              () -> "test",
               null,
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(

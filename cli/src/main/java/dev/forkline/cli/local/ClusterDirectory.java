@@ -140,7 +140,15 @@ final class ClusterDirectory implements AutoCloseable {
     String seeds =
         IntStream.range(0, Math.max(present, coordinators))
             .mapToObj(i -> "\"127.0.0.1:" + (port + PORTS_EACH * i + 1) + "\"")
-            .collect(Collectors.joining(", ", "coordinators: [", "]\ntoken_file: token\n"));
+            .collect(Collectors.joining(", ", "coordinators: [", "]\n"));
+    if (coordinators > present) {
+      // Before the newcomers exist: a founder with an old disk must know whom to ask.
+      for (LocalNode node : nodes) {
+        String text = Files.readString(node.file());
+        writePrivately(node.file(), text.replaceFirst("(?m)^coordinators: \\[.*]\\R", seeds));
+      }
+    }
+    String shared = seeds + "token_file: token\n";
     for (int i = 0, added = present; added < coordinators; i++) {
       int api = port + PORTS_EACH * i;
       String text =
@@ -153,13 +161,13 @@ final class ClusterDirectory implements AutoCloseable {
           replicas: %d
           """
               .formatted(api, api + 1, i, shape.shards, shape.replicas);
-      added += add(directory, "c" + i, text + seeds) ? 1 : 0;
+      added += add(directory, "c" + i, text + shared) ? 1 : 0;
     }
     int missing = workers - nodes.stream().mapToInt(LocalNode::workers).sum();
     for (int i = 0; missing > 0; i++) {
       int count = Math.min(missing, shape.workersPerProcess);
       String text = "role: worker\ncount: " + count + "\nsecrets: secrets\n";
-      missing -= add(directory, "w" + i, text + seeds) ? count : 0;
+      missing -= add(directory, "w" + i, text + shared) ? count : 0;
     }
   }
 

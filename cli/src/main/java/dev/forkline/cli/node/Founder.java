@@ -7,12 +7,13 @@ import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /** Makes a new cluster in the data directories of its first coordinators. */
 public final class Founder {
   static final String NEXT =
-      "Now run `forkline node CONFIG` on every machine. There is one copy of the data until `forkline status` shows replicas on the others.";
+      "Now run `forkline node CONFIG` on every machine. The cluster takes workflows once `forkline status` says that it is ready.";
 
   private Founder() {}
 
@@ -24,7 +25,7 @@ public final class Founder {
             UUID.randomUUID().toString(),
             contacts(founders),
             first.shards() == 0 ? Founding.DEFAULT_SHARDS : first.shards(),
-            first.replicas() == 0 ? Founding.DEFAULT_REPLICAS : first.replicas());
+            Founding.replicasOf(founders.getFirst()));
     for (NodeConfig founder : founders) {
       Coordinator.found(founder, founding);
     }
@@ -37,6 +38,22 @@ public final class Founder {
     for (NodeConfig founder : founders) {
       Coordinator.restore(founder, contacts(founders), backup);
     }
+  }
+
+  /**
+   * Reads the config of a coordinator that founds a cluster alone. Only the others that it names
+   * can tell it that its disk is an old copy, and it takes no workflow before they have replicas.
+   */
+  static NodeConfig readLoneFounder(Path file) {
+    NodeConfig config = NodeConfig.read(file);
+    duties(config);
+    int replicas = Founding.replicasOf(config);
+    if (replicas > 1 && Set.copyOf(config.coordinators()).size() < replicas) {
+      throw new IllegalArgumentException(
+          "%s: \"coordinators\" must list at least %d addresses, this node's included, since each shard has that many replicas. For a single machine, set \"replicas: 1\"."
+              .formatted(file, replicas));
+    }
+    return config;
   }
 
   private static List<Contact> contacts(List<NodeConfig> founders) {

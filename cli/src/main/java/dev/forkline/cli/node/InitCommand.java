@@ -3,7 +3,6 @@ package dev.forkline.cli.node;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.coordinator.Founding;
-import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +27,7 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Founding founding = Founder.found(List.of(NodeConfig.read(file)));
+    Founding founding = Founder.found(List.of(Founder.readLoneFounder(file)));
     terminal.line(
         "Founded cluster %s with %d shards.".formatted(founding.clusterId(), founding.shards()));
     terminal.line(Founder.NEXT);

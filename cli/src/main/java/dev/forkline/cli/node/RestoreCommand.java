@@ -2,7 +2,6 @@ package dev.forkline.cli.node;
 
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
-import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Like init, but the new cluster starts with what a backup holds.",
-      "Give it a new token in its configs, so that no old node can reach it. It holds every write until `forkline release cluster`.",
+      "It needs a new token, and empty data directories. It holds every write until `forkline release cluster`.",
       "For a cluster on this machine, use `up --restore`."
     })
 public final class RestoreCommand implements Callable<Integer> {
@@ -32,7 +31,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Founder.restore(List.of(NodeConfig.read(file)), backup);
+    Founder.restore(List.of(Founder.readLoneFounder(file)), backup);
     terminal.line("Restored, with every write held. The old cluster may have made some of them.");
     terminal.line(Founder.NEXT);
     return Exit.OK;

@@ -6,6 +6,7 @@ import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Tool;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class Doorman implements Admission {
   private final LongSupplier clock;
   private final Map<String, Long> lastSubmissions = new ConcurrentHashMap<>();
   private final Ceiling ceiling = new Ceiling();
+  private volatile @Nullable String unsafe;
   private volatile Load load = new Load(0, 0, Long.MAX_VALUE);
 
   public Doorman(LongSupplier clock) {
@@ -32,8 +34,21 @@ public final class Doorman implements Admission {
     lastSubmissions.values().removeIf(at -> at < since);
   }
 
+  /** Refuses all workflows and pauses all writes for this reason, until it is given null. */
+  public void closeFor(@Nullable String reason) {
+    unsafe = reason;
+  }
+
+  public @Nullable String closedFor() {
+    return unsafe;
+  }
+
   @Override
   public @Nullable String refusal(String namespace, int liveInNamespace, int live) {
+    String closed = unsafe;
+    if (closed != null) {
+      return closed;
+    }
     lastSubmissions.put(namespace, clock.getAsLong());
     Load now = load;
     int limit = ceiling.at(live);
@@ -54,8 +69,11 @@ public final class Doorman implements Admission {
     return now.level().refuses() ? now.cause() : null;
   }
 
-  /** The same catalog, except that guessing is off while the node is under strain. */
-  public Catalog shedding(Catalog catalog) {
+  /**
+   * The same catalog, except that guessing is off while the node is under strain, and that writes
+   * pause while the door is closed or the catalog is not {@code current}.
+   */
+  public Catalog guarding(Catalog catalog, BooleanSupplier current) {
     return new Catalog() {
       @Override
       public @Nullable Program program(String namespace, String runbook) {
@@ -70,6 +88,11 @@ public final class Doorman implements Admission {
       @Override
       public boolean holds(String namespace, String runbook, String tool) {
         return catalog.holds(namespace, runbook, tool);
+      }
+
+      @Override
+      public boolean pausesWrites() {
+        return unsafe != null || !current.getAsBoolean();
       }
 
       @Override

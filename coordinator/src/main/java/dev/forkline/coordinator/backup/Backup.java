@@ -30,11 +30,12 @@ public final class Backup {
   }
 
   /** Blocks until all is written. It leaves {@code out} open, and unfinished after a failure. */
-  public static void write(Peers peers, MetadataCopy metadata, long now, OutputStream out)
+  public static void write(
+      Peers peers, MetadataCopy metadata, String token, long now, OutputStream out)
       throws IOException {
     var backup = new Backup(peers);
     try {
-      backup.write(metadata, now, new ZipOutputStream(out));
+      backup.write(metadata, token, now, new ZipOutputStream(out));
     } catch (CompletionException e) {
       throw new UnavailableException("The backup failed. " + UnavailableException.reason(e));
     } finally {
@@ -42,7 +43,8 @@ public final class Backup {
     }
   }
 
-  private void write(MetadataCopy copy, long now, ZipOutputStream zip) throws IOException {
+  private void write(MetadataCopy copy, String token, long now, ZipOutputStream zip)
+      throws IOException {
     // All are taken before any is read, so that the shards are as close in time as they can be.
     List<Checkpoints.Taken> checkpoints =
         Futures.all(
@@ -53,7 +55,7 @@ public final class Backup {
     }
     int files = checkpoints.stream().mapToInt(taken -> taken.files().size()).sum();
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
-    zip.write(Codec.encode(new Manifest(now, files, requireNonNull(copy.get()))));
+    zip.write(Codec.encode(Manifest.of(now, files, token, requireNonNull(copy.get()))));
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
     for (Checkpoints.Taken taken : checkpoints) {

@@ -6,6 +6,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Topology;
 import java.time.Instant;
@@ -15,9 +16,23 @@ import java.time.Instant;
  *
  * @param takenAt the backup may lack whatever happened from then on
  * @param files how many follow, so that a backup that was cut short is refused
+ * @param tokenHash recognises the cluster's token without holding it
  */
-public record Manifest(long takenAt, int files, Metadata metadata) {
+public record Manifest(long takenAt, int files, String tokenHash, Metadata metadata) {
   static final String ENTRY = "manifest";
+
+  static Manifest of(long takenAt, int files, String token, Metadata metadata) {
+    return new Manifest(takenAt, files, hash(token, metadata), metadata);
+  }
+
+  /** Whether the cluster had this token. */
+  public boolean cameFrom(String token) {
+    return tokenHash.equals(hash(token, metadata));
+  }
+
+  private static String hash(String token, Metadata metadata) {
+    return Token.hash(metadata.topology().clusterId() + "/" + token);
+  }
 
   /** The metadata of a cluster restored from it, which holds every write. */
   public Metadata restoredAs(Topology topology) {

@@ -120,7 +120,7 @@ public final class LoneFounder {
     if (waited % COMPLAIN_MILLIS == 5 * ASK_MILLIS) {
       LOG.warn(
           "This founder waits for {}, to be sure that the cluster has not gone on without it."
-              + " Start them or, if they never joined, take them out of \"coordinators\".",
+              + " Start them, with empty data directories if they have lost theirs.",
           silent);
     }
     try {

@@ -39,6 +39,22 @@ public final class Readiness {
     return clock.isAgreed() ? null : "The coordinators have not agreed on the time yet.";
   }
 
+  /**
+   * Why a cluster that is still spreading from its founder takes no work yet, or null. Until then,
+   * the loss of one disk would lose what it had accepted.
+   *
+   * @param named how many coordinators this node's config names. One that is meant to be alone, as
+   *     on a laptop, waits for nobody.
+   */
+  public static @Nullable String lackOfCopies(Topology topology, int named) {
+    int wanted = Math.min(topology.replicas(), named);
+    long thin = topology.groups().values().stream().filter(g -> g.copies() < wanted).count();
+    return thin == 0
+        ? null
+        : "The cluster is still forming: %d of %d groups have fewer than %d replicas. It needs that many running coordinators."
+            .formatted(thin, topology.groups().size(), wanted);
+  }
+
   private static boolean isMember(Topology topology, int group, String self) {
     return topology.group(group).members().contains(self);
   }

@@ -92,7 +92,7 @@ public final class MetadataCopy implements AutoCloseable {
             (_, failure) -> {
               if (failure != null) {
                 LOG.warn(
-                    "This node cannot take new workflows. {} Run `forkline status` to see why.",
+                    "This node takes no new workflows and releases no writes. {} Run `forkline status` to see why.",
                     UnavailableException.reason(failure));
               }
               sync();

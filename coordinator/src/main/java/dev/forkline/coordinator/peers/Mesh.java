@@ -65,6 +65,11 @@ public final class Mesh implements Peers, Link.Handler {
     cluster = clusterId;
   }
 
+  /** The cluster that this node was told it belongs to, or else the first that it heard of. */
+  public @Nullable String cluster() {
+    return cluster;
+  }
+
   /** Tells the others that this node lives, and whether it is ready. */
   public void beat(boolean ready) {
     fit = ready;
@@ -245,11 +250,12 @@ public final class Mesh implements Peers, Link.Handler {
    */
   private boolean isStranger(String from, Frame frame) {
     if (frame instanceof Frame.Beat beat) {
-      if (beat.cluster() == null || cluster == null || beat.cluster().equals(cluster)) {
+      adopt(beat.cluster());
+      if (beat.cluster() == null || beat.cluster().equals(cluster)) {
         strangers.remove(from);
       } else if (strangers.add(from)) {
         LOG.error(
-            "Ignoring {} at {}: it belongs to cluster {}, not to {}. Stop it, or give it another token.",
+            "Ignoring {} at {}: it belongs to cluster {}, not to {}. One of the two data directories is from another cluster: stop that node, or empty it.",
             from,
             beat.contact().linkAddress(),
             beat.cluster(),
@@ -257,6 +263,12 @@ public final class Mesh implements Peers, Link.Handler {
       }
     }
     return from.equals(self()) || strangers.contains(from);
+  }
+
+  private synchronized void adopt(@Nullable String clusterId) {
+    if (cluster == null) {
+      cluster = clusterId;
+    }
   }
 
   private void heard(Conversation conversation, Frame.Beat beat) {

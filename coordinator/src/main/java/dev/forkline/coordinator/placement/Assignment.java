@@ -19,6 +19,11 @@ public record Assignment(
     return members.contains(coordinator) || outgoing.contains(coordinator);
   }
 
+  /** How many replicas surely exist. A group grows by one member in each move. */
+  public int copies() {
+    return moving && outgoing.isEmpty() ? members.size() - 1 : members.size();
+  }
+
   Assignment movingTo(List<String> next) {
     List<String> former =
         Stream.concat(outgoing.stream(), members.stream())

@@ -14,7 +14,7 @@ class DoormanTest {
 
   @Test
   void guessingStopsBeforeAnythingIsRefused() {
-    Catalog catalog = doorman.shedding(new LocalCatalog());
+    Catalog catalog = doorman.guarding(new LocalCatalog(), () -> true);
     assertThat(catalog.guessing("default", "runbook", "tool").enabled()).isTrue();
 
     doorman.update(new Load(0.1, 150, DISK));

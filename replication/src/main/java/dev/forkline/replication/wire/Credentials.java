@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.apache.ratis.thirdparty.com.google.common.hash.HashFunction;
@@ -25,10 +26,12 @@ final class Credentials {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final HashFunction mac;
+  private final Supplier<@Nullable String> cluster;
   private final @Nullable SSLContext tls;
 
   Credentials(HostConfig config) throws IOException {
     mac = Hashing.hmacSha256(config.token().getBytes(UTF_8));
+    cluster = config.cluster();
     tls = config.tls() == null ? null : load(config.tls());
   }
 
@@ -73,12 +76,18 @@ final class Credentials {
     out.flush();
     byte[] expected = sign(nonce, theirs, dialedId, !dialed);
     if (!MessageDigest.isEqual(expected, in.readNBytes(expected.length))) {
-      throw new IOException("the other end has another token, or is not node " + dialedId);
+      throw new IOException(
+          "the other end has another token or cluster, or is not node " + dialedId);
     }
   }
 
-  private byte[] sign(byte[] challenge, byte[] own, String dialedId, boolean dialed) {
+  private byte[] sign(byte[] challenge, byte[] own, String dialedId, boolean dialed)
+      throws IOException {
+    String clusterId = cluster.get();
+    if (clusterId == null) {
+      throw new IOException("this node has not learned its cluster's id yet");
+    }
     var hasher = mac.newHasher().putBoolean(dialed).putBytes(challenge).putBytes(own);
-    return hasher.putString(dialedId, UTF_8).hash().asBytes();
+    return hasher.putString(clusterId + "/" + dialedId, UTF_8).hash().asBytes();
   }
 }

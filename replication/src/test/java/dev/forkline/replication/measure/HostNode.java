@@ -29,7 +29,8 @@ record HostNode(Log log, Load load) implements Machine {
     var load = new Load();
     var bind = new InetSocketAddress("127.0.0.1", port + node);
     Hosts.start(
-        new HostConfig("n" + node, bind, dir, "token", null), log -> new HostNode(log, load));
+        new HostConfig("n" + node, bind, dir, "token", () -> "test", null),
+        log -> new HostNode(log, load));
     load.run(Integer.parseInt(args[3]));
   }
 

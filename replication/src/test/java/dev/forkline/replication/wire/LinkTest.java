@@ -36,7 +36,12 @@ class LinkTest {
   }
 
   private HostConfig config(String token, HostConfig.@Nullable Tls tls) {
-    return new HostConfig("a", new InetSocketAddress("127.0.0.1", port), dir, token, tls);
+    return config(token, "test", tls);
+  }
+
+  private HostConfig config(String token, @Nullable String cluster, HostConfig.@Nullable Tls tls) {
+    return new HostConfig(
+        "a", new InetSocketAddress("127.0.0.1", port), dir, token, () -> cluster, tls);
   }
 
   private Listener listen(HostConfig config) throws IOException {
@@ -62,6 +67,8 @@ class LinkTest {
     try (var _ = listen(config("token", null))) {
       assertRefused(config("another token", null), "a");
       assertRefused(config("token", null), "b");
+      assertRefused(config("token", "another cluster", null), "a");
+      assertRefused(config("token", null, null), "a");
       assertThat(call(config("token", null), "a", 30_000)).isEqualTo(new Message.Appended(1));
     }
   }
