@@ -25,7 +25,11 @@ class TablePredictorTest {
   }
 
   private void learn(Question question, String answer) {
-    predictor.learn(question, new Answer(TextNode.valueOf(answer), TextNode.valueOf(answer)));
+    predictor.learn(question, answer(answer));
+  }
+
+  private static Answer answer(String text) {
+    return new Answer(TextNode.valueOf(text), TextNode.valueOf(text));
   }
 
   private String firstGuess(Question question) {
@@ -68,6 +72,38 @@ class TablePredictorTest {
 
     assertThat(firstGuess(about("never-seen"))).isEqualTo("timeout");
     assertThat(firstOdds(new Question(TOPIC, null, List.of()))).isCloseTo(0.8, within(0.1));
+  }
+
+  @Test
+  void onceEveryAnswerHasChangedARareValueDoesNotKeepItsOldOne() {
+    repeat(10, _ -> learn(about("rare"), "old"));
+    learnFiftyServices(2_000, "team", 0.9);
+    assertThat(firstGuess(about("rare"))).isEqualTo("old");
+
+    learnFiftyServices(1_000, "squad", 0.9);
+
+    assertThat(firstGuess(about("s7"))).isEqualTo("squad7");
+    assertThat(firstOdds(about("rare"))).isLessThan(0.1);
+  }
+
+  @Test
+  void runOfACommonSecondAnswerIsNotDrift() {
+    repeat(300, i -> learn(about("cart"), i % 3 == 0 ? "low" : "high"));
+
+    repeat(4, _ -> learn(about("cart"), "low"));
+
+    assertThat(predictor.learn(about("cart"), answer("high"))).isTrue();
+  }
+
+  @Test
+  void overheardAnswerFillsAGapButNeverOutweighsRealOnes() {
+    learnFiftyServices(1_000, "team", 1);
+
+    assertThat(predictor.overhear(about("new"), answer("core"))).isTrue();
+    repeat(100, _ -> predictor.overhear(about("s7"), answer("nobody")));
+
+    assertThat(firstGuess(about("new"))).isEqualTo("core");
+    assertThat(firstGuess(about("s7"))).isEqualTo("team7");
   }
 
   @Test

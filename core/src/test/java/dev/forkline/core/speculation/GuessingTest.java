@@ -111,6 +111,25 @@ class GuessingTest {
   }
 
   @Test
+  void writeBetweenTwoReadsIsNoReasonToPutOffAGuessBeforeIt() {
+    Trace trace =
+        new Drill(
+                """
+                steps:
+                  - {id: a, tool: logs}
+                  - {id: b, tool: logs, args: {of: "${{ steps.a.name }}"}}
+                  - {id: fix, tool: scale}
+                  - {id: after, tool: logs, args: {n: 1}}
+                """)
+            .takes("fix", () -> 10_000)
+            .answers("a", _ -> random.nextInt(100) < 80 ? "{'name':'cart'}" : "{'name':'search'}")
+            .train(100)
+            .run();
+
+    assertThat(trace.guessed()).contains(new Sent("b", "{'of':'cart'}", 0, true));
+  }
+
+  @Test
   void secondGuessStartsWhenItWouldSaveMuch() {
     Trace trace =
         chain()
