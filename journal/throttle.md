@@ -20,13 +20,13 @@ the serial run.
 
 Confidence does the work, and with an honest predictor the budget costs nothing: on `chain`, 1 wasted call for each needed
 one and 100 both gave 1.90 at 1.58 times the calls. The budget is for a predictor that is wrong about itself, and a user can
-supply any.
+supply any. (`incident` later proved 1 too tight, and the default is 1.5: see [prices.md](prices.md).)
 
 A budget alone cannot be both large enough for a good day and harmless on a bad one: the second row nearly doubles the load
 for no gain. So the gate also compares how often guesses were needed with what their odds promised, and cuts to a trickle
 below 60%. The third row shows its price. A predictor that overstates its odds loses its gain even on a good day.
 
-The budget starts with 500 calls in hand. It is charged when a guess starts, seconds before any refund, so a burst after a
+The budget starts with what 500 needed calls would earn. It is charged when a guess starts, seconds before any refund, so a burst after a
 quiet night would otherwise have nothing to spend. That size was reasoned, not measured.
 
 ## Who gets scarce room
