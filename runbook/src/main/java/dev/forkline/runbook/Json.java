@@ -52,9 +52,12 @@ public final class Json {
     return parse(text.getBytes(UTF_8));
   }
 
-  /** The canonical text of a value: keys are sorted, so equal trees give equal results. */
+  /**
+   * The canonical text of a value: keys are sorted, so equal trees give equal results. It sets no
+   * limit, since a value that is as deep as it may be must still fit into a list or a report.
+   */
   public static Json of(JsonNode tree) {
-    return of(tree, Integer.MAX_VALUE);
+    return new Json(JsonText.canonical(tree, Integer.MAX_VALUE, Integer.MAX_VALUE));
   }
 
   /**
@@ -63,7 +66,7 @@ public final class Json {
    * @throws IllegalArgumentException if it passes {@code maxBytes}, or is nested too deeply
    */
   public static Json of(JsonNode tree, int maxBytes) {
-    return new Json(JsonText.canonical(tree, maxBytes));
+    return new Json(JsonText.canonical(tree, maxBytes, Limits.MAX_JSON_DEPTH));
   }
 
   /** The list of the items, joined without parsing them. */

@@ -20,6 +20,9 @@ public final class Limits {
   /** One tool or runbook as JSON, with its aliases expanded. */
   public static final int MAX_DOCUMENT_BYTES = 4 * MIB;
 
+  /** A runbook and all of its tools together, which are logged as one record. */
+  public static final int MAX_PROGRAM_BYTES = 16 * MIB;
+
   public static final int MAX_FILE_BYTES = 16 * MIB;
   public static final int MAX_DOCUMENTS_PER_FILE = 10_000;
   public static final int MAX_JSON_DEPTH = 200;
@@ -39,6 +42,7 @@ public final class Limits {
 
   public static final int MAX_EXPRESSION_CHARS = 16 * KIB;
   public static final int MAX_EXPRESSION_DEPTH = 100;
+  public static final int MAX_REGEX_CHARS = 2_000;
 
   /** Turns of all the loops ({@code map}, {@code filter}, ...) in one evaluation. */
   public static final int MAX_EXPRESSION_ITERATIONS = 100_000;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -132,5 +133,44 @@ class ExpressionsTest {
     assertThat(evaluate("${{ steps.a }}", "{'b': 1.50, 'a': '\\u0041'}"))
         .isEqualTo(evaluate("${{ {'a': 'A', 'b': 15e-1} }}", "1"))
         .isEqualTo(json("{'a':'A','b':1.5}").toString());
+  }
+
+  private static String evaluateOnText(String expression, String text) {
+    return evaluate("${{ " + expression + " }}", "{'s':" + TextNode.valueOf(text) + "}");
+  }
+
+  @Test
+  void keyThatCouldNotBeReadBackFailsTheExpression() {
+    assertThat(evaluate("${{ {steps.a.s: 1} }}", "{'s':'\\ud83d'}")).contains("surrogate");
+    assertThat(evaluate("${{ {steps.a.s: 1} }}", "{'s':'\\ud83d\\ude00'}")).doesNotContain("error");
+  }
+
+  @Test
+  void patternFromAToolCannotOverflowTheStack() {
+    String nested = "(".repeat(20_000) + "a" + ")".repeat(20_000);
+
+    assertThat(evaluateOnText("'a'.matches(steps.a.s)", nested)).contains("too long");
+    assertThat(evaluateOnText("regex.extract('a', steps.a.s)", "(?:(?:a?){300}){300}"))
+        .startsWith("error");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(?i)[\\x{80}-\\x{ffff}]", "(?si:[ -\u9fff])", "(?i)\u1c80"})
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void patternThatWouldNeverFinishCompilingIsRefused(String pattern) {
+    assertThat(evaluateOnText("'a'.matches(steps.a.s)", pattern)).contains("U+1C80");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a|[\\x{80}-\\x{ffff}]", "(?i)A|[\u4e00-\u9fff]", "(?i)x-\u4e00|[A-Z]"})
+  void otherWidePatternsMatch(String pattern) {
+    assertThat(evaluateOnText("'a'.matches(steps.a.s)", pattern)).isEqualTo("true");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void endlessDurationIsRefusedBeforeItIsParsed() {
+    assertThat(evaluateOnText("duration(steps.a.s)", "1s".repeat(1_000_000))).contains("more work");
+    assertThat(evaluateOnText("duration(steps.a.s)", "1m30s")).isEqualTo("\"90s\"");
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,5 +78,16 @@ class JsonTest {
     assertThat(text).isEqualTo("{\"value\":[{\"z\":1.10,\"a\":0.1000000000000000055},null]}");
     assertThat(mapper.readValue(text, Holder.class)).isEqualTo(holder);
     assertThat(mapper.valueToTree(holder).at("/value/0/z").doubleValue()).isEqualTo(1.1);
+  }
+
+  /** Half a surrogate pair, a code point past the last, and two overlong spellings. */
+  @ParameterizedTest
+  @ValueSource(strings = {"eda080", "f4908080", "c080", "e08080"})
+  void refusesAStringThatOnlyLooksLikeUtf8(String hex) {
+    byte[] text = HexFormat.of().parseHex("22" + hex + "22");
+
+    assertThatThrownBy(() -> Json.parse(text))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("UTF-8");
   }
 }

@@ -88,6 +88,9 @@ public final class Expression {
     } catch (CelEvaluationException e) {
       budget.checkSolvent();
       throw new ExpressionException(cause(e));
+    } catch (StackOverflowError e) {
+      // RE2/J recurses once for each optional part. Thrown on, this would stop every next leader.
+      throw new ExpressionException("it is nested too deeply");
     }
   }
 

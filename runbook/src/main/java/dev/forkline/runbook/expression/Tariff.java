@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +29,7 @@ final class Tariff {
 
   private static final Set<String> REGEXES = Set.of("matches", "regex.extract", "regex.extractAll");
   private static final Set<String> PRODUCTS =
-      Set.of("replace", "join", "split", "contains", "indexOf", "lastIndexOf");
-
-  /** A counted repetition, and whether it may repeat a group. */
-  private static final Pattern REPETITION = Pattern.compile("([)E])?\\{(?:\\d*+,)?(\\d{1,9}+),?}");
+      Set.of("replace", "join", "split", "contains", "indexOf", "lastIndexOf", "duration");
 
   /** Nodes that hand on a loop's growing list. Charging it at each turn would count it n times. */
   private final Set<Long> accumulators = new HashSet<>();
@@ -66,7 +61,7 @@ final class Tariff {
           Stream.concat(node.call().target().stream(), node.call().args().stream())
               .map(CelExpr::id)
               .toList();
-      if (operands.size() > 1) {
+      if (operands.size() > 1 || node.call().function().equals("duration")) {
         String regex = constantRegex(node.call());
         var product =
             new Product(
@@ -82,7 +77,8 @@ final class Tariff {
       return null;
     }
     String regex = last.constant().stringValue();
-    if (ELEMENT * instructions(regex) > Limits.MAX_EXPRESSION_COST) {
+    Regexes.check(regex);
+    if (ELEMENT * Regexes.instructions(regex) > Limits.MAX_EXPRESSION_COST) {
       throw new ExpressionException("its regular expression repeats too much");
     }
     return regex;
@@ -99,25 +95,6 @@ final class Tariff {
       accumulators.add(node.id());
     }
     return found;
-  }
-
-  /**
-   * At least the size of a regular expression's program. The library checks that size only once it
-   * has built the program, and nested repetitions fill the heap before then.
-   */
-  private static long instructions(String regex) {
-    double ofGroups = 1;
-    double ofSingles = 1;
-    for (Matcher repetition = REPETITION.matcher(regex); repetition.find(); ) {
-      int count = Math.max(1, Integer.parseInt(repetition.group(2)));
-      if (repetition.group(1) == null) {
-        ofSingles = Math.max(ofSingles, count);
-      } else {
-        ofGroups *= count;
-      }
-    }
-    return (long)
-        Math.min(regex.length() * ofGroups * ofSingles, (double) Limits.MAX_EXPRESSION_COST);
   }
 
   /** The account of one evaluation. */
@@ -149,11 +126,16 @@ final class Tariff {
           call.operands().stream().mapToLong(id -> lengths.getOrDefault(id, 0L)).toArray();
       Object pattern = call.regex() == null ? lastOperand : call.regex();
       if (REGEXES.contains(call.function()) && pattern instanceof String regex) {
-        long instructions = instructions(regex);
+        if (call.regex() == null) {
+          Regexes.check(regex);
+        }
+        long instructions = Regexes.instructions(regex);
         return (call.regex() == null ? ELEMENT * instructions : 0)
             + sizes[0] * Math.min(instructions, Language.MAX_REGEX_INSTRUCTIONS) / 8;
       }
       return switch (call.function()) {
+        case "duration" ->
+            sizes[0] * sizes[0] / ELEMENT; // Its parser copies the rest at each unit.
         case "join" -> sizes[0] * sizes[1];
         case "replace" ->
             sizes[0] * sizes[1] / ELEMENT + (sizes[0] / Math.max(1, sizes[1]) + 1) * sizes[2];

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -68,6 +70,15 @@ public final class JsonText {
     return withoutSpace(text);
   }
 
+  /** The parser skips over some broken sequences on which it would fail when it reads them. */
+  private static void checkEncoding(byte[] text, int from, int to) {
+    try {
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(text, from, to - from));
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("not JSON: a string is not valid UTF-8", e);
+    }
+  }
+
   private static void checkValue(JsonParser parser) throws IOException {
     int depth = 0;
     do {
@@ -75,7 +86,7 @@ public final class JsonText {
       if (token == null) {
         throw new IllegalArgumentException("not JSON: there is no value");
       } else if (token.isStructStart()) {
-        checkDepth(++depth);
+        checkDepth(++depth, Limits.MAX_JSON_DEPTH);
       } else if (token.isStructEnd()) {
         depth--;
       } else if (token == JsonToken.VALUE_NUMBER_FLOAT
@@ -85,10 +96,9 @@ public final class JsonText {
     } while (depth > 0);
   }
 
-  private static void checkDepth(int depth) {
-    if (depth > Limits.MAX_JSON_DEPTH) {
-      throw new IllegalArgumentException(
-          "nested more than " + Limits.MAX_JSON_DEPTH + " levels deep");
+  private static void checkDepth(int depth, int maxDepth) {
+    if (depth > maxDepth) {
+      throw new IllegalArgumentException("nested more than " + maxDepth + " levels deep");
     }
   }
 
@@ -98,11 +108,7 @@ public final class JsonText {
     int from = 0;
     for (int i = 0; i < json.length; i++) {
       if (json[i] == '"') {
-        for (i++; json[i] != '"'; i++) {
-          if (json[i] == '\\') {
-            i++;
-          }
-        }
+        i = endOfString(json, i);
       } else if (json[i] <= ' ') {
         kept = kept == null ? new ByteArrayOutputStream(json.length) : kept;
         kept.write(json, from, i - from);
@@ -116,11 +122,27 @@ public final class JsonText {
     return kept.toByteArray();
   }
 
+  private static int endOfString(byte[] json, int start) {
+    int end = start + 1;
+    int bits = 0;
+    for (; json[end] != '"'; end++) {
+      bits |= json[end];
+      if (json[end] == '\\') {
+        end++;
+      }
+    }
+    boolean ascii = bits >= 0;
+    if (!ascii) {
+      checkEncoding(json, start, end);
+    }
+    return end;
+  }
+
   /** A value as it reads inside a text: a string bare, and anything else as canonical JSON. */
   public static String plain(JsonNode value) {
     return value.isTextual()
         ? value.textValue()
-        : new String(canonical(value, Limits.MAX_ARGS_BYTES), UTF_8);
+        : new String(canonical(value, Limits.MAX_ARGS_BYTES, Limits.MAX_JSON_DEPTH), UTF_8);
   }
 
   /** Java would give a Unix time such as 1700000000.5 an exponent, which few APIs expect. */
@@ -133,13 +155,11 @@ public final class JsonText {
     return digits.contains(".") ? digits : digits + ".0";
   }
 
-  /**
-   * The tree's text with sorted keys, or an IllegalArgumentException if it is too large or deep.
-   */
-  public static byte[] canonical(JsonNode tree, int maxBytes) {
+  /** The tree's text with sorted keys, or an IllegalArgumentException if it passes a limit. */
+  public static byte[] canonical(JsonNode tree, int maxBytes, int maxDepth) {
     var out = new ByteArrayOutputStream(128);
-    try (JsonGenerator generator = generator(out)) {
-      write(tree, generator, 0, out, maxBytes);
+    try (JsonGenerator to = generator(out)) {
+      new Writer(to, out, maxBytes, maxDepth).write(tree, 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -147,47 +167,55 @@ public final class JsonText {
     return out.toByteArray();
   }
 
-  private static void write(
-      JsonNode node, JsonGenerator to, int depth, ByteArrayOutputStream out, int maxBytes)
-      throws IOException {
-    switch (node.getNodeType()) {
-      case OBJECT -> {
-        checkDepth(depth + 1);
-        checkSize(out, maxBytes);
-        var fields = new ArrayList<>(node.properties());
-        fields.sort(Map.Entry.comparingByKey());
-        to.writeStartObject();
-        for (var field : fields) {
-          to.writeFieldName(field.getKey());
-          write(field.getValue(), to, depth + 1, out, maxBytes);
+  private record Writer(JsonGenerator to, ByteArrayOutputStream out, int maxBytes, int maxDepth) {
+    void write(JsonNode node, int depth) throws IOException {
+      checkSize(out, maxBytes);
+      switch (node.getNodeType()) {
+        case OBJECT -> {
+          checkDepth(depth + 1, maxDepth);
+          var fields = new ArrayList<>(node.properties());
+          fields.sort(Map.Entry.comparingByKey());
+          to.writeStartObject();
+          for (var field : fields) {
+            checkKey(field.getKey());
+            to.writeFieldName(field.getKey());
+            write(field.getValue(), depth + 1);
+          }
+          to.writeEndObject();
         }
-        to.writeEndObject();
-      }
-      case ARRAY -> {
-        checkDepth(depth + 1);
-        to.writeStartArray();
-        for (JsonNode item : node) {
-          checkSize(out, maxBytes);
-          write(item, to, depth + 1, out, maxBytes);
+        case ARRAY -> {
+          checkDepth(depth + 1, maxDepth);
+          to.writeStartArray();
+          for (JsonNode item : node) {
+            write(item, depth + 1);
+          }
+          to.writeEndArray();
         }
-        to.writeEndArray();
+        case STRING -> to.writeString(node.textValue());
+        case NUMBER -> to.writeNumber(number(node));
+        case BOOLEAN -> to.writeBoolean(node.booleanValue());
+        case NULL, MISSING -> to.writeNull();
+        case BINARY, POJO -> throw new IllegalArgumentException("not JSON: " + node.getNodeType());
       }
-      case STRING -> {
-        checkSize(out, maxBytes);
-        to.writeString(node.textValue());
+    }
+  }
+
+  private static String number(JsonNode node) {
+    if (node.isIntegralNumber()) {
+      return node.asText();
+    }
+    if (!Double.isFinite(node.doubleValue())) {
+      throw new IllegalArgumentException("JSON has no number " + node.asText());
+    }
+    return fraction(node.doubleValue());
+  }
+
+  /** Jackson would write such a key, and then fail to read it. */
+  private static void checkKey(String key) {
+    for (int i = 0; i < key.length(); i++) {
+      if (Character.isSurrogate(key.charAt(i)) && Character.isBmpCodePoint(key.codePointAt(i++))) {
+        throw new IllegalArgumentException("not JSON: a key holds half a surrogate pair");
       }
-      case NUMBER -> {
-        if (node.isIntegralNumber()) {
-          to.writeNumber(node.asText());
-        } else if (Double.isFinite(node.doubleValue())) {
-          to.writeNumber(fraction(node.doubleValue()));
-        } else {
-          throw new IllegalArgumentException("JSON has no number " + node.asText());
-        }
-      }
-      case BOOLEAN -> to.writeBoolean(node.booleanValue());
-      case NULL, MISSING -> to.writeNull();
-      case BINARY, POJO -> throw new IllegalArgumentException("not JSON: " + node.getNodeType());
     }
   }
 
