@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeSet;
 
 /** A leader's timers. Those due at the same moment ring in the order in which they were made. */
@@ -18,14 +19,14 @@ final class Alarms {
     return pending.isEmpty() ? NEVER : pending.first().at;
   }
 
-  /** Rings those that are due. One that is set again meanwhile waits for the next call. */
-  void ring(long now) {
-    var due = new ArrayList<Alarm>();
+  /** Clears those that are due, and gives their actions. */
+  List<Runnable> takeDue(long now) {
+    var due = new ArrayList<Runnable>();
     while (nextAt() <= now) {
-      due.add(pending.first());
+      due.add(pending.first().action);
       pending.first().clear();
     }
-    due.forEach(alarm -> alarm.action.run());
+    return due;
   }
 
   /** One timer. Its action must be harmless when it finds nothing to do. */

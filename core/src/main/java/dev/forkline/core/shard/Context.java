@@ -74,7 +74,10 @@ final class Context {
     tell(message.key().shard(seat.shards()), message);
   }
 
-  /** Runs a chore before this event is over, but not inside the code that asks for it. */
+  /**
+   * Runs a chore before this event is over, but not inside the code that asks for it. One event can
+   * move more writes than a log entry holds, so a batch may end after any chore.
+   */
   void soon(Runnable chore) {
     chores.add(chore);
   }
@@ -82,6 +85,7 @@ final class Context {
   void runChores() {
     for (Runnable chore = chores.poll(); chore != null; chore = chores.poll()) {
       chore.run();
+      journal.boundary();
     }
   }
 

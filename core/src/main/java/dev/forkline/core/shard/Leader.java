@@ -53,7 +53,7 @@ public final class Leader {
       case Event.Asked(long id, var request) -> requests.handle(id, request);
       case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
       case Event.Committed() -> context.journal.committed();
-      case Event.TimePassed() -> context.alarms.ring(context.now());
+      case Event.TimePassed() -> context.alarms.takeDue(context.now()).forEach(context::soon);
       case Event.Reported(var worker, var message) -> onReport(worker, message);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);

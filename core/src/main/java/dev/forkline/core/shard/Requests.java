@@ -12,6 +12,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
+import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Runbook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,10 @@ final class Requests {
     if (program == null) {
       return new Reply.Refused(
           Reply.Cause.INVALID, "There is no runbook \"" + submit.runbook() + "\".");
+    }
+    if (program.bytes() > Limits.MAX_PROGRAM_BYTES) {
+      return new Reply.Refused(
+          Reply.Cause.INVALID, "This runbook and its tools hold more than 16 MiB together.");
     }
     try {
       Runbook.of(program.runbook()).checkInput(submit.input());

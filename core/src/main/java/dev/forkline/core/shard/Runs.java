@@ -47,7 +47,7 @@ final class Runs {
       List<StepRecord> items) {
     if (program(program.digest()) == null) {
       programs.put(program.digest(), program);
-      context.journal.record(new Fact.ProgramLogged(program), program.runbook().size());
+      context.journal.record(new Fact.ProgramLogged(program), program.bytes());
     }
     context.journal.record(new Fact.Started(submission), submission.input().size());
     for (int index = 0; index < steps.size(); index++) {

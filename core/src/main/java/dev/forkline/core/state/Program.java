@@ -15,4 +15,9 @@ public record Program(String digest, Json runbook, Map<String, Json> tools) {
     parts.add(runbook);
     return new Program(Json.array(parts).digest(), runbook, Collections.unmodifiableMap(sorted));
   }
+
+  /** The size of its JSON values. */
+  public long bytes() {
+    return runbook.size() + tools.values().stream().mapToLong(Json::size).sum();
+  }
 }

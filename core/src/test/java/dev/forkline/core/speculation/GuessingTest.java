@@ -8,6 +8,7 @@ import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Sent;
 import dev.forkline.core.speculation.Drill.Trace;
 import dev.forkline.core.state.Mode;
+import dev.forkline.runbook.Limits;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -272,5 +273,19 @@ class GuessingTest {
         .containsExactly(tuple("a", 10L, 1_000L), tuple("b", 10L, 1_000L), tuple("c", 0L, 1_000L));
     assertThat(peer.run().waited()).isEqualTo(1_000);
     assertThat(restarted.run().waited()).isEqualTo(1_000);
+  }
+
+  @Test
+  void listOfRepliesThatAreAsDeepAsTheyMayBeIsLearnedLikeAnyOther() {
+    var drill =
+        new Drill(
+            """
+            steps:
+              - {id: a, tool: logs, for_each: [1], args: {n: "${{ item }}"}}
+              - {id: b, tool: logs, args: {n: "${{ size(steps.a) }}"}}
+            """);
+    drill.answers("a", "[".repeat(Limits.MAX_JSON_DEPTH) + "]".repeat(Limits.MAX_JSON_DEPTH));
+
+    assertThat(drill.train(5).run().of("b")).extracting(Sent::args).containsExactly("{'n':1}");
   }
 }
