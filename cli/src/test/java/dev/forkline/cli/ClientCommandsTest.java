@@ -38,6 +38,13 @@ class ClientCommandsTest {
       steps:
         - {id: consent, approval: {message: "${{ input.question }}"}}
       ---
+      kind: runbook
+      name: twice
+      steps:
+        - {id: first, approval: {message: Look}}
+        - {id: second, approval: {message: Page}}
+        - {id: wake, tool: page, args: {who: lost}}
+      ---
       {kind: tool, name: echo, effect: read, url: "URL"}
       ---
       {kind: tool, name: page, effect: write, url: "URL"}
@@ -178,6 +185,22 @@ class ClientCommandsTest {
                 .out())
         .contains("3 resolved, 0 refused");
     client("watch", "doubt-3").exits(0);
+  }
+
+  @Test
+  void repeatedCommandDoesNotAnswerTheNextQuestion() {
+    client("run", "twice", "--id", "again").exits(Exit.NEEDS_PERSON);
+    client("approve", "again").exits(0);
+    client("run", "twice", "--id", "again").exits(Exit.NEEDS_PERSON);
+    assertThat(client("approve", "again").exits(Exit.REFUSED).err()).contains("--step second");
+    client("approve", "again", "--step", "second").exits(0);
+
+    client("run", "twice", "--id", "again").exits(Exit.NEEDS_PERSON);
+    client("resolve", "again", "--not-applied").exits(0);
+    client("run", "twice", "--id", "again").exits(Exit.NEEDS_PERSON);
+    assertThat(client("resolve", "again", "--not-applied").exits(Exit.REFUSED).err())
+        .contains("--attempt 2");
+    client("resolve", "again", "--applied", "--attempt", 2).exits(0);
   }
 
   private static String previewCode() {

@@ -33,10 +33,22 @@ public final class ApproveCommand extends WorkflowCommand {
   }
 
   private String waitingStep(Workflows workflows) throws InterruptedException {
-    JsonNode waiting = workflows.get(id).path("waiting");
+    JsonNode state = workflows.get(id);
+    JsonNode waiting = state.path("waiting");
     if (!waiting.path("for").asText().equals("approval")) {
       throw new IllegalArgumentException(id + " is not waiting for approval.");
     }
-    return waiting.path("step").asText();
+    String asking = waiting.path("step").asText();
+    // Two people who answer one question must not approve the next one too.
+    if (state.path("steps").valueStream().anyMatch(ApproveCommand::isDecision)) {
+      throw new IllegalArgumentException(
+          "%s has had a decision already, and now asks: %s\nTo answer that, add --step %s."
+              .formatted(id, waiting.path("message").asText(), asking));
+    }
+    return asking;
+  }
+
+  private static boolean isDecision(JsonNode committed) {
+    return !committed.has("args") && committed.path("output").has("approved");
   }
 }

@@ -68,12 +68,20 @@ public final class ResolveCommand extends WorkflowCommand {
 
   private int resolve(Workflows workflows, String workflow, JsonNode reply)
       throws InterruptedException {
-    JsonNode doubt = workflows.get(workflow).path("in_doubt");
+    JsonNode state = workflows.get(workflow);
+    JsonNode doubt = state.path("in_doubt");
     if (doubt.isMissingNode()) {
       throw new IllegalArgumentException(workflow + " has no write in doubt.");
     }
     String which = requireNonNullElse(step, doubt.path("step").asText());
     int number = requireNonNullElse(attempt, doubt.path("attempt").asInt());
+    // A command that is repeated must not settle the next doubt, which nobody has looked into.
+    boolean later = state.path("steps").valueStream().anyMatch(done -> done.has("resolved"));
+    if ((attempt == null && number > 1) || (step == null && later)) {
+      throw new IllegalArgumentException(
+          "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
+              .formatted(which, number));
+    }
     return showState(
         applied
             ? workflows.resolveApplied(workflow, which, number, reply)
