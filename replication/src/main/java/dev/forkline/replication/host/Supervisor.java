@@ -240,7 +240,9 @@ final class Supervisor implements Owner {
     Gate now = gate;
     if (now == null || !now.trust().votes(now.engine().term(), now.engine().last())) {
       var early = new IllegalStateException("it took the lead before it had recovered");
-      failed(early);
+      if (!closed) { // A hand-over can reach a replica that is stopping, which is no fault.
+        failed(early);
+      }
       throw early;
     }
   }
