@@ -13,8 +13,15 @@ The first three were only reasoned about. Each node keeps one question open at t
 and its lease request at once. A lease is counted from before the question was sent, and ends within 4 s of the start of an append that
 succeeded. So a new leader needs no record of old leases.
 
-A node whose lease has lapsed still runs its workflows on the copy that it has. Holding its writes would make a hold exact, but any long
-election would then stop every page in the cluster.
+## Writes on a lapsed lease
+
+At first a node whose lease had lapsed went on releasing writes, for fear that a long election would stop every page in the cluster. So a hold
+could be answered while a cut-off coordinator kept paging, just when an operator relies on it most. Now such a node releases nothing. The lease
+is several elections long, so what this costs is the loss of the group's majority: with more coordinators than replicas, that stops the writes of
+shards that are themselves healthy. The alternative, only reasoned about, was to answer a hold once every node has it. One dead node would then
+leave the operator without an answer, and still say nothing about what that node does.
+
+Such a workflow shows as `running`, not as held: nobody has to act, and a long poll must not wake.
 
 ## Found later
 
@@ -22,5 +29,7 @@ election would then stop every page in the cluster.
   all of them; growing a cluster of real processes found it. Beats now carry the leader's address.
 - **A lone founder's old disk** says that it is the only member, so it has nobody to catch up from. Waiting for the config's coordinators at
   every start would let one dead node block a restart. So the disk lists the groups that have never begun to move, and the node asks only while there
-  are any. Still open: a founder whose config names nobody else, and a copy made during the last groups' first move.
+  are any. `init` refuses a config that names too few others. Still open: a copy made during the last groups' first move.
+- **A new token did not protect a restored cluster.** The operator gives it to every machine, also one that still has its old disk, whose terms are
+  later. Writing the restore procedure showed it. Each data directory now records its cluster's id, and Raft's greeting signs it.
 - **Asking twice to go on after a full stop** starved the election, as each forcing raised the term to pass. A test that polled found it.

@@ -120,7 +120,7 @@ class OnCallTest extends Stage {
     run("w", "wake", "{}");
     visit("workflows/w");
 
-    sees("It calls the tool “page”", "payments");
+    sees("The tool “page” was sent", "payments");
     browser.click("It did not…");
     browser.confirm("Send again");
 
