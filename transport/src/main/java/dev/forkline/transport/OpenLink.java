@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A link after its handshake. All that is queued when its thread gets to it leaves in one write.
+ * A busy link waits a moment between writes.
  */
 final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
@@ -35,6 +36,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final Queue<byte[]> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final AtomicBoolean flushQueued = new AtomicBoolean();
+  private final Bustle bustle = new Bustle(System.nanoTime());
   private volatile boolean open = true;
   private boolean wrote;
   private int silentChecks;
@@ -152,7 +154,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
 
   private void queueFlush() {
     if (flushQueued.compareAndSet(false, true)) {
-      onOwnThread(this::flush);
+      onOwnThread(this::flushInTurn);
     }
   }
 
@@ -164,30 +166,48 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     }
   }
 
-  private void flush() {
+  /** While {@code flushQueued} stays set, senders only add to the backlog, and wake nobody. */
+  private void flushInTurn() {
+    int sent = flush();
+    if (sent > 0 && bustle.isBusyAfter(sent, System.nanoTime()) && backlog.isEmpty()) {
+      channel.eventLoop().schedule(this::flushInTurn, Bustle.GATHER_MILLIS, TimeUnit.MILLISECONDS);
+      return;
+    }
     flushQueued.set(false);
+    if (channel.isWritable() && !backlog.isEmpty()) {
+      queueFlush();
+    }
+  }
+
+  /** Returns how many messages it wrote. */
+  private int flush() {
+    int sent = 0;
     // What the socket has no room for stays on the heap, where it is counted.
     while (channel.isWritable() && !backlog.isEmpty()) {
-      writePacket();
+      sent += writePacket();
       wrote = true;
     }
     channel.flush();
+    return sent;
   }
 
-  private void writePacket() {
+  private int writePacket() {
     ByteBuf packet =
         channel.alloc().ioBuffer((int) Math.min(backlogBytes.get() + 64, PACKET_BYTES));
+    int count = 0;
     byte[] message;
     while (packet.readableBytes() < PACKET_BYTES && (message = backlog.poll()) != null) {
+      count++;
       backlogBytes.addAndGet(-message.length);
       if (message.length > PACKET_BYTES) {
         channel.write(packet.writeInt(message.length), channel.voidPromise());
         channel.write(Unpooled.wrappedBuffer(message), channel.voidPromise());
-        return;
+        return count;
       }
       Frames.write(packet, message);
     }
     channel.write(packet, channel.voidPromise());
+    return count;
   }
 
   private void check() {
