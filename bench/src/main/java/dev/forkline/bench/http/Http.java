@@ -7,6 +7,7 @@ import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientBuilder;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpConnection;
@@ -30,7 +31,8 @@ public final class Http implements AutoCloseable {
   private static final int MAX_UNANSWERED_PINGS = 4;
 
   private final Vertx vertx = Vertx.vertx();
-  private final HttpClient client;
+  private final HttpClient watching;
+  private final HttpClient patient;
 
   public record Answer(int status, @Nullable String retryAfter, byte[] body) {
     public boolean ok() {
@@ -54,17 +56,36 @@ public final class Http implements AutoCloseable {
     if (authority != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
-    client =
-        vertx
-            .httpClientBuilder()
-            .with(options)
-            .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(4))
-            .withConnectHandler(this::closeWhenSilent)
-            .build();
+    watching = builder(options).withConnectHandler(this::closeWhenSilent).build();
+    patient = builder(options).build();
   }
 
+  private HttpClientBuilder builder(HttpClientOptions options) {
+    return vertx
+        .httpClientBuilder()
+        .with(options)
+        .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(4));
+  }
+
+  /** Gives up on a server that stalls for a few seconds, so that the caller can try another. */
   public Answer send(
       HttpMethod method, String url, Map<String, String> headers, @Nullable Object body)
+      throws IOException {
+    return send(watching, method, url, headers, body);
+  }
+
+  /** Waits out a stall. For a request that cannot be repeated, or that only one server can take. */
+  public Answer sendPatiently(HttpMethod method, String url, @Nullable Object body)
+      throws IOException {
+    return send(patient, method, url, Map.of(), body);
+  }
+
+  private static Answer send(
+      HttpClient client,
+      HttpMethod method,
+      String url,
+      Map<String, String> headers,
+      @Nullable Object body)
       throws IOException {
     var options =
         new RequestOptions()

@@ -45,7 +45,7 @@ public final class RemoteTools {
   }
 
   private byte[] ask(HttpMethod method, String path, @Nullable Object body) throws IOException {
-    var answer = http.send(method, base + path, Map.of(), body);
+    var answer = http.sendPatiently(method, base + path, body);
     if (!answer.ok()) {
       throw new IOException(method + " " + base + path + ": " + answer.describe());
     }
