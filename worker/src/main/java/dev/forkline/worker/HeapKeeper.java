@@ -12,6 +12,9 @@ final class HeapKeeper implements Runnable {
   private static final int GROWTH = 3;
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
+  /** A busy worker's collections are long, and each holds up all its calls. So they are rare. */
+  private static final int REST_PER_PAUSE = 500;
+
   /** So that a heap that was large in a burst is given back afterwards. */
   private static final int MAX_PERIODS = 150;
 
@@ -19,9 +22,12 @@ final class HeapKeeper implements Runnable {
   public void run() {
     try {
       while (true) {
+        long began = System.nanoTime();
         System.gc();
+        Duration pause = Duration.ofNanos(System.nanoTime() - began);
         long limit = GROWTH * usedBytes() + SLACK_BYTES;
-        for (int i = 0; i < MAX_PERIODS && (i == 0 || usedBytes() < limit); i++) {
+        long rest = Math.max(1, pause.multipliedBy(REST_PER_PAUSE).dividedBy(PERIOD));
+        for (int i = 0; i < MAX_PERIODS && (i < rest || usedBytes() < limit); i++) {
           Thread.sleep(PERIOD);
         }
       }
