@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A link after its handshake. All that is queued when its thread gets to it leaves in one write.
- * A busy link waits a moment between writes.
+ * A link after its handshake. All that is queued when its thread gets to it leaves in one write. A
+ * busy link waits a moment between writes.
  */
 final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);

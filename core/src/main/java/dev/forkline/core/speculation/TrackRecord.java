@@ -17,6 +17,9 @@ final class TrackRecord {
   /** Old versions of a runbook leave names behind. Past this many, it starts afresh. */
   private static final int MAX_NAMES = 8_192;
 
+  private static final int HOPELESS_AFTER = 5_000;
+  private static final double HOPELESS_BELOW = 0.0005;
+
   /** A mean of the last {@code memory} or so outcomes. */
   record Rate(long count, double mean) {
     static final Rate NONE = new Rate(0, 0);
@@ -110,6 +113,12 @@ final class TrackRecord {
   /** How often first guesses have just been right, over all its steps. */
   double accuracy() {
     return accuracy.mean();
+  }
+
+  /** Whether no guess has been right for a long time. One right guess ends that. */
+  boolean isHopeless() {
+    Rate usual = usualAccuracy;
+    return usual.count() > HOPELESS_AFTER && usual.mean() < HOPELESS_BELOW;
   }
 
   double usualAccuracy() {
