@@ -5,7 +5,7 @@ package dev.forkline.transport;
  * that costs more than a small message does. On a quiet link there is nothing to gather.
  */
 final class Bustle {
-  static final long GATHER_MILLIS = Long.getLong("gather", 4);
+  static final long GATHER_MILLIS = 4;
 
   private static final long WINDOW_NANOS = 100_000_000;
 
@@ -28,6 +28,6 @@ final class Bustle {
       windowEnd = nowNanos + WINDOW_NANOS;
     }
     messages += sent;
-    return wasBusy && GATHER_MILLIS > 0;
+    return wasBusy;
   }
 }
