@@ -13,7 +13,7 @@ final class HeapKeeper implements Runnable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   /** A busy worker's collections are long, and each holds up all its calls. So they are rare. */
-  private static final int REST_PER_PAUSE = 500;
+  private static final int REST_PER_PAUSE = 200;
 
   /** So that a heap that was large in a burst is given back afterwards. */
   private static final int MAX_PERIODS = 150;
