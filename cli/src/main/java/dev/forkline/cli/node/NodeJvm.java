@@ -24,6 +24,9 @@ public final class NodeJvm {
           // Left to itself, G1 lets garbage fill the heap to where admission stops guessing.
           "-XX:-G1UseAdaptiveIHOP",
           "-XX:+UseCompactObjectHeaders",
+          // The work is spread over much code. Less inlining gets it compiled in half the time.
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
           "-XX:+PerfDisableSharedMem", // Or a busy disk stalls each collection.
           "-XX:+ExitOnOutOfMemoryError",
           "--enable-native-access=ALL-UNNAMED",
