@@ -42,3 +42,4 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A release of a hold, retried late, could lift a later hold. | Writing `CatalogStateTest` |
 | Nested repetitions in a regular expression filled the heap. The first fix missed constant patterns. | Trying costly expressions, then that fix's test |
 | An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
+| Workflows that shared a key showed the sender's arguments in their doubt, before any step of theirs held those values. They now name the sender only. | `forkline faults` |

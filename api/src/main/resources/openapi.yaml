@@ -1090,7 +1090,7 @@ components:
         step: {type: string}
         attempt: {type: integer}
         sender_stopped: {type: boolean}
-        args: {description: The arguments that were sent. Lists leave them out.}
+        args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
     Step:

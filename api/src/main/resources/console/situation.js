@@ -72,19 +72,20 @@ function doubt(visit, workflow, doubt, next) {
     "bad",
     `Did the write of step “${step}” take effect?`,
     h("blockquote", { tabIndex: 0 }, reason),
-    h(
-      "div",
-      "sent",
-      p(next?.id === step ? `The tool “${next.tool}” was sent:` : "It was sent with:"),
-      payload(doubt.args ?? "{}", `${step}-arguments`),
-    ),
+    doubt.args &&
+      h(
+        "div",
+        "sent",
+        p(next?.id === step ? `The tool “${next.tool}” was sent:` : "It was sent with:"),
+        payload(doubt.args, `${step}-arguments`),
+      ),
     p(
       `The outcome of attempt ${attempt} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
       !sender_stopped && "Its worker might still send it. ",
       shared_from && [
         "It was sent by ",
         link(workflowLink(visit.namespace, shared_from), shared_from),
-        ", and your answer settles both. ",
+        ", which shows the arguments. Your answer settles both. ",
       ],
       workflow.cancelled && `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
     ),

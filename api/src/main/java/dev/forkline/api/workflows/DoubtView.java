@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The write that a workflow with the status {@code in_doubt} is stopped at.
  *
  * @param sharedFrom the workflow that sent it, if another did
- * @param args what was sent; lists leave it out
+ * @param args what this workflow sent; lists leave it out
  */
 record DoubtView(
     String step,

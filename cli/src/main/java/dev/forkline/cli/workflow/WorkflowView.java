@@ -125,7 +125,10 @@ final class WorkflowView {
       String resolve =
           "forkline resolve %s --step %s --attempt %s"
               .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
-      terminal.line("It was sent with: " + doubt.path("args"));
+      terminal.line(
+          doubt.has("shared_from")
+              ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
+              : "It was sent with: " + doubt.path("args"));
       terminal.line("Look at the tool to see whether the write took effect. Then one of:");
       terminal.line("  " + resolve + " --applied [--output JSON]");
       terminal.line("  " + resolve + " --not-applied");

@@ -245,11 +245,13 @@ final class Delivery {
 
   void reportToKeyShard() {
     KeyId key = requireNonNull(order.sharedKey());
+    Doubt doubt = doubt();
     reportAt = context.now() + 2 * KeyClaim.REPEAT_MILLIS;
     context.tellKeyShard(
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
-              new KeyMessage.Unsettled(key, order.id(), state.revision(), doubt());
+              new KeyMessage.Unsettled(
+                  key, order.id(), state.revision(), doubt == null ? null : doubt.withoutArgs());
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order.id(), null);
           case Write.Stage.Applied(Json output, var error, _, long at) ->

@@ -60,8 +60,8 @@ class SharedKeyTest {
     story.endWrite(new Outcome.Unknown("500", 0));
     story.pass(20_000);
     story.failOver();
-    assertThat(story.doubt("b")).isEqualTo(story.doubt("a"));
-    assertThat(story.doubt("b").args()).hasToString("{\"by\":\"a\"}");
+    assertThat(story.doubt("b")).isEqualTo(story.doubt("a").withoutArgs());
+    assertThat(story.doubt("a").args()).hasToString("{\"by\":\"a\"}");
 
     story.resolve("b", "wake", 1, "{}", false);
 
