@@ -41,7 +41,8 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             startedAt,
             "me",
             null,
-            null);
+            null,
+            0);
     return new Batch(List.of(new Fact.Started(submission), advanced(0, Phase.RUNNING)));
   }
 

@@ -76,7 +76,8 @@ class OtlpTracingTest {
               1_000,
               "root",
               first.begin(KEY, header),
-              null);
+              null,
+              0);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =
           new StepRecord(

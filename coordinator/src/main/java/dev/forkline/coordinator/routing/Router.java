@@ -11,6 +11,7 @@ import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,9 @@ public final class Router {
     } catch (UnavailableException e) {
       return failedFuture(e);
     }
+    if (request instanceof Request.Submit submit) {
+      return submit(shard, submit, patienceMillis);
+    }
     if (refusesItsRepeat(request)) {
       return askOnceForSure(shard, request, patienceMillis);
     }
@@ -67,6 +71,19 @@ public final class Router {
     long until = ClusterClock.monotonicMillis() + get.waitMillis();
     return peers.askLeader(
         shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
+  }
+
+  /** Our own second try may find what the first has made. To the client, that is no repeat. */
+  private CompletableFuture<Reply> submit(int shard, Request.Submit submit, long patienceMillis) {
+    Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
+    return peers
+        .askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis)
+        .thenApply(
+            reply ->
+                reply instanceof Reply.Found(var submission, var progress, var steps, _)
+                        && submission.ticket() == marked.ticket()
+                    ? new Reply.Found(submission, progress, steps, true)
+                    : reply);
   }
 
   private static boolean refusesItsRepeat(Request request) {

@@ -23,8 +23,25 @@ public sealed interface Request {
       Mode mode,
       boolean dryRun,
       String by,
-      @Nullable String traceParent)
-      implements Request {}
+      @Nullable String traceParent,
+      long ticket)
+      implements Request {
+    public Submit(
+        WorkflowKey key,
+        String runbook,
+        Json input,
+        Mode mode,
+        boolean dryRun,
+        String by,
+        @Nullable String traceParent) {
+      this(key, runbook, input, mode, dryRun, by, traceParent, 0);
+    }
+
+    /** The workflow keeps the ticket, so a sender that had to ask twice can tell who started it. */
+    public Submit withTicket(long mark) {
+      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, mark);
+    }
+  }
 
   /**
    * Reads a workflow, once it has ended, its status is not {@code whileStatus}, more than {@code

@@ -132,7 +132,8 @@ final class Requests {
             context.now(),
             submit.by(),
             submit.traceParent(),
-            inherit == null ? null : inherit.from().key().id());
+            inherit == null ? null : inherit.from().key().id(),
+            submit.ticket());
     if (inherit == null) {
       runs.start(submission, program, request, List.of(), List.of());
     } else {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param input as submitted, in canonical form, without the runbook's defaults
  * @param by the name of the token that submitted it
  * @param traceParent the W3C trace context that its calls carry
+ * @param ticket that of the request which started it
  */
 public record Submission(
     WorkflowKey key,
@@ -23,4 +24,5 @@ public record Submission(
     long startedAt,
     String by,
     @Nullable String traceParent,
-    @Nullable String resumedFrom) {}
+    @Nullable String resumedFrom,
+    long ticket) {}

@@ -190,4 +190,27 @@ abstract class DefinitionStories extends Story {
         .isEqualTo(before.equals("read"));
     assertThat(changing.callsOf(later).getFirst().key().isEmpty()).isEqualTo(after.equals("read"));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "steps: [{id: 'a', tool: '%s', if: true, args: {}}], output: 7",
+        "steps: [{id: 'a', tool: '%s', if: false}], output: '${{ steps.a == null ? 7 : 0 }}'",
+        "steps: [{id: 'a', tool: '%s', args: '${{ input }}'}], output: '${{ steps.a.n }}'",
+        "steps: [{id: 'a', tool: '%s', args: {'': null, 'a b': 7}}], output: '${{ steps.a[\"a b\"] }}'",
+        "steps: [{id: 'a', tool: '%s', idempotency_key: '7', idempotency_window: '1d'}], output: 7"
+      })
+  void everyRunbookThatTheFieldsAllowRuns(String fields) {
+    assertAt(start(runbook(fields, write()), "input: {n: 7}").ends("completed"), "/output", "7");
+  }
+
+  @Test
+  void aDocumentMayBeYamlAndMayBePutAgain() {
+    Tool tool = tools.tool(fresh("tool"));
+    String url = tool.url().replace("127.0.0.1", "localhost") + "?a=1&b=%20";
+    String yaml = fill("---\r\nkind: tool\r\nname: %s\r\neffect: read\r\nurl: %s\r\n", tool, url);
+    api.put("/tools/" + tool, yaml).isCreated();
+    api.put("/tools/" + tool, yaml).is(200);
+    call(tool).ends("completed");
+  }
 }

@@ -3,6 +3,7 @@ package dev.forkline.e2e.contract;
 import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Patience.pause;
 import static dev.forkline.e2e.rig.Reply.ok;
+import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +19,8 @@ import dev.forkline.e2e.rig.Workflow;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -203,5 +206,34 @@ class FaultTest extends Story {
     cluster.down();
     cluster.up();
     underway.finish();
+  }
+
+  @Test
+  @Tag("long")
+  void aFirstSubmissionGets201EvenIfItsLeaderDiesMeanwhile() {
+    String request = json("{runbook: '%s'}", runbook("steps: [{id: 'a', wait: '1ms'}]")).toString();
+    Api steady = cluster.api(cluster.coordinators().getFirst());
+    var going = new AtomicBoolean(true);
+    Runnable client =
+        () -> {
+          while (going.get()) {
+            steady.put("/workflows/" + fresh("first"), request).isCreated();
+          }
+        };
+    var clients =
+        Stream.generate(() -> CompletableFuture.runAsync(client, Thread::startVirtualThread))
+            .limit(24)
+            .toList();
+    try {
+      for (Node node : cluster.coordinators().subList(1, 3)) {
+        pause(2000);
+        node.kill();
+        node.start();
+        cluster.awaitReady();
+      }
+    } finally {
+      going.set(false);
+    }
+    clients.forEach(CompletableFuture::join);
   }
 }

@@ -189,4 +189,20 @@ abstract class OrderingStories extends Story {
     parallel.ends("completed");
     assertThat(details.callsOf(parallel)).noneMatch(Call::isSpeculative);
   }
+
+  @Test
+  void noReadPassesAnApprovalOrAWait() {
+    Tool tool = read();
+    Workflow workflow =
+        start(
+            runbook(
+                "steps: [{id: 'ask', approval: {message: 'Go?'}}, {id: 'nap', wait: '2s'},"
+                    + " {id: 'look', tool: '%s'}]",
+                tool));
+    workflow.stops("waiting");
+    long approved = System.nanoTime();
+    api.post(workflow.path() + "/approve", json("{step: 'ask'}")).is(200);
+    workflow.ends("completed");
+    assertThat(tool.calls().getFirst().since(approved)).isGreaterThan(Duration.ofMillis(1500));
+  }
 }

@@ -222,4 +222,15 @@ abstract class RetryStories extends Story {
     assertAt(workflow.stops("completed"), "/steps/0/output", "{done: true}");
     assertThat(moved.calls()).isEmpty();
   }
+
+  @Test
+  void aToolThatClosesEachConnectionPutsNoWriteInDoubt() {
+    Tool tool = write().answers(DONE.with("Connection", "close"));
+    String runbook = runbook("steps: [{id: 'a', tool: '%1$s'}, {id: 'b', tool: '%1$s'}]", tool);
+    Stream.generate(() -> start(runbook))
+        .limit(8)
+        .toList()
+        .forEach(each -> each.stops("completed"));
+    assertThat(tool.calls()).hasSize(16);
+  }
 }

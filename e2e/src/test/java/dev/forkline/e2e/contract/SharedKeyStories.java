@@ -2,6 +2,7 @@ package dev.forkline.e2e.contract;
 
 import static dev.forkline.e2e.rig.Patience.pause;
 import static dev.forkline.e2e.rig.Reply.ok;
+import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,13 +17,14 @@ import org.junit.jupiter.api.Test;
 
 /** One write for all the workflows that share its key. */
 abstract class SharedKeyStories extends Story {
+  private static final String PAGING =
+      """
+      steps: [{id: 'page', tool: '%s', args: {by: '${{ input.by }}'},
+               idempotency_key: '${{ input.key }}', idempotency_window: '%s'}]
+      """;
+
   private String paging(Tool tool, String window) {
-    return runbook(
-        """
-        steps: [{id: 'page', tool: '%s', args: {by: '${{ input.by }}'},
-                 idempotency_key: '${{ input.key }}', idempotency_window: '%s'}]
-        """,
-        tool, window);
+    return runbook(PAGING, tool, window);
   }
 
   private Workflow page(String runbook, int by) {
@@ -148,5 +150,25 @@ abstract class SharedKeyStories extends Story {
     follower.resolve("outcome: 'not_applied'").is(200);
     assertShared(follower, sender, "2");
     assertThat(tool.calls()).hasSize(2);
+  }
+
+  @Test
+  void aKeyBelongsToOneNamespace() {
+    Tool tool = write();
+    String runbook = paging(tool, "1h");
+    Workflow workflow = page(runbook, 1);
+    workflow.ends("completed");
+    String other = "/v1/namespaces/" + fresh("team");
+    api.ask("PUT", other, "{}").isCreated();
+    api.ask("PUT", other + "/tools/" + tool, json("{effect: 'write', url: '%s'}", tool.url()))
+        .isCreated();
+    api.ask("PUT", other + "/runbooks/" + runbook, json("{" + PAGING + "}", tool, "1h"))
+        .isCreated();
+    api.ask(
+            "PUT",
+            other + workflow.path(),
+            json("{runbook: '%s', input: %s}", runbook, workflow.state().get("input")))
+        .isCreated();
+    assertThat(tool.awaitCalls(2)).extracting(Call::key).doesNotHaveDuplicates();
   }
 }

@@ -210,4 +210,13 @@ abstract class SubmissionStories extends Story {
           .allMatch(line -> line.matches("[a-zA-Z_:][\\w:]*(\\{.*})? \\S+"));
     }
   }
+
+  @Test
+  void aNumberIsTheSameValueHoweverItIsWritten() {
+    String runbook = echo();
+    String path = start(runbook, "input: {n: 100}").path();
+    for (String number : List.of("100.0", "1e2")) {
+      api.put(path, fill("{\"runbook\": \"%s\", \"input\": {\"n\": %s}}", runbook, number)).is(200);
+    }
+  }
 }
