@@ -40,6 +40,12 @@ final class DataDirectory implements AutoCloseable {
       lock.close();
       throw new IOException("Another coordinator is using " + root + ". Stop it first.");
     }
+    try {
+      DataFormat.claim(root.resolve("format"));
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
   }
 
   Path root() {
