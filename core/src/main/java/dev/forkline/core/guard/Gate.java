@@ -34,6 +34,9 @@ public interface Gate {
    */
   default void tookOver(int shard, long now) {}
 
+  /** Some node has led a shard in this term. This one may be deposed there, and not know it yet. */
+  default void heardOf(int shard, long term) {}
+
   /** This node no longer leads a shard, and has ended all the permits of that shard. */
   default void resigned(int shard, long now) {}
 

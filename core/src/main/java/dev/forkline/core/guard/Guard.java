@@ -116,6 +116,13 @@ public final class Guard implements Gate {
   }
 
   @Override
+  public void heardOf(int shard, long term) {
+    if (seats.dropIfBefore(shard, term)) {
+      seatsChanged();
+    }
+  }
+
+  @Override
   public void resigned(int shard, long now) {
     seats.resigned(shard);
     seatsChanged();

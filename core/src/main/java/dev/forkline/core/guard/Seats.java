@@ -43,6 +43,16 @@ final class Seats {
     publish();
   }
 
+  /** A deposed leader's seat would hide its successor's calls, and keep a ledger that has moved. */
+  synchronized boolean dropIfBefore(int shard, long term) {
+    Seat seat = seats.get(shard);
+    boolean deposed = seat != null && seat.term() < term;
+    if (deposed) {
+      resigned(shard);
+    }
+    return deposed;
+  }
+
   synchronized void workerLost(long now) {
     workerLostAt = now;
   }

@@ -52,13 +52,17 @@ public sealed interface FromWorker {
    *
    * @param reads those that are not forgotten
    * @param open those that are still at their tools, forgotten or not
+   * @param terms the newest that the worker has heard from, of every shard
    */
-  record Holding(int shard, long term, List<HeldRead> reads, List<OpenRead> open)
+  record Holding(int shard, long term, List<HeldRead> reads, List<OpenRead> open, List<Term> terms)
       implements FromWorker {
     public Holding(int shard, long term, List<HeldRead> reads) {
-      this(shard, term, reads, List.of());
+      this(shard, term, reads, List.of(), List.of());
     }
   }
+
+  /** A shard has had a leader in this term. */
+  record Term(int shard, long term) {}
 
   /** A read that counts against its tool's limit, whether or not any step wants it. */
   record OpenRead(CallId call, String namespace, Json tool, long ageMillis) {}

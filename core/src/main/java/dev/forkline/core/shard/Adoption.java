@@ -36,7 +36,7 @@ final class Adoption {
   private final Alarms.Alarm patience;
   private final Alarms.Alarm gathered;
 
-  /** It began with live workflows and no worker, so it cannot yet know who has their calls. */
+  /** It began with no worker, so it cannot yet know who has earlier leaders' calls. */
   private boolean gathering;
 
   private boolean tookOver;
@@ -49,7 +49,7 @@ final class Adoption {
     patience = context.alarms.make(this::finish);
     gathered = context.alarms.make(this::onGathered);
     context.node.workers().all().forEach(this::ask);
-    gathering = runs.count() > 0 && awaited.isEmpty();
+    gathering = awaited.isEmpty() && (runs.count() > 0 || context.seat.term() > 1);
     attempts.setAdopting(runs.count() > 0 && !awaited.isEmpty());
   }
 
@@ -90,6 +90,7 @@ final class Adoption {
     if (holding.term() != context.seat.term() || !awaited.contains(worker)) {
       return;
     }
+    holding.terms().forEach(each -> context.node.gate().heardOf(each.shard(), each.term()));
     long askedAt = requireNonNull(firstAskedAt.get(worker));
     for (FromWorker.HeldRead held : holding.reads()) {
       Run run = runs.get(held.version().workflow());

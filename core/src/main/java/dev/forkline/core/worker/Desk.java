@@ -88,7 +88,8 @@ public final class Desk {
 
   private void adopt(String from, int shard, long term, long now) {
     if (leaders.heard(shard, term)) {
-      effects.add(new DeskEffect.Tell(from, reads.handOver(shard, term, from, now)));
+      effects.add(
+          new DeskEffect.Tell(from, reads.handOver(shard, term, from, leaders.terms(), now)));
     }
   }
 

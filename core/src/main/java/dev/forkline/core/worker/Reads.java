@@ -102,7 +102,8 @@ final class Reads {
   }
 
   /** Gives the shard's reads of earlier terms to a new leader. */
-  FromWorker.Holding handOver(int shard, long term, String leader, long now) {
+  FromWorker.Holding handOver(
+      int shard, long term, String leader, List<FromWorker.Term> terms, long now) {
     var held = new ArrayList<FromWorker.HeldRead>();
     var atTools = new ArrayList<FromWorker.OpenRead>();
     for (Map<CallId, Read> reads : List.of(finished, open)) {
@@ -121,7 +122,7 @@ final class Reads {
             }
           });
     }
-    return new FromWorker.Holding(shard, term, held, atTools);
+    return new FromWorker.Holding(shard, term, held, atTools, terms);
   }
 
   void sweep(long now) {

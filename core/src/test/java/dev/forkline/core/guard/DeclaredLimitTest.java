@@ -117,6 +117,17 @@ class DeclaredLimitTest {
   }
 
   @Test
+  void aDeposedLeaderStopsClaimingItsShardOnceAWorkerNamesALaterTerm() {
+    Guard guard = new Site(1, "'max_concurrency':1", 1).leaderOf(0).guard;
+
+    guard.heardOf(0, 1);
+    assertThat(guard.seats.sender().seats()).hasSize(Site.SHARDS);
+
+    guard.heardOf(0, 2);
+    assertThat(guard.seats.sender().seats()).extracting(Mail.Seat::shard).doesNotContain(0);
+  }
+
+  @Test
   void aLimitOfOneMovesWithItsShard() {
     var site = new Site(3, "'max_concurrency':1", 1);
     site.latency = _ -> 1_000;

@@ -191,7 +191,7 @@ class CallAccountingTest {
     assertThat(story.permits.tookOver).isFalse();
 
     var open = new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10);
-    story.report(new FromWorker.Holding(0, 2, List.of(), List.of(open)));
+    story.report(new FromWorker.Holding(0, 2, List.of(), List.of(open), List.of()));
     story.pass(30_000);
     assertThat(story.permits.tookOver).isTrue();
     assertThat(story.permits.open).isOne();

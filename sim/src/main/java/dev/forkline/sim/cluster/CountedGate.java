@@ -59,6 +59,11 @@ final class CountedGate implements Gate {
   }
 
   @Override
+  public void heardOf(int shard, long term) {
+    gate.heardOf(shard, term);
+  }
+
+  @Override
   public void tookOver(int shard, long now) {
     gate.tookOver(shard, now);
   }

@@ -77,6 +77,11 @@ public final class Exchange {
     return answeredAt > now;
   }
 
+  /** Whether it counts against its tool's limit, even if its worker is paused or dead. */
+  boolean holdsAPlace(long now) {
+    return !overdue && isOpen(now) && now < sentAt + tool.timeoutMillis();
+  }
+
   /** Whether its worker knows that nothing happened. */
   boolean isKnownHarmless() {
     return outcome instanceof Outcome.NotApplied || outcome instanceof Outcome.Rejected;

@@ -16,6 +16,7 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.Script;
+import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 import java.util.List;
 import java.util.Objects;
@@ -103,14 +104,23 @@ public final class Oracle {
     return exchange;
   }
 
-  /** A paused worker or a late order can make a call that its leader has stopped counting. */
+  /**
+   * Restarted coordinators cannot count the calls of a worker that is away, and a changed limit
+   * takes a moment to reach every node. Seeds that can draw either are not judged.
+   */
   private void checkLimit(Exchange sent) {
     int limit = sent.tool.maxConcurrency();
-    if (limit > 0 && world.mix().harmsOnlyCoordinators()) {
+    boolean strict = world.mix().harmsOnlyCoordinators();
+    boolean excused =
+        sent.overdue
+            || world.mix().has(Fault.COORDINATOR_CRASH)
+            || world.mix().has(Fault.REDEFINITION);
+    if (limit > 0 && (strict || !excused)) {
       String namespace = sent.call.workflow().namespace();
       long open =
           history.exchanges.stream()
               .filter(each -> each.outcome == null && each.tool.equals(sent.tool))
+              .filter(each -> strict || each.holdsAPlace(world.now()))
               .filter(each -> each.call.workflow().namespace().equals(namespace))
               .count();
       require(open <= limit, "a tool has no more calls open than it declares", sent);
