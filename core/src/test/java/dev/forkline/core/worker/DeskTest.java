@@ -109,8 +109,7 @@ class DeskTest {
             new OpenRead(forgotten, "default", Json.NULL, 100));
     var terms = List.of(new FromWorker.Term(3, 3), new FromWorker.Term(4, 1));
     assertThat(from("c2", new ToWorker.Adopt(3, 3), 200))
-        .containsExactly(
-            new Tell("c2", new Holding(3, 3, held, atTools, terms)));
+        .containsExactly(new Tell("c2", new Holding(3, 3, held, atTools, terms)));
     var deposed = new CallId(3, 1, 9);
     assertThat(from("c0", read(deposed), 205))
         .containsExactly(new Tell("c0", new ReadEnded(deposed, new Outcome.NotSent(), 0)));
