@@ -27,6 +27,7 @@ import dev.cel.runtime.CelRuntimeBuilder;
 import dev.cel.runtime.CelRuntimeFactory;
 import dev.cel.runtime.CelRuntimeLibrary;
 import dev.forkline.runbook.Limits;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -52,13 +53,24 @@ final class Language {
   private static final CelCompiler COMPILER;
   private static final CelRuntime RUNTIME;
 
+  /**
+   * Knows no functions. CEL declares all of them afresh for each check, and most expressions are
+   * plain paths, which need none.
+   */
+  private static final CelCompiler PATHS;
+
   static {
     CelCompilerBuilder compiler =
         CelCompilerFactory.standardCelCompilerBuilder()
             .setOptions(OPTIONS)
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS);
     CelRuntimeBuilder runtime = CelRuntimeFactory.plannerRuntimeBuilder().setOptions(OPTIONS);
+    CelCompilerBuilder paths =
+        CelCompilerFactory.standardCelCompilerBuilder()
+            .setOptions(OPTIONS)
+            .setStandardEnvironmentEnabled(false);
     for (Variable variable : Variable.values()) {
+      paths.addVar(variable.word(), SimpleType.DYN);
       compiler.addVar(variable.word(), SimpleType.DYN);
     }
     for (CelCompilerLibrary library : libraries()) {
@@ -72,6 +84,7 @@ final class Language {
     mixArithmetic(compiler, runtime, "_*_", (a, b) -> a * b);
     mixArithmetic(compiler, runtime, "_/_", (a, b) -> a / b);
     COMPILER = compiler.build();
+    PATHS = paths.build();
     RUNTIME = runtime.build();
   }
 
@@ -120,13 +133,22 @@ final class Language {
   static CelAbstractSyntaxTree check(String source) {
     try {
       CelAbstractSyntaxTree parsed = COMPILER.parse(source).getAst();
-      CelValidationResult checked = COMPILER.check(parsed);
+      CelValidationResult checked = (isPath(parsed.getExpr()) ? PATHS : COMPILER).check(parsed);
       return (checked.hasError() ? COMPILER.check(loosened(parsed)) : checked).getAst();
     } catch (CelValidationException e) {
       String cause = e.getErrors().getFirst().getMessage();
       throw new ExpressionException(
           cause.replace(" (in container '')", "").replaceAll(" \\(candidates: .*", ""));
     }
+  }
+
+  private static boolean isPath(CelExpr expr) {
+    return switch (expr.getKind()) {
+      case SELECT -> isPath(expr.select().operand());
+      case IDENT ->
+          Arrays.stream(Variable.values()).anyMatch(v -> v.word().equals(expr.ident().name()));
+      default -> false;
+    };
   }
 
   /**
