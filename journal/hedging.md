@@ -17,4 +17,4 @@ The usual hedge is sent when a call is late. That fails here: a slow call is mos
 
 Hedges would also shorten `noise`, where every read is on the critical path. We make none while guesses are going badly, since that is also what an outage looks like, and then tools need fewer calls.
 
-The quarter is assumed, not learned: the planner never sees the slower attempt's time. A tool whose time is wholly fixed by its arguments gets useless hedges, until the namespace's waste nears 0.3 calls for each needed one.
+The quarter is assumed, not learned: the planner never sees the slower attempt's time. A tool whose time is wholly fixed by its arguments gets useless hedges, up to 0.19 for each needed call.

@@ -40,8 +40,33 @@ An echo now has to follow its clue when the clue changes (`1dc2903`). With a sli
 
 Learning from a coordinator's own replicas was only reasoned about. It equals gossip for three nodes and decays as the cluster grows, and followers would have to evaluate runbooks. Gossip carries lessons instead of tables, so it needs no merge and works for any predictor.
 
-Results for refuted arguments are not taught. They are real, but a real tool asked about the wrong culprit does not answer as it would about the right one. We did not measure the other side.
+## How much more there is to learn
 
-## What is left
+We expected a better predictor to be the way to a shorter wait. So we recorded the lessons of whole runs (seed 2), and replayed them through variants. On `chain` at a tenth of peak, steps after the first were already guessed right 0.798 of the time, of a possible 0.80. The first step was at 0.60: it depends on the service, and about a quarter of arrivals name one that this runbook has not met. Nothing can learn that faster.
 
-`chain`'s first step depends on the service, and the long tail of services has not been seen. That step is guessed right about 63% of the time after three minutes at a tenth of peak. Nothing can be learned faster there, and it also sets the pace after an outage changes every answer: 60 s later the ratio is back to 1.72, of 2.0, at a twentieth of peak. The fall is quick: arrivals in the first 10 s of an outage make 1.56 times the calls, and later ones at most 1.03.
+What is left to gain is where data is thin, or stale.
+
+| Change | Measured | Kept |
+| --- | --- | --- |
+| A streak is drift only if chance would seldom give it. Before, three of a common second answer were enough. | `incident`: accuracy from 0.780 to 0.782 | Yes |
+| Forgetting at 0.93 or 0.99 instead of 0.97; three times the proof that a clue matters; three times the memory for odds | Within 0.001 | No |
+| Learning from refuted calls as from any other | `chain` at 2% of peak: from 1.94 to 1.96 | No |
+| The same, only for arguments seen four times or less | 1.95, with the new prices | Yes |
+
+A refuted call's reply is real, but a real tool asked about the wrong culprit need not answer as it would about the right one. The benchmark's tools cannot show that harm, so we took the smaller gain, which real answers soon outweigh.
+
+Two ideas were only reasoned about. Sharing tallies between runbooks that make the same call would about double the data for a few of `incident`'s steps, and a run with ten times the data was only 2% better. Learning from `serial` and `parallel` workflows would pass their values to others' guesses, which someone who chose those modes does not expect.
+
+## After every answer has changed
+
+A service that is seldom seen kept its old answer, which also dragged down the odds of fresh ones. `Horizon` looks for the point before which tallies have stopped being right, and drops them all. This is `outage` at 4% of peak, 60 to 90 s after its end. The score is Brier's, less a constant.
+
+| Predictor | Accuracy | Score |
+| --- | --- | --- |
+| As it was | 0.656 | 0.455 |
+| Forgetting more slowly in bad times | 0.648 | 0.451 |
+| With a horizon | 0.669 | 0.476 |
+| **And less quick to distrust all its odds** | 0.682 | 0.492 |
+| An empty one, started 10 s after the end | 0.691 | 0.517 |
+
+The last row is about the most that forgetting can give: the rest is the time that it takes to see each service again. A horizon that needed less proof (6 instead of 9 to 10) recovered no faster to speak of, and its false alarms cost calm `chain` 0.012 of accuracy. In that window the wait went from 1.35 to 1.40 times shorter than serial, against 1.5 before the outage.

@@ -23,3 +23,7 @@ These trials ran five of `chain`'s runbooks, while the planner was being written
 Making calls cheaper for a workflow that is already late moved p99 from 1.61 to 1.67, for 0.04 more calls at a somewhat higher base price.
 
 Small budgets are served badly on a strict chain: `--budget 0.5` gives 1.83 at 1.40, which the plain floor about matches.
+
+## Writes looked like slack
+
+The timeline ended a write after the reads before it, but held that end fixed while it weighed delaying one of them. So wherever a check follows a fix, every earlier read seemed to have seconds to spare. Steps that wait for their turn now add to a tail behind each read (`b774cab`). At one fixed price, `incident` went from 2.22 / 1.97 at 1.25 to 2.27 / 2.07 at 1.33, which is about 0.02 better for equal calls. [prices.md](prices.md) has the method, and what replaced the prices above.
