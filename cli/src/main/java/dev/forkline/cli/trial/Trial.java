@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.cli.trial.Expectation.Sent;
 import dev.forkline.core.guard.OpenGate;
+import dev.forkline.core.port.LoneWorker;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
@@ -52,10 +53,16 @@ final class Trial {
     key = new WorkflowKey("default", scenario.id());
     cast = new Cast(scenario);
     now = scenario.startedAt();
-    var node = new LoneNode(program, () -> now);
+    var catalog = new LoneRunbook(program);
+    var worker = new LoneWorker(() -> now);
     var around =
         new Surroundings(
-            node, node, (_, _, _) -> null, new OpenGate(), new Speculator(node), events::add);
+            catalog,
+            worker,
+            (_, _, _) -> null,
+            new OpenGate(),
+            new Speculator(catalog),
+            events::add);
     leader = new Leader(new Seat(0, 1, 1), store, around, now);
   }
 
@@ -165,6 +172,6 @@ final class Trial {
   }
 
   private void report(FromWorker message) {
-    events.add(new Event.Reported(LoneNode.WORKER, message));
+    events.add(new Event.Reported(LoneWorker.ID, message));
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.port.Workers;
+import dev.forkline.core.port.LoneWorker;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -21,7 +21,6 @@ import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
-import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -39,8 +38,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one runbook again and again through a real leader and planner, on scripted tools. */
-final class Drill implements Catalog, Workers {
-  private static final WorkerId WORKER = new WorkerId("w0", "1");
+final class Drill implements Catalog {
   private static final String TOOLS =
       """
       {kind: tool, name: logs, effect: read, url: "http://127.0.0.1/"}
@@ -123,7 +121,9 @@ final class Drill implements Catalog, Workers {
 
   Trace run() {
     var store = new MemoryStore();
-    var node = new Surroundings(this, this, (_, _, _) -> null, new OpenGate(), planner, _ -> {});
+    var node =
+        new Surroundings(
+            this, new LoneWorker(() -> now), (_, _, _) -> null, new OpenGate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
     replies.clear();
@@ -135,7 +135,7 @@ final class Drill implements Catalog, Workers {
       Reply next = replies.peek();
       if (next != null && next.at() <= leader.nextWakeAt()) {
         now = replies.remove().at();
-        deliver(leader, store, new Event.Reported(WORKER, next.message()));
+        deliver(leader, store, new Event.Reported(LoneWorker.ID, next.message()));
       } else {
         now = Math.max(now, leader.nextWakeAt());
         assertThat(now - start).as("the workflow ends").isLessThan(1_000_000);
@@ -198,30 +198,5 @@ final class Drill implements Catalog, Workers {
   @Override
   public Guessing guessing(String namespace, String name, String tool) {
     return guessing;
-  }
-
-  @Override
-  public WorkerId pick() {
-    return WORKER;
-  }
-
-  @Override
-  public List<WorkerId> all() {
-    return List.of(WORKER);
-  }
-
-  @Override
-  public boolean takesCalls(WorkerId worker) {
-    return true;
-  }
-
-  @Override
-  public long clockMillis(WorkerId worker) {
-    return now;
-  }
-
-  @Override
-  public boolean hasStopped(WorkerId worker) {
-    return false;
   }
 }

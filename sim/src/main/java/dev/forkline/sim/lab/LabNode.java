@@ -2,7 +2,7 @@ package dev.forkline.sim.lab;
 
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.port.Workers;
+import dev.forkline.core.port.LoneWorker;
 import dev.forkline.core.predictor.TablePredictor;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
@@ -15,14 +15,12 @@ import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.MemoryStore;
-import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** A coordinator that leads one shard, with one worker that never fails. */
-final class LabNode implements Workers {
+final class LabNode {
   private static final long COMMIT_MILLIS = 5;
-  private static final WorkerId WORKER = new WorkerId("w0", "1");
 
   final Speculator planner;
   private final Agenda agenda;
@@ -46,7 +44,9 @@ final class LabNode implements Workers {
     this.outside = outside;
     var predictor = new TablePredictor(TablePredictor.DEFAULT_MAX_BYTES);
     planner = new Speculator(catalog, predictor, setup.tactics());
-    var node = new Surroundings(catalog, this, (_, _, _) -> null, gate, planner, this::post);
+    var node =
+        new Surroundings(
+            catalog, new LoneWorker(agenda::now), (_, _, _) -> null, gate, planner, this::post);
     leader = new Leader(new Seat(shard, setup.coordinators(), 1), store, node, agenda.now());
     post(new Event.TimePassed());
   }
@@ -109,31 +109,6 @@ final class LabNode implements Workers {
   }
 
   private void report(FromWorker message) {
-    post(new Event.Reported(WORKER, message));
-  }
-
-  @Override
-  public WorkerId pick() {
-    return WORKER;
-  }
-
-  @Override
-  public List<WorkerId> all() {
-    return List.of(WORKER);
-  }
-
-  @Override
-  public boolean takesCalls(WorkerId worker) {
-    return true;
-  }
-
-  @Override
-  public long clockMillis(WorkerId worker) {
-    return agenda.now();
-  }
-
-  @Override
-  public boolean hasStopped(WorkerId worker) {
-    return false;
+    post(new Event.Reported(LoneWorker.ID, message));
   }
 }

@@ -1,0 +1,35 @@
+package dev.forkline.core.port;
+
+import dev.forkline.core.state.WorkerId;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** One worker that is always up, for a leader that runs without a cluster. */
+public record LoneWorker(LongSupplier clock) implements Workers {
+  public static final WorkerId ID = new WorkerId("w0", "1");
+
+  @Override
+  public WorkerId pick() {
+    return ID;
+  }
+
+  @Override
+  public List<WorkerId> all() {
+    return List.of(ID);
+  }
+
+  @Override
+  public boolean takesCalls(WorkerId worker) {
+    return true;
+  }
+
+  @Override
+  public long clockMillis(WorkerId worker) {
+    return clock.getAsLong();
+  }
+
+  @Override
+  public boolean hasStopped(WorkerId worker) {
+    return false;
+  }
+}
