@@ -83,7 +83,7 @@ final class Reads {
 
   /** A read is sent only after its barrier is committed, whoever asks for it. */
   boolean maySend(Version version) {
-    return !attempts.isAdopting() && run.awaitCommit(version.after());
+    return !attempts.isAdopting() && run.logbook().awaitCommit(version.after());
   }
 
   void dispatch(Attempt attempt, Step step, Tool tool) {

@@ -4,20 +4,16 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -33,33 +29,30 @@ final class Run {
   private final Services services;
   private final Context context;
   private final Prefix prefix;
+  private final Logbook logbook;
   private final Reads reads;
   private final Warming warming;
   private final Planner.Lookahead lookahead;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
 
-  /** One for each step that is known to be committed; 0 for those of earlier leaders. */
-  private final List<Long> committedAt;
-
-  private Progress progress;
   private @Nullable Turn turn;
   private @Nullable Doubt noticed;
-  private Progress.@Nullable Numbering numbering;
+
   private long turnAt;
   private boolean awake;
-  private boolean hurried;
+
   private boolean over;
 
   Run(Services services, Prefix prefix, Progress progress, Runnable onEndCommitted) {
     this.services = services;
     this.context = services.context();
     this.prefix = prefix;
-    this.progress = progress;
+
     this.onEndCommitted = onEndCommitted;
-    committedAt = new ArrayList<>(Collections.nCopies(prefix.length(), 0L));
+    logbook = new Logbook(services, prefix.submission(), progress, this::wake);
     noticed = progress.doubt();
-    numbering = progress.numbering();
+
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
     reads = new Reads(this, services, prefix);
@@ -84,7 +77,7 @@ final class Run {
     while (!over && takeTurn()) {
       context.journal.boundary();
     }
-    if (!over && progress.stop() == null && !services.attempts().isAdopting()) {
+    if (!over && progress().stop() == null && !services.attempts().isAdopting()) {
       Planner.Plan plan = lookahead.plan(context.now());
       plan.wants().forEach(reads::start);
       if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {
@@ -104,8 +97,8 @@ final class Run {
     if (turn == null) {
       turn = begin(new Entry(context, prefix.next()));
     }
-    switch (progress.stop() == null ? turn.poll() : turn.stop()) {
-      case Turn.Verdict.Pending(Phase phase) -> enter(phase);
+    switch (progress().stop() == null ? turn.poll() : turn.stop()) {
+      case Turn.Verdict.Pending(Phase phase) -> logbook.enter(phase);
       case Turn.Verdict.Abandoned() -> endStopped();
       case Turn.Verdict.Confirmed(StepRecord record, List<Call> calls) -> {
         confirm(record, calls);
@@ -133,59 +126,26 @@ final class Run {
 
   private void confirm(StepRecord record, List<Call> calls) {
     Step step = prefix.next();
-    Submission submission = prefix.submission();
-    boolean failed = record.endsWorkflow();
-    context.journal.record(
-        new Fact.StepCommitted(submission.key(), step.index(), record), record.bytes());
-    context.journal.eventually(
-        () -> {
-          committedAt.add(context.now());
-          observe(new Effect.Observation.StepCommitted(record, step.tool()));
-        });
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     prefix.extend(record, plain ? calls.getFirst().view() : null);
     turn = null;
-    numbering = null;
-    // A failed step keeps its items, so that resuming it repeats none of their writes.
-    List<StepRecord> items = failed ? progress.items() : List.of();
-    update(prefix.length(), Phase.RUNNING, items, progress.stop());
+    logbook.addStep(step, record);
     lookahead.confirmed(step, record, List.copyOf(calls), context.now());
     reads.retire(step.index(), calls);
-    if (failed && isCancelled()) {
+    if (record.endsWorkflow() && isCancelled()) {
       endStopped();
-    } else if (failed) {
+    } else if (record.endsWorkflow()) {
       fail(step.id(), "step " + step.id() + " failed: " + record.error());
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
       fail(step.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
     }
   }
 
-  /** Logs one finished write of a {@code for_each} step. */
-  void addItem(StepRecord item) {
-    var items = new ArrayList<>(progress.items());
-    items.add(item);
-    update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
-  }
-
-  /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
-  boolean awaitCommit(int step) {
-    if (step >= committedAt.size() && !hurried) {
-      hurried = true;
-      context.journal.then(
-          () -> {
-            hurried = false;
-            wake();
-          });
-    }
-    return step < committedAt.size();
-  }
-
   /** Releases no further write. The workflow ends once those already released are settled. */
   void stop(@Nullable String by) {
     // A cancel outranks a deadline that has passed, since it stops the notices too.
     if (!over && !isCancelled()) {
-      var stop = new Progress.Stop(by, context.now());
-      update(progress.committed(), progress.phase(), progress.items(), stop);
+      logbook.stop(by);
       for (Delivery delivery : services.writes().of(prefix.submission().key())) {
         if (by != null || !Notices.isNotice(delivery.order().id())) {
           delivery.halt();
@@ -197,7 +157,7 @@ final class Run {
 
   private void checkDeadline() {
     long allowed = prefix.runbook().deadlineMillis();
-    if (allowed > 0 && progress.stop() == null && !prefix.isWhole()) {
+    if (allowed > 0 && progress().stop() == null && !prefix.isWhole()) {
       long deadline = prefix.submission().startedAt() + allowed;
       if (context.now() >= deadline) {
         stop(null);
@@ -218,14 +178,8 @@ final class Run {
     }
   }
 
-  /** The phase that shows this doubt. */
-  Phase doubting(String step, Doubt doubt) {
-    numbering = Progress.Numbering.next(numbering, doubt);
-    return new Phase.Doubting(step, doubt.plus(numbering.offset()));
-  }
-
   private boolean isCancelled() {
-    return progress.stop() != null && progress.stop().by() != null;
+    return progress().stop() != null && progress().stop().by() != null;
   }
 
   private void finish() {
@@ -253,7 +207,7 @@ final class Run {
     var write =
         JsonNodeFactory.instance.objectNode().put("step", step.id()).put("tool", step.tool());
     end(Status.CANCELLED, Json.of(write.set("args", first.args().tree())), null);
-    return new Turn.Verdict.Pending(progress.phase());
+    return new Turn.Verdict.Pending(progress().phase());
   }
 
   private void fail(String step, String error) {
@@ -263,9 +217,7 @@ final class Run {
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
-    enter(
-        new Phase.Ended(
-            status, output, error, context.now(), reads.discarded(), List.copyOf(committedAt)));
+    logbook.end(status, output, error, reads.discarded());
     context.journal.eventually(onEndCommitted);
   }
 
@@ -278,32 +230,6 @@ final class Run {
       lookahead.close(context.now());
       reads.retire(Integer.MAX_VALUE, List.of());
     }
-  }
-
-  private void enter(Phase phase) {
-    if (!phase.equals(progress.phase())) {
-      update(progress.committed(), phase, progress.items(), progress.stop());
-      context.journal.eventually(() -> observe(new Effect.Observation.Entered(phase)));
-    }
-  }
-
-  private void update(
-      int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
-    progress = new Progress(progress.request(), committed, phase, items, stop, numbering);
-    log();
-    services.watchers().onChange(prefix.submission().key(), progress);
-  }
-
-  void log() {
-    Submission submission = prefix.submission();
-    context.journal.record(
-        submission.key(),
-        new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), progress),
-        progress.bytes());
-  }
-
-  private void observe(Effect.Observation what) {
-    context.emit(new Effect.Observe(prefix.submission(), what));
   }
 
   boolean decide(Request.Decide decision) {
@@ -328,7 +254,11 @@ final class Run {
   }
 
   Progress progress() {
-    return progress;
+    return logbook.progress();
+  }
+
+  Logbook logbook() {
+    return logbook;
   }
 
   Prefix prefix() {

@@ -54,7 +54,9 @@ final class Runs {
       StepRecord step = steps.get(index);
       context.journal.record(new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
-    add(submission, new Progress(request, steps.size(), Phase.RUNNING, items, null), steps).log();
+    add(submission, new Progress(request, steps.size(), Phase.RUNNING, items, null), steps)
+        .logbook()
+        .log();
   }
 
   private Run add(Submission submission, Progress progress, List<StepRecord> steps) {

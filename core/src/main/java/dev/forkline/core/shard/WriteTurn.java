@@ -71,7 +71,7 @@ final class WriteTurn implements Turn {
       if (item.result() == StepRecord.Result.FAILED) {
         return all(StepRecord.Result.FAILED, item.error());
       }
-      run.addItem(item);
+      run.logbook().addItem(item);
       if (done().stream().mapToLong(StepRecord::bytes).sum() > Limits.MAX_FOR_EACH_BYTES) {
         return all(StepRecord.Result.FAILED, "its writes' replies are too large together");
       }
@@ -166,7 +166,7 @@ final class WriteTurn implements Turn {
       Doubt doubt, Json args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     run.noticeDoubt(step.id(), doubt);
     if (!step.continuesOnDoubt()) {
-      return new Verdict.Pending(run.doubting(step.id(), doubt));
+      return new Verdict.Pending(run.logbook().doubting(step.id(), doubt));
     }
     return new Verdict.Confirmed(
         entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));

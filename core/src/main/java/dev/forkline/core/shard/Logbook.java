@@ -1,0 +1,126 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One workflow's progress. Each change goes to the journal, and to those who wait for it. */
+final class Logbook {
+  private final Context context;
+  private final Watchers watchers;
+  private final Submission submission;
+  private final Runnable wake;
+
+  /** One for each step that is known to be committed; 0 for those of earlier leaders. */
+  private final List<Long> committedAt;
+
+  private Progress progress;
+  private Progress.@Nullable Numbering numbering;
+  private boolean hurried;
+
+  Logbook(Services services, Submission submission, Progress progress, Runnable wake) {
+    this.context = services.context();
+    this.watchers = services.watchers();
+    this.submission = submission;
+    this.progress = progress;
+    this.wake = wake;
+    committedAt = new ArrayList<>(Collections.nCopies(progress.committed(), 0L));
+    numbering = progress.numbering();
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  void addStep(Step step, StepRecord record) {
+    context.journal.record(
+        new Fact.StepCommitted(submission.key(), step.index(), record), record.bytes());
+    context.journal.eventually(
+        () -> {
+          committedAt.add(context.now());
+          observe(new Effect.Observation.StepCommitted(record, step.tool()));
+        });
+    numbering = null;
+    // A failed step keeps its items, so that resuming it repeats none of their writes.
+    List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
+    update(step.index() + 1, Phase.RUNNING, items, progress.stop());
+  }
+
+  /** Logs one finished write of a {@code for_each} step. */
+  void addItem(StepRecord item) {
+    var items = new ArrayList<>(progress.items());
+    items.add(item);
+    update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
+  }
+
+  /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
+  boolean awaitCommit(int step) {
+    if (step >= committedAt.size() && !hurried) {
+      hurried = true;
+      context.journal.then(
+          () -> {
+            hurried = false;
+            wake.run();
+          });
+    }
+    return step < committedAt.size();
+  }
+
+  /** The phase that shows this doubt. */
+  Phase doubting(String step, Doubt doubt) {
+    numbering = Progress.Numbering.next(numbering, doubt);
+    return new Phase.Doubting(step, doubt.plus(numbering.offset()));
+  }
+
+  void enter(Phase phase) {
+    if (!phase.equals(progress.phase())) {
+      update(progress.committed(), phase, progress.items(), progress.stop());
+      context.journal.eventually(() -> observe(new Effect.Observation.Entered(phase)));
+    }
+  }
+
+  void stop(@Nullable String by) {
+    update(
+        progress.committed(),
+        progress.phase(),
+        progress.items(),
+        new Progress.Stop(by, context.now()));
+  }
+
+  void end(
+      Status status,
+      @Nullable Json output,
+      @Nullable String error,
+      List<Phase.Discarded> discarded) {
+    enter(
+        new Phase.Ended(status, output, error, context.now(), discarded, List.copyOf(committedAt)));
+  }
+
+  void log() {
+    context.journal.record(
+        submission.key(),
+        new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), progress),
+        progress.bytes());
+  }
+
+  private void update(
+      int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
+    progress = new Progress(progress.request(), committed, phase, items, stop, numbering);
+    log();
+    watchers.onChange(submission.key(), progress);
+  }
+
+  private void observe(Effect.Observation what) {
+    context.emit(new Effect.Observe(submission, what));
+  }
+}
