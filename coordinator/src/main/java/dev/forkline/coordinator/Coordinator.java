@@ -59,7 +59,7 @@ public interface Coordinator extends AutoCloseable {
 
   /** Starts listening. Joining, catching up and leading follow in the background. */
   static Coordinator start(NodeConfig config, Observer observer) throws IOException {
-    return Node.start(config, observer);
+    return new Node(Parts.start(config, observer));
   }
 
   String id();

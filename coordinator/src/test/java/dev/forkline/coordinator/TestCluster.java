@@ -93,7 +93,7 @@ final class TestCluster implements AutoCloseable {
   /** Starts a coordinator with whatever its directory holds. A new id makes a new one. */
   Node start(String id) throws IOException {
     NodeConfig config = configs.containsKey(id) ? requireNonNull(configs.get(id)) : describe(id);
-    Node node = Node.start(config, Observer.NONE);
+    var node = new Node(Parts.start(config, Observer.NONE));
     running.put(id, node);
     return node;
   }

@@ -1,0 +1,303 @@
+package dev.forkline.coordinator;
+
+import dev.forkline.coordinator.admission.Doorman;
+import dev.forkline.coordinator.admission.Gauges;
+import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.learning.Lessons;
+import dev.forkline.coordinator.learning.UsersPredictor;
+import dev.forkline.coordinator.limits.Limiter;
+import dev.forkline.coordinator.membership.Allegiance;
+import dev.forkline.coordinator.membership.LoneFounder;
+import dev.forkline.coordinator.membership.Mover;
+import dev.forkline.coordinator.membership.Readiness;
+import dev.forkline.coordinator.membership.Recovery;
+import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.metadata.MetadataReplica;
+import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.preload.Preloader;
+import dev.forkline.coordinator.process.Threads;
+import dev.forkline.coordinator.routing.Listing;
+import dev.forkline.coordinator.routing.Router;
+import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.coordinator.shard.Services;
+import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.core.port.Catalog;
+import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.speculation.Tactics;
+import dev.forkline.replication.Host;
+import dev.forkline.replication.HostConfig;
+import dev.forkline.replication.Log;
+import dev.forkline.replication.host.Hosts;
+import dev.forkline.store.Retention;
+import dev.forkline.store.Stores;
+import dev.forkline.transport.Incarnations;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.Role;
+import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.config.NodeConfig;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires a coordinator's parts together, starts them, and stops them in the reverse order. */
+final class Parts {
+  record Report() {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Parts.class);
+  private static final Question<Report, NodeStatus> STATUS =
+      new Question<>("status", Report.class, NodeStatus.class);
+  private static final long STATUS_MILLIS = 1_500;
+
+  final NodeConfig config;
+  private final Deque<AutoCloseable> started;
+  private final long startedAt = ClusterClock.monotonicMillis();
+  final ClusterClock clock =
+      new ClusterClock(System.currentTimeMillis(), ClusterClock::monotonicMillis);
+  private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
+  private final DataDirectory data;
+  private final Preloader preloader;
+  private final LoneFounder loneFounder;
+  final Mesh mesh;
+  final MetadataCopy metadata;
+  final Speculator speculator;
+  final Limiter limiter;
+  private final Shards shards;
+  final Router router;
+  final Listing listing;
+  private final Host host;
+  final Recovery recovery;
+  private final Mover mover;
+  private volatile boolean stopping;
+
+  static Parts start(NodeConfig config, Observer observer) throws IOException {
+    var started = new ArrayDeque<AutoCloseable>();
+    try {
+      return new Parts(config, (NodeConfig.Coordinator) config.duties(), observer, started);
+    } catch (IOException | RuntimeException e) {
+      closeAll(started);
+      throw e;
+    }
+  }
+
+  private Parts(
+      NodeConfig config,
+      NodeConfig.Coordinator duties,
+      Observer observer,
+      Deque<AutoCloseable> started)
+      throws IOException {
+    this.config = config;
+    this.started = started;
+    data = own(new DataDirectory(duties.data()));
+    Metadata founding = data.founding();
+    loneFounder =
+        new LoneFounder(data.unmovedGroups(), founding == null ? null : founding.topology());
+    Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
+    Network network = own(network(config));
+    preloader = own(new Preloader());
+    mesh = new Mesh(Contact.of(config), network, clock);
+    var allegiance = new Allegiance(data.allegiance(), mesh);
+    metadata = own(new MetadataCopy(mesh, founding, this::take));
+    Catalog catalog = doorman.guarding(metadata.catalog(), metadata::isCurrent);
+    speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
+    limiter = own(new Limiter(catalog, mesh, metadata, clock));
+    shards =
+        own(
+            new Shards(
+                stores,
+                workers ->
+                    new Services(
+                        mesh,
+                        metadata,
+                        clock,
+                        workers,
+                        catalog,
+                        doorman,
+                        limiter.guard(),
+                        speculator,
+                        observer)));
+    router = new Router(mesh, metadata);
+    listing = own(new Listing(mesh, metadata, shards));
+    own(new Checkpoints(mesh, shards, data.checkpoints()));
+    var metadataReplica = own(new MetadataReplica(mesh));
+    own(new Lessons(speculator, mesh, clock, data.lessons())).start();
+    limiter.start();
+
+    follow(founding);
+    network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
+    if (loneFounder.hasOldDisk(mesh, config.coordinators())) {
+      LOG.warn(
+          "This disk is from before the cluster grew. Its replicas are now in {}, and will be fetched again.",
+          data.setAside());
+    }
+    host =
+        own(
+            Hosts.start(
+                hostConfig(duties, allegiance),
+                log ->
+                    log.group() == Topology.METADATA
+                        ? metadataReplica.machine(log)
+                        : shards.machine(log)));
+    LoneFounder.answer(mesh, host);
+    recovery = new Recovery(mesh, host);
+    mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows));
+    ExecutorService reports = own(Threads.pool("status", 1));
+    mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
+
+    var pulse = own(new Pulse());
+    schedule(pulse);
+    metadataReplica.schedule(pulse);
+    pulse.start(network.bootstrap().config().group());
+    metadata.start();
+    mover.start();
+  }
+
+  private static Network network(NodeConfig config) {
+    var self = new Peer(config.id(), Role.COORDINATOR, config.zone(), Incarnations.current());
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    return new Network(self, config.token(), config.tls(), threads);
+  }
+
+  private static Retention retention(NodeConfig.Coordinator duties) {
+    long history = duties.historyMillis();
+    long budget = duties.diskBudgetBytes();
+    return new Retention(
+        history > 0 ? Duration.ofMillis(history) : Retention.DEFAULT.history(),
+        budget > 0 ? budget : Retention.DEFAULT.diskBudgetBytes());
+  }
+
+  private HostConfig hostConfig(NodeConfig.Coordinator duties, Allegiance allegiance) {
+    TlsFiles tls = config.tls();
+    return new HostConfig(
+        config.id(),
+        duties.replication().resolve(),
+        data.replication(),
+        config.token(),
+        allegiance::clusterId,
+        tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()));
+  }
+
+  private void schedule(Pulse pulse) {
+    var gauges = new Gauges(data.root());
+    pulse.every(Pulse.MILLIS, mesh::findSilent);
+    pulse.every(Pulse.MILLIS, shards.workers()::check);
+    pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
+    pulse.every(Pulse.MILLIS, this::alignClock);
+    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
+    pulse.every(Gauges.EVERY_MILLIS, shards::survey);
+    pulse.every(
+        Gauges.EVERY_MILLIS,
+        () ->
+            doorman.update(
+                gauges.read(Math.max(shards.lagMillis(), shards.workers().fullMillis()))));
+  }
+
+  private void alignClock() {
+    Topology topology = metadata.topology();
+    if (topology != null) {
+      clock.align(topology.staying().size());
+    }
+  }
+
+  /** Until the time is agreed, it is 1970 and nothing is old enough to expire. */
+  private long expiryClock() {
+    return clock.isAgreed() ? clock.now() : 0;
+  }
+
+  private void take(Metadata copy) {
+    loneFounder.note(copy.topology());
+    doorman.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
+    follow(copy);
+    preloader.take(copy.catalog());
+  }
+
+  /** Dials the coordinators that the config and the metadata name, and has workers do so too. */
+  private void follow(@Nullable Metadata copy) {
+    var addresses = new TreeSet<String>();
+    if (copy != null) {
+      copy.topology().coordinators().values().forEach(other -> addresses.add(other.linkAddress()));
+      mesh.belongTo(copy.topology().clusterId());
+      shards.workers().advertise(copy.version(), List.copyOf(addresses));
+    }
+    config.coordinators().forEach(seed -> addresses.add(seed.toString()));
+    mesh.dial(addresses);
+  }
+
+  @Nullable String whyNotReady() {
+    String closed = stopping ? "This coordinator is stopping." : doorman.closedFor();
+    return closed != null
+        ? closed
+        : Readiness.check(
+            config.id(), host.logs().stream().map(Log::status).toList(), metadata, clock);
+  }
+
+  NodeStatus status() {
+    Log metadataLog = host.log(Topology.METADATA);
+    Metadata copy = metadata.get();
+    return new NodeStatus(
+        config.id(),
+        whyNotReady(),
+        doorman.refusing(),
+        ClusterClock.monotonicMillis() - startedAt,
+        System.currentTimeMillis() - clock.now(),
+        shards.lagMillis(),
+        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed(),
+        Runtime.getRuntime().maxMemory(),
+        data.root().toFile().getUsableSpace(),
+        data.root().toFile().getTotalSpace(),
+        copy == null ? 0 : copy.version(),
+        metadataLog == null ? null : metadataLog.status(),
+        shards.status(),
+        shards.workers().status());
+  }
+
+  CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {
+    return mesh.askAll(STATUS, new Report(), STATUS_MILLIS);
+  }
+
+  synchronized void handOff() {
+    if (!stopping) {
+      stopping = true;
+      mesh.beat(false); // Or the others would hand the leaderships straight back.
+      mover.close();
+      host.handOff();
+    }
+  }
+
+  synchronized void close() {
+    handOff();
+    closeAll(started);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    started.push(part);
+    return part;
+  }
+
+  private static void closeAll(Deque<AutoCloseable> started) {
+    while (!started.isEmpty()) {
+      try {
+        started.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part of the coordinator did not stop cleanly", e);
+      }
+    }
+  }
+}
