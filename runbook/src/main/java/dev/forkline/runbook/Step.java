@@ -1,6 +1,5 @@
 package dev.forkline.runbook;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Expression;
@@ -142,12 +141,6 @@ public final class Step {
       uses = known;
     }
     return known;
-  }
-
-  /** The leaves of {@link #usage}, as pointers into a view. */
-  public List<JsonPointer> usedPaths() {
-    Usage usage = usage();
-    return usage == null ? List.of() : usage.leaves();
   }
 
   @Override

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -70,7 +71,7 @@ class StepsTest {
     assertThat(steps.get(1).conditionDependencies()).containsExactly(0);
     assertThat(steps.get(2).conditionDependencies()).isEmpty();
     assertThat(steps.get(2).dependencies()).containsExactly(0, 1);
-    assertThat(steps.get(0).usedPaths())
+    assertThat(Objects.requireNonNull(steps.get(0).usage()).leaves())
         .map(Object::toString)
         .containsExactly("/culprit", "/hits", "/signature");
     assertThat(Json.of(steps.get(0).view(json(FEW_ERRORS))))
