@@ -154,10 +154,10 @@ final class WriteRules {
       return;
     }
     if (earlier.deed().purpose.equals(later.deed().purpose)) {
-      // No sender can rule out a pause between its last look at the clock and its first byte.
       require(
-          (earlier.exchange().overdue || later.exchange().overdue)
-              && later.exchange().tool.deduplicatesMillis() > 0,
+          earlier.deed().equals(later.deed())
+              && (leftLastAndOverdue(earlier.exchange(), later.exchange())
+                  || leftLastAndOverdue(later.exchange(), earlier.exchange())),
           "rule 5: a write takes effect at most once",
           later.exchange());
       world.reachedIf(true, Race.WAKES_PAST_WINDOW);
@@ -169,6 +169,14 @@ final class WriteRules {
           "rule 5: a shared key takes effect once in its window",
           later.exchange());
     }
+  }
+
+  /**
+   * No sender can rule out a pause between its last look at the clock and its first byte. The tool
+   * deduplicates within its window, so this excuses only the attempt that left last.
+   */
+  private static boolean leftLastAndOverdue(Exchange last, Exchange other) {
+    return last.overdue && last.tool.deduplicatesMillis() > 0 && last.sentAt > other.sentAt;
   }
 
   private boolean isRepeat(Change change) {
