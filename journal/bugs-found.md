@@ -43,3 +43,18 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | Nested repetitions in a regular expression filled the heap. The first fix missed constant patterns. | Trying costly expressions, then that fix's test |
 | An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
 | Workflows that shared a key showed the sender's arguments in their doubt, before any step of theirs held those values. They now name the sender only. | `forkline faults` |
+
+## By reading the code against its libraries
+
+An exception in a leader stops its node, and a cause that is in the log, or that a tool gives again, stops the next one too.
+So the question was what a reply can make a library do. Each answer got a test that failed before its fix.
+
+| Cause | What it did |
+| --- | --- |
+| Jackson skips over a string that holds half a surrogate pair as bytes, but fails when it reads it. | The reply passed the worker's check, and reading it threw. The leader takes that kind of exception for a bad disk, and resigns. |
+| Jackson writes a key that holds half a surrogate pair, but cannot read it. | The same, for a key that an expression computed. |
+| A `for_each` output, or a dry run's report, is one level deeper than the value in it. | A reply of the greatest allowed depth threw in the leader. |
+| RE2/J recurses over a pattern without a bound. | A pattern taken from a reply overflowed the stack. |
+| RE2/J 1.8 walks through a letter's cases with the JDK's tables and its own, which differ on U+1C80 to U+1C88. | `(?i)[\x{80}-\x{ffff}]` never finished compiling. We found the nine by walking every code point. |
+| CEL's `duration()` slows down sharply on a long text. | A text of 1 MB held the thread for over 6 s, where we stopped it. |
+| A batch could end only between events, and one event (a released hold, a failover) can move every write of a shard. A program's tools were not counted. | Five large writes made one batch. Seventeen would pass the log's 64 MiB, which makes each leader resign in turn (reasoned, not run). A batch may now end after any chore; with batches cut at 300 bytes, 6,000 seeds passed. |
