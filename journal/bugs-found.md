@@ -17,8 +17,8 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A read that was backing off kept a granted permit. If its tool was redefined meanwhile, nothing came back for it. | With `max_concurrency: 1`, the tool was blocked for good | Everything finishes | Under 18 in 20,000 |
 | A worker repeated an outcome only to leaders that had spoken to it. | It kept the outcome for ever, and could not finish draining | Counts return to zero | 100 in 40,000 |
 | A new keeper of a tool's limit that heard of no earlier lease took itself for the first. After a restart it granted the whole limit while another shard's calls were open. | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 3 in 60,000 |
-| **Not fixed; stated in [limits](../docs/limits.md).** A deposed leader that does not know it still counts in the guard. Its stale seat makes a ledger believe that every open call is counted (seeds 260329, 473892 and 848820 at f514d9c), or its old ledger grants its own node a slot that has moved on (54897). | The same | The same | 4 in 1,000,000 |
-| **Not fixed; stated there too.** A leader with no worker links and no live workflow says that it counts every earlier call (665530, 840123). A new cluster needs that, to start without a wait. | The same | The same | 2 in 1,000,000 |
+| A deposed leader that did not know it still counted in the guard ([leases](leases.md) has the fix, and what is left). Its stale seat made a ledger believe that every open call is counted (seeds 260329, 473892 and 848820 at f514d9c), or its old ledger granted its own node a slot that has moved on (54897). | The same | The same | 4 in 1,000,000 |
+| A leader with no worker links and no live workflow said that it counted every earlier call (665530, 840123). Now only a shard's first leader does. | The same | The same | 2 in 1,000,000 |
 
 ## By other tests
 

@@ -32,7 +32,7 @@ The other side of each was reasoned about, not built.
 
 1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
 2. `GET ?wait=` returned `running` early, if the status had been `waiting` or `in_doubt` for a moment.
-3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5.
+3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5. Reads had no deadline; see [leases](leases.md).
 4. On a starved machine, writes went in doubt on a live worker: one by its time-out, and 156 as "cannot be reached".
 5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. The cause is not known.
 

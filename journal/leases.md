@@ -59,5 +59,24 @@ but was not isolated. With the machine about half as loaded, the backlog was gon
   frozen. The test of calls that nobody adopts found it.
 - "No node has had a lease, so this is the first ledger" is false when all of them have restarted. The simulator found it in
   about one seed of 15,000. Later terms now wait for the workers' answers.
-- The simulator also found a case of two pauses that overlap, which is still open and is in docs/limits.md. Dropping every
-  lease after a pause would close it, but would stop all limited tools after each long collection or stall of the machine.
+
+## Late orders and deposed leaders
+
+A fault run counted 7 calls at a limit of 5, just after a worker woke from 5.5 s of pause. The tool's time-out was 3 s. The
+leader had given up the reads' slots after 5 s, and the worker then sent the orders that had lain in its socket. The
+simulator had judged the limit only in seeds that harm no worker.
+
+| Hole | Fix | Passed over (reasoned, not built) |
+| --- | --- | --- |
+| A late read | A deadline on the worker's clock, as a write has: 2 s, doubled after each miss. The slot is held until a time-out after it. Only for tools with declared limits. | Cutting the late call's time-out short: the tool goes on working after a hang-up. |
+| A lease arrives after its node has lost every shard | A lease names the seats that the ledger knew of, and is void once none of them is left. | Dropping every lease after a pause: each long collection would stop all limited tools. |
+| A deposed leader's seat hides its successor's calls | A worker tells each new leader the newest term of every shard, and the node drops seats that are older. | Holding a new leader's calls until the ledger knows of it: they would wait out the keeper's own election. |
+| A leader seated before any worker never asked one, and froze limits for 32 s | It asks each as it connects, and counts itself done 2 s after the first. | Freezing for a time-out after every full restart. It alone would cover a worker that stays away, at 32 s for each `down` and `up`. |
+
+Then we judged the limit under every fault. Of 9,563 seeds 30 failed, and all six that we opened could redefine the tool,
+which the check did not allow for. Without such seeds, and with all four fixes, 1 of 15,000 failed: both coordinators had
+died, and a worker was paused while one came back. That case is in [limits](../docs/limits.md).
+
+The simulator now judges the limit in every seed that cannot draw that case or a redefinition. Seeds 0 to 99,999 pass. That is too
+few to show that the deposed leader's case, at 4 in a million, is gone. A fault run of 9 paused workers and 11 restarts of
+everything kept the limit over 1,492 calls.

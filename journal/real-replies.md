@@ -23,4 +23,6 @@ From reading the gate, not from a measurement: a limit of 10 leaves 8 places for
 coordinators. One workflow wants five at once, on one node, and a refused guess is not tried again until a reply arrives. A lone alert
 showed the same, when its first two dependent queries were not guessed.
 
+Since e9bc3fb such a guess fetches places and asks again ([throttle](throttle.md)). This run has not been repeated.
+
 The example keeps its limit of 10, because people's dashboards need the other half of Prometheus's 20 slots.

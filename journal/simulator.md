@@ -32,7 +32,7 @@ in half the seeds, brought the mean to 2,200.
 Seeds 0 to 999,999 at f514d9c: 2,194,893,009 events in 451 s, on 40 threads that got about 10 cores of a busy machine
 (73 minutes of CPU). Every race was reached, the rarest in 2,301 seeds.
 
-**Six seeds failed**, each with one call too many open at a tool with `max_concurrency`. Their two causes are not fixed.
+**Six seeds failed**, each with one call too many open at a tool with `max_concurrency`. Their two causes were fixed later; see [leases](leases.md).
 No seed broke a rule about steps, writes or answers, and all the others finished and gave everything back.
 
 ## Where the simulator itself was wrong

@@ -46,25 +46,64 @@ applies, are in square roots of the limit. `outage` before the fall, 5% of peak,
 The same calls buy nearly twice the gain when they are chosen. The reserve matters less than I expected: confirmed calls
 queued 2 ms or less on average in every row, because a tool with hundreds of slots frees one every few milliseconds.
 
-## What it does not reach
+## Noticing a fall
 
-| 5% of peak | Aim | Measured |
-| --- | --- | --- |
-| `outage`, calls of the first 30 s of bad odds | 1.10 | 1.13 declared, 1.10 undeclared; 1.01 after that |
-| `outage`, gain from 60 to 90 s after its end | 90% of what it was | 1.28, after 1.48 |
-| `storm`, p50 gain | 1.2 | 1.11, with p99 at 0.96 times `parallel`'s and 1.08 times the calls |
+The first guard took 15 to 20 s to cut guessed calls by two thirds. One run of real processes showed it (3% of peak,
+limits declared, 1.12 times the calls in the first 30 s). A guess is settled at the gate only when its step is
+confirmed, a runbook's own accuracy rests on a twentieth of the traffic, and when a fall comes by time of arrival, older
+workflows go on guessing well and hide it.
 
-The first two are mostly the predictor's. With room for 30 times the load, the first 30 s cost 1.23 times the calls, and the
-gain from 60 to 90 s after was 1.70, after 1.90. The fall comes by time of arrival, so older workflows go on guessing well
-while the first new ones are wrong.
+`Upset` scores every real result of a namespace as it lands, against how often that guess is usually right, and adds up
+the evidence that accuracy has halved (a CUSUM). A second sum takes only workflows' first results. Either stops all guesses.
+It lets go by itself as the usual accuracies follow the fall, by when the planner's own odds are low.
 
-One run of real processes agreed (3% of peak, limits declared, on a busy machine): a gain of 1.36 and 1.38 before the fall,
-then 1.12 and 1.01 times the calls, with p99 no worse than `parallel`'s. Guessed calls took 15 to 20 s from the first bad
-arrival to fall by two thirds, where the aim is 5 s.
+`outage` at 10% of peak after 110 to 120 s of learning, one run each. "At once" flips the answers of running workflows too, by a
+patch to the lab's tools that was not committed.
 
-In `storm`, the gain is 1.41 to 1.47 between bursts, as on tools without limits. But a burst of five times the load on tools
-that hold twice leaves a queue for about a minute in every two, most workflows arrive in that minute, and their gain is
-1.03 to 1.08. Dropping the reserve and the band made it worse, 1.10 against 1.13. Letting the oldest workflows' guesses pass
-younger ones' confirmed calls might gain more, and was not tried: it breaks the rule that guesses never delay real work.
+| The fall | Seed | Guessed calls stop after | Calls, arrivals of the first 30 s |
+| --- | --- | --- | --- |
+| By arrival, without `Upset` | 11 | Not counted | 1.13 |
+| By arrival | 21 | 3.3 s | 1.011 |
+| By arrival, no limits declared | 22 | 3.5 s | 1.012 |
+| At once | 23 | 2.0 s | 1.005 |
+
+Without declared limits the gain before the fall was 1.41, p99 during it equalled `parallel`'s, and no confirmed call got a 429.
+Confirmed calls queued 19 s in all against `parallel`'s 6 s, over 15,000 workflows: not quite "no longer".
+
+Workflows that arrived just before the fall lose guesses that would have been right. Sparing them when only the second sum
+has fired was not tried. There was no false alarm in `incident` (2%, 260 s), `storm` or `learning`.
+
+## A small limit on an idle cluster
+
+A lone workflow's node held a third of the limit, and a refused guess waited for the workflow's next result. Now the refusal
+moves idle places at once, and the guess asks again. `chain` at 0.01% of peak with one service and tools that hold six times the load:
+the p50 gain went from 1.555 to 1.615, where tools that hold 100 times give 1.742.
+
+## A storm: the aim of 1.2 is missed
+
+At 10% of peak and seed 24, over one cycle of 120 s, p50 is 1.14 times shorter than `parallel`'s. p99 is 0.97 times, calls are 1.09 times,
+and confirmed calls queue 7% less. Between bursts the gain is 1.47. But 42% of the workflows arrive in the burst, and wait mostly
+for the work ahead of them, which no guess removes.
+
+Variants were patches, not commits: 1.5% of peak, seed 11, one cycle, the planner of 1dc2903. A queue's order applies to both modes.
+
+| Variant | p50 against `parallel` | p50 and p99 against serial with no queue | Confirmed calls' queueing against `parallel` |
+| --- | --- | --- | --- |
+| Oldest workflow first (kept) | 1.137 | 1.146, 0.884 | 0.93 |
+| Guesses of odds 0.8 may use the reserve | 1.143 | 1.152, 0.889 | 0.93 |
+| No guess below 0.7 while any tool has a queue | 1.129 | 1.138, 0.885 | 0.93 |
+| No guess for a workflow that is itself queued | 1.137 | 1.146, 0.881 | 0.93 |
+| The same, but other guesses of 0.8 queue at their workflow's age | 1.136 | 1.145, 0.914 | 1.06, the guesses' own included |
+| The same from 0.6 | 1.007 | 1.015, 0.822 | 1.22 |
+| Calls ahead of their turn go last | 1.130 | 1.105, 0.873 | 0.93 |
+| Fewest steps left first, 2 s for a step | 1.165 | 1.208, 0.866 | 0.94 |
+| The same, 5 s for a step | 1.179 | 1.288, 0.783 | 0.94 |
+| Least work left first, 3 s for a tool-second | 1.198 | 1.291, 0.742 | 0.93 |
+| The same, only below 21 tool-seconds | 1.182 | 1.220, 0.883 | 0.93 |
+
+We expected nearly sure guesses to be free, and so worth queueing. They are not: what an old workflow gains, the ones behind it
+lose, with the misses on top. Only serving short runbooks first moves the median, and it does so in `parallel` too.
+The best ratio makes the worst waits 19% longer. The last row costs the tail nothing, but we picked its threshold for these
+seven runbooks and gave it the tools' true times. Learning both might be worth 0.04; it would still miss, and was not built.
 
 A cancelled call is left to finish, and counts until it does. See [cancelling](cancelling.md).
