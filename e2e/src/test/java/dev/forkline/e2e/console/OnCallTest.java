@@ -225,8 +225,8 @@ class OnCallTest extends Stage {
   @Test
   void clusterPageOpensWithoutAQuorum() throws Exception {
     browser.click("Sign out");
-    cluster.kill(1);
-    cluster.kill(2);
+    cluster.coordinators().get(1).kill();
+    cluster.coordinators().get(2).kill();
     try {
       Browser.soon().until(() -> !send(Request.to("cluster")).path("metadata").has("leader"));
       visit("cluster");
@@ -244,13 +244,13 @@ class OnCallTest extends Stage {
     run("w", "ask", "{}");
     visit("cluster");
     sees("3 of 3", "w0", "free of");
-    cluster.kill(2);
+    cluster.coordinators().get(2).kill();
     sees("c2 does not answer", "Unreachable");
     cluster.up();
     visit("workflows/w");
     sees("Step “ask” needs approval");
 
-    cluster.kill(0);
+    cluster.coordinators().get(0).kill();
     sees("Not up to date");
     cluster.up();
     workflows.decide("w", "ask", true, "meanwhile");

@@ -8,10 +8,12 @@ import com.sun.net.httpserver.HttpServer;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import dev.forkline.client.Workflows;
+import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -43,7 +45,7 @@ abstract class Stage {
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new LocalCluster(directory);
+    cluster = new LocalCluster(directory, 3, 1, "--shards", 3);
     cluster.up();
   }
 
@@ -57,7 +59,10 @@ abstract class Stage {
     tools = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     tools.setExecutor(Thread::startVirtualThread);
     tools.start();
-    client = cluster.client();
+    client =
+        Cluster.at(
+            cluster.coordinators().stream().limit(2).map(node -> URI.create(node.api())).toList(),
+            cluster.token());
     send(at().put(json("{}")));
     workflows = client.workflows(namespace);
     browser = new Browser(downloads);
@@ -102,7 +107,7 @@ abstract class Stage {
   }
 
   void visit(String page) throws IOException {
-    browser.open(cluster.address(0) + "/#/" + namespace + "/" + page);
+    browser.open(cluster.coordinators().getFirst().api() + "/#/" + namespace + "/" + page);
   }
 
   void signIn(String token) {
