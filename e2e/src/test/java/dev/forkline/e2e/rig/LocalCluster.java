@@ -14,14 +14,22 @@ import java.util.stream.IntStream;
 
 /** A cluster of {@code forkline up}, known only through its cluster.json. */
 public final class LocalCluster implements AutoCloseable {
+  /** From here on are ports that {@link #freePorts} leaves to tests whose ports cannot vary. */
+  public static final int FIXED_PORTS = 24_980;
+
   private static final int PORTS = 20;
 
   private final Path directory;
   private final List<Object> options;
-  private final int port = freePorts();
+  private final int port;
   private List<Node> nodes = List.of();
 
   public LocalCluster(Path directory, int coordinators, int workers, Object... more) {
+    this(freePorts(), directory, coordinators, workers, more);
+  }
+
+  public LocalCluster(int port, Path directory, int coordinators, int workers, Object... more) {
+    this.port = port;
     this.directory = directory;
     options = new ArrayList<>(List.of(more));
     options.addAll(List.of("--coordinators", coordinators, "--workers", workers, "--port", port));
@@ -30,7 +38,7 @@ public final class LocalCluster implements AutoCloseable {
   /** The first of some free ports in a row, below those that the system hands to clients. */
   public static int freePorts() {
     return ThreadLocalRandom.current()
-        .ints(1000, 24_000 / PORTS, 25_000 / PORTS)
+        .ints(1000, 24_000 / PORTS, FIXED_PORTS / PORTS)
         .map(block -> block * PORTS)
         .filter(first -> IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree))
         .findFirst()

@@ -1,0 +1,153 @@
+package dev.forkline.e2e.format;
+
+import static dev.forkline.e2e.rig.Terse.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.rig.Api;
+import dev.forkline.e2e.rig.Call;
+import dev.forkline.e2e.rig.Command;
+import dev.forkline.e2e.rig.LocalCluster;
+import dev.forkline.e2e.rig.ToolServer;
+import dev.forkline.e2e.rig.Workflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Opens each fixture with today's code, and finishes what it left open. */
+class StoredFormatTest {
+  private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
+
+  private final ToolServer tools = Fixture.serveTools();
+  private LocalCluster cluster;
+
+  static List<Fixture> fixtures() throws IOException {
+    return Fixture.all();
+  }
+
+  @BeforeEach
+  void prepare(@TempDir Path directory) {
+    cluster = Fixture.clusterIn(directory);
+    List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent")
+        .forEach(tools::tool);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+    tools.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void aLogOpens(Fixture fixture) throws IOException {
+    fixture.unpack("log", cluster);
+    carryOn(fixture.seen());
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void aSnapshotOpens(Fixture fixture) throws IOException {
+    fixture.unpack("snapshot", cluster);
+    carryOn(fixture.seen());
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  @Tag("long")
+  void aBackupIsRestored(Fixture fixture) throws IOException {
+    fixture.unpack("log", cluster);
+    Command.run("rm", "-rf", cluster.directory().resolve("c0")).exits(0);
+    Files.writeString(
+        cluster.directory().resolve("config/token"), "a-new-token-for-a-new-cluster-".repeat(2));
+    Command.forkline("restore", fixture.backup(), cluster.directory().resolve("config/c0.yaml"))
+        .exits(0);
+    cluster.up();
+    cluster.forkline("release", "cluster").exits(0);
+    carryOn(fixture.seen());
+  }
+
+  @Test
+  void dataOfANewerFormatIsRefusedAndLeftAsItIs() throws IOException {
+    Fixture.all().getLast().unpack("log", cluster);
+    Path data = cluster.directory().resolve("c0");
+    Files.writeString(data.resolve("format"), "Forkline data, format 999\n");
+    String before = fingerprint(data);
+    assertThat(cluster.forkline("up").exits(1)).contains("format 999", "Upgrade");
+    assertThat(fingerprint(data)).isEqualTo(before);
+  }
+
+  @Test
+  @Tag("long")
+  void aSnapshotOfANewerFormatIsNotSetAsideAsDamaged() throws IOException {
+    Fixture.all().getLast().unpack("snapshot", cluster);
+    Path data = cluster.directory().resolve("c0");
+    Path label = Path.of(Command.run("find", data, "-name", "FORKLINE").exits(0).strip());
+    Files.writeString(label, Files.readString(label).replaceAll("format=\\d", "format=9"));
+    cluster.forkline("up", "--timeout", "20s").exits(1);
+    assertThat(cluster.directory().resolve("logs/c0.log"))
+        .content()
+        .contains("format 9", "Upgrade");
+    assertThat(label).exists();
+    assertThat(Command.run("find", data, "-name", "damaged").exits(0)).isEmpty();
+  }
+
+  private static String fingerprint(Path data) {
+    return Command.run("find", data, "-type", "f", "-exec", "cksum", "{}", "+").exits(0);
+  }
+
+  private void carryOn(JsonNode seen) {
+    cluster.up();
+    Api api = cluster.api();
+    Api reader = api.withToken(seen.at("/tokens/reader").asText());
+    reader.post("/workflows/approving/cancel", "").isProblem(403);
+    api.withToken(seen.at("/tokens/revoked").asText()).get("/workflows/completed").isProblem(401);
+    api.ask("GET", "/v1/namespaces/other", "").is(200);
+    assertThat(api.get("/workflows?status=failed").is(200).text()).contains("\"id\":\"failed\"");
+
+    intervene(api);
+    seen.path("workflows").forEach(before -> assertCarriedOn(reader, before));
+
+    api.put("/workflows/later", json("{runbook: 'paged', input: {n: 1}}")).isCreated();
+    JsonNode later = new Workflow(api, "later").ends("completed");
+    assertThat(later.at("/steps/1/shared_from").asText()).isEqualTo("paged");
+    assertThat(tools.tool("page").calls()).isEmpty();
+    assertThat(tools.tool("broken").calls()).isEmpty();
+    for (String tool : List.of("resent", "unsure")) {
+      assertThat(tools.tool(tool).calls())
+          .extracting(Call::key)
+          .containsExactly(seen.path("keys").path(tool).asText());
+    }
+  }
+
+  /** Does what each workflow that waits for a person needs. */
+  private void intervene(Api api) {
+    new Workflow(api, "approving").stops("waiting");
+    api.post("/workflows/approving/approve", json("{step: 'middle'}")).is(200);
+    new Workflow(api, "holding").stops("waiting");
+    assertThat(tools.tool("held").calls()).isEmpty();
+    api.ask("DELETE", Api.DEFAULT + "/tools/held/hold", "").is(200, 204);
+    new Workflow(api, "doubting-too").resolve("outcome: 'applied', output: 41").is(200);
+    new Workflow(api, "sending").resolve("outcome: 'not_applied', force: true").is(200);
+  }
+
+  private static void assertCarriedOn(Api api, JsonNode before) {
+    var workflow = new Workflow(api, before.path("id").asText());
+    if (ENDED.contains(Workflow.status(before))) {
+      assertThat(workflow.state().properties()).containsAll(before.properties());
+    } else {
+      JsonNode now = workflow.ends("completed");
+      assertThat(now.at("/steps/0")).isEqualTo(before.at("/steps/0"));
+      assertThat(now.path("output")).isEqualTo(json("9007199254740994"));
+    }
+  }
+}
