@@ -108,7 +108,7 @@ final class Watchers {
     if (progress == null) {
       return notFound(key);
     }
-    int from = Math.min(fromStep, progress.committed());
+    int from = Math.clamp(fromStep, 0, progress.committed());
     List<StepRecord> steps = context.store.steps(key, from, progress.committed());
     Submission submission = context.store.submission(key);
     return submission == null || from + steps.size() < progress.committed()
