@@ -58,3 +58,7 @@ So the question was what a reply can make a library do. Each answer got a test t
 | RE2/J 1.8 walks through a letter's cases with the JDK's tables and its own, which differ on U+1C80 to U+1C88. | `(?i)[\x{80}-\x{ffff}]` never finished compiling. We found the nine by walking every code point. |
 | CEL's `duration()` slows down sharply on a long text. | A text of 1 MB held the thread for over 6 s, where we stopped it. |
 | A batch could end only between events, and one event (a released hold, a failover) can move every write of a shard. A program's tools were not counted. | Five large writes made one batch. Seventeen would pass the log's 64 MiB, which makes each leader resign in turn (reasoned, not run). A batch may now end after any chore; with batches cut at 300 bytes, 6,000 seeds passed. |
+
+**Not fixed:** `regex.extractAll` searches again after each match, and a pattern such as `a*b|a` reads to the end of the text
+every time. On 20,000 `a`s that held the thread for 5.9 s (one run, on a busy machine). The tariff charges one pass. Charging
+the worst case would refuse ordinary patterns on long logs, so the fix is a function of our own that counts what it reads.
