@@ -1,6 +1,7 @@
 package dev.forkline.faults;
 
 import dev.forkline.faults.check.Checker;
+import dev.forkline.faults.clients.Admin;
 import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.clients.Client;
 import dev.forkline.faults.clients.Inspector;
@@ -18,6 +19,7 @@ import dev.forkline.faults.tools.ToolServer;
 import dev.forkline.faults.tools.World;
 import dev.forkline.faults.workload.Draws;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -30,6 +32,7 @@ import java.util.function.Consumer;
 final class FaultRun {
   private static final int RESTORED_SAMPLE = 10_000;
   private static final int RESTORED_PORT_OFFSET = 20;
+  private static final long RESTORED_RUN_MILLIS = 8000;
 
   /** What a run does, wherever its cluster comes from. */
   record Plan(
@@ -41,6 +44,7 @@ final class FaultRun {
 
   // Ids and keys stay taken, so each run on one cluster needs a namespace of its own.
   private final String namespace = "faults-" + Clock.started().toEpochMilli();
+  private int toolPort;
 
   FaultRun(Plan plan, Recorder recorder, Consumer<String> log) {
     this.plan = plan;
@@ -51,6 +55,8 @@ final class FaultRun {
   void onOwnCluster(String launcher, int workers, int port, Set<FaultKind> kinds)
       throws IOException {
     Path backup = plan.directory().resolve("backup.zip");
+    var live = new LiveBackup(plan.directory(), namespace, recorder);
+    var liveTaken = new CompletableFuture<Boolean>();
     Load load;
     try (var cluster =
         new LocalCluster(
@@ -60,7 +66,18 @@ final class FaultRun {
       cluster.found(workers, port);
       try (var api = new Api(cluster::apis, cluster.token(), null)) {
         var nemesis = new Nemesis(cluster, api, recorder, log);
-        load = drive(api, () -> nemesis.run(kinds, plan.seed(), plan.duration()));
+        load =
+            drive(
+                api,
+                () -> {
+                  var halfway =
+                      CompletableFuture.delayedExecutor(
+                          plan.duration().toMillis() / 2, TimeUnit.MILLISECONDS);
+                  int newest = (int) (plan.rate() * plan.duration().toSeconds() / 2);
+                  liveTaken.completeAsync(() -> live.take(cluster, api, newest), halfway);
+                  nemesis.run(kinds, plan.seed(), plan.duration());
+                  liveTaken.join();
+                });
         new Inspector(api, recorder).scanLogs(cluster.logs());
       }
       if (!attempt(() -> cluster.backUp(backup))) {
@@ -72,6 +89,30 @@ final class FaultRun {
       if (attempt(() -> restored.found(1, port + RESTORED_PORT_OFFSET, "--restore=" + backup))) {
         try (var api = new Api(restored::apis, restored.token(), null)) {
           load.readAgain(new Client(api, namespace, recorder), Ask.RESTORED, RESTORED_SAMPLE);
+        }
+      }
+    }
+    if (liveTaken.join()) {
+      restoreLive(live, launcher, port + RESTORED_PORT_OFFSET);
+    }
+  }
+
+  /** Its open workflows go on, so the tools return, with a record that no rule reads. */
+  private void restoreLive(LiveBackup live, String launcher, int port) throws IOException {
+    log.accept("Restoring the backup that was taken under load.");
+    Path home = plan.directory().resolve("restored-live");
+    Consumer<String> onWrite =
+        id -> recorder.probe(Rule.RESTORE_HOLDS_WRITES, false, id + " wrote");
+    try (var aside = new Recorder(home.resolve("record"));
+        var _ =
+            new ToolServer(
+                plan.toolHost(), toolPort, new Draws(plan.seed()), new World(), aside, onWrite);
+        var restored = new LocalCluster(launcher, home.resolve("cluster"), false)) {
+      if (attempt(() -> restored.found(1, port, "--restore=" + live.file()))) {
+        try (var api = new Api(restored::apis, restored.token(), null)) {
+          Clock.sleep(RESTORED_RUN_MILLIS);
+          attempt(() -> live.checkShown(api));
+          attempt(() -> live.countHeld(api));
         }
       }
     }
@@ -93,6 +134,7 @@ final class FaultRun {
             new ToolServer(
                 plan.toolHost(), plan.toolPort(), draws, world, recorder, load::onWrite);
         var background = Executors.newScheduledThreadPool(4)) {
+      toolPort = URI.create(tools.url()).getPort();
       var canary = new Canary(tools.url(), recorder);
       background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
@@ -103,8 +145,13 @@ final class FaultRun {
       background.scheduleWithFixedDelay(
           () -> log.accept(load.progress()), 30, 30, TimeUnit.SECONDS);
       var injecting = CompletableFuture.runAsync(faults, background);
-      load.run(plan.rate(), plan.duration(), canary);
+      var admin = new Admin(api, namespace, recorder);
+      try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
+        admin.start(plan.duration(), beside);
+        load.run(plan.rate(), plan.duration(), canary);
+      }
       injecting.join();
+      admin.releaseAll();
       log.accept("Load and faults are over: " + load.progress());
       load.drain();
       log.accept("Reading every workflow again.");

@@ -2,6 +2,8 @@ package dev.forkline.faults.check;
 
 import dev.forkline.faults.record.Entry;
 import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Hold;
+import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
 import java.io.IOException;
@@ -21,8 +23,11 @@ public final class Checker {
 
   private final Verdict verdict = new Verdict();
   private final List<Fault> faults = new ArrayList<>();
+  private final List<Hold> holds;
 
   Checker(List<Entry> clusterEntries) {
+    holds = Cohort.only(Hold.class, clusterEntries).toList();
+    holds.forEach(hold -> verdict.tally("holds"));
     for (Entry entry : clusterEntries) {
       if (entry instanceof Fault fault) {
         faults.add(fault);
@@ -39,6 +44,7 @@ public final class Checker {
             () -> "at %.1f s: %s".formatted(probe.at() / 1e6, probe.detail()));
       }
     }
+    new RateRule(Cohort.only(Metered.class, clusterEntries).toList(), faults, verdict).check();
   }
 
   public static Verdict check(Path record) throws IOException {
@@ -71,6 +77,8 @@ public final class Checker {
       new StepRules(history, cohort, run).check();
       new ReadRules(history, run, faults).check();
       new WriteRules(history, cohort, run, faults).check();
+      new HoldRules(history, run, holds).check();
+      new NoticeRules(history, run).check();
       new DoubtRules(history, cohort, run, faults).check();
     }
     new KeyRules(cohort).check();

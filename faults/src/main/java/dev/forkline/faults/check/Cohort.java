@@ -82,7 +82,7 @@ final class Cohort {
         .toList();
   }
 
-  private static <T> Stream<T> only(Class<T> type, List<Entry> entries) {
+  static <T> Stream<T> only(Class<T> type, List<Entry> entries) {
     return entries.stream().filter(type::isInstance).map(type::cast);
   }
 }

@@ -18,6 +18,9 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
   void check() {
     for (Turn turn : run.own()) {
       if (turn.step() instanceof ToolStep step && !step.tool().writes()) {
+        turn.used().stream()
+            .filter(this::wasHedged)
+            .forEach(call -> history.verdict().tally("reads committed from a hedged pair"));
         turn.used().forEach(call -> checkCommitted(turn, step.tool(), call));
         history.calls(step.id()).forEach(call -> checkSent(turn, step.tool(), call));
       }
@@ -40,6 +43,20 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
         history.check(Rule.CONCURRENCY_LIMIT, call.open() <= Tool.NARROW_CONCURRENCY, call);
       }
     }
+  }
+
+  /** Whether a twin was open beside it, with no fault to explain that. */
+  private boolean wasHedged(Call call) {
+    return history.calls(call.step()).stream()
+            .anyMatch(
+                twin ->
+                    !twin.equals(call)
+                        && twin.body().equals(call.body())
+                        && Math.abs(twin.arrived() - call.arrived())
+                            < Clock.micros(Tool.TIMEOUT) / 2
+                        && twin.arrived() < call.replied()
+                        && call.arrived() < twin.replied())
+        && faults.stream().noneMatch(fault -> fault.overlaps(call.arrived(), call.replied()));
   }
 
   private void checkCommitted(Turn turn, Tool tool, Call call) {

@@ -98,6 +98,9 @@ record StepRules(History history, Cohort cohort, SerialRun run) {
     if (turn.used().stream().anyMatch(Call::speculative)) {
       history.verdict().tally("steps committed from a call made on a guess");
     }
+    if (step.has(ToolStep.Trait.FOR_EACH)) {
+      history.verdict().tally("steps with for_each");
+    }
     return turn.used().size() == turn.arguments().size()
         && (!step.has(ToolStep.Trait.POLLS) || output.path("ready").asBoolean());
   }

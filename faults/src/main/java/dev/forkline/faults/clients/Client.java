@@ -8,6 +8,7 @@ import dev.forkline.faults.record.Exchange;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Tool;
 import java.util.Locale;
@@ -32,6 +33,8 @@ public final class Client {
     for (Tool tool : Tool.values()) {
       api.insist("PUT", namespace + "/tools/" + tool.id(), tool.document(toolServer));
     }
+    api.insist("PUT", namespace + "/tools/" + Flood.NAME, Flood.tool(toolServer));
+    api.insist("PUT", namespace + "/runbooks/" + Flood.NAME, Flood.runbook());
     for (Runbook runbook : Runbook.ALL) {
       api.insist("PUT", namespace + "/runbooks/" + runbook.name(), runbook.document());
     }

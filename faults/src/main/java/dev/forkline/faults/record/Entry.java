@@ -9,6 +9,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(Call.class),
   @JsonSubTypes.Type(Exchange.class),
   @JsonSubTypes.Type(Fault.class),
+  @JsonSubTypes.Type(Hold.class),
+  @JsonSubTypes.Type(Metered.class),
   @JsonSubTypes.Type(Probe.class)
 })
-public sealed interface Entry permits Call, Exchange, Fault, Probe {}
+public sealed interface Entry permits Call, Exchange, Fault, Hold, Metered, Probe {}

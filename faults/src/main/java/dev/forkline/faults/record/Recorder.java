@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that the checker can take one file at a time, however long the run.
  */
 public final class Recorder implements AutoCloseable {
-  /** The file of faults and probes. */
+  /** The file of all that belongs to no one workflow. */
   public static final String CLUSTER_FILE = "cluster.jsonl.gz";
 
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
@@ -43,7 +43,7 @@ public final class Recorder implements AutoCloseable {
         switch (entry) {
           case Call call -> fileOf(call.workflow());
           case Exchange exchange -> fileOf(exchange.workflow());
-          case Fault _, Probe _ -> CLUSTER_FILE;
+          case Fault _, Hold _, Metered _, Probe _ -> CLUSTER_FILE;
         };
     try {
       buffer(file, Json.MAPPER.writeValueAsBytes(entry));

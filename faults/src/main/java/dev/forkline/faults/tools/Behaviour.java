@@ -23,6 +23,9 @@ final class Behaviour {
     var random = draws.about(workflow + " " + step + " " + attempt);
     long delay = random.nextLong(tool.meanMillis() / 2, tool.meanMillis() * 3L / 2);
     int roll = random.nextInt(100);
+    if (tool == Tool.NOTICE) {
+      return new Reply(200, Json.object(), delay, false);
+    }
     if (tool.writes()) {
       return write(tool, workflow, step, key, roll, delay);
     }

@@ -3,8 +3,10 @@ package dev.forkline.faults.tools;
 import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
+import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.workload.Draws;
+import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Tool;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -53,6 +55,11 @@ public final class ToolServer implements AutoCloseable {
       return;
     }
     long arrived = Clock.now();
+    if (("/" + Flood.NAME).equals(request.path())) {
+      recorder.add(new Metered(arrived));
+      request.response().end();
+      return;
+    }
     Tool tool = Tool.named(Objects.requireNonNull(request.path()).substring(1));
     String workflow = Objects.requireNonNull(request.getHeader("Forkline-Workflow"));
     String step = Objects.requireNonNull(request.getHeader("Forkline-Step"));

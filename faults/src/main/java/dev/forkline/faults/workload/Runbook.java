@@ -39,6 +39,11 @@ public record Runbook(String name, List<Step> steps) {
     var list = document.putArray("steps");
     steps.forEach(step -> list.add(step.document()));
     document.putObject("output").put("last", "${{ steps." + steps.getLast().id() + " }}");
+    document
+        .putObject("on_failure")
+        .put("tool", Tool.NOTICE.id())
+        .putObject("args")
+        .put("step", "${{ failure.step }}");
     return document;
   }
 

@@ -31,7 +31,9 @@ public enum Tool {
   /** Affects only {@link #LEDGER}. */
   NOTE("write", 60),
   RESTART("write", 80),
-  PAGE("write", 60);
+  PAGE("write", 60),
+  /** Hears of failed workflows. It deduplicates, and always answers. */
+  NOTICE("write", 60);
 
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
   public static final int NARROW_CONCURRENCY = 5;
@@ -64,7 +66,7 @@ public enum Tool {
   }
 
   public boolean deduplicates() {
-    return this == TICKET;
+    return this == TICKET || this == NOTICE;
   }
 
   public boolean affects(Tool read) {
@@ -81,7 +83,7 @@ public enum Tool {
     switch (this) {
       case BRIEF -> document.put("fresh_for", freshFor().toMillis() + "ms");
       case NARROW -> document.put("max_concurrency", NARROW_CONCURRENCY);
-      case TICKET -> document.put("deduplicates", "5m");
+      case TICKET, NOTICE -> document.put("deduplicates", "5m");
       case NOTE -> document.putArray("affects").add(LEDGER.id());
       default -> {}
     }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Hold;
+import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Tool;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,22 @@ class CheckerTest {
     hideWhyWritesWereInDoubt();
     record.add(new Fault("KILL_WORKER", "w0", 0, Long.MAX_VALUE, true, false));
     assertThat(record.verdict().violations(Rule.DOUBT_HAS_CAUSE)).isZero();
+  }
+
+  @Test
+  void callsAtTheDeclaredRatePass() {
+    floodForAMinute(Flood.RATE);
+    assertThat(record.verdict().violations(Rule.RATE_LIMIT)).isZero();
+  }
+
+  @Test
+  void aWriteWhoseTurnCameBeforeAHoldMayArriveDuringIt() {
+    record
+        .calls("bounce")
+        .map(call -> call.path("arrived").asLong())
+        .toList()
+        .forEach(arrived -> record.add(new Hold(Tool.RESTART.id(), arrived - 1, arrived + 1)));
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isZero();
   }
 
   @ParameterizedTest
@@ -125,6 +144,11 @@ class CheckerTest {
           () -> record.calls("related").forEach(call -> shift(call, "replied", 60));
       case CANCEL_STOPS_WRITES ->
           () -> record.calls("bounce").forEach(call -> shift(call, "arrived", 60));
+      case HOLD_STOPS_WRITES -> () -> record.add(new Hold(Tool.RESTART.id(), 0, Long.MAX_VALUE));
+      case NOTICE_IS_REAL ->
+          () -> record.copy(record.notices(), call -> call.put("key", "another"));
+      case NOTICE_IS_SENT -> () -> record.remove(record.notices());
+      case RATE_LIMIT -> () -> floodForAMinute(Flood.RATE * 1.2);
       case RESOLVE_IS_FENCED ->
           () -> record.answers(Ask.MISRESOLVE).forEach(answer -> answer.put("status", 200));
       case DOUBT_HAS_CAUSE -> this::hideWhyWritesWereInDoubt;
@@ -175,9 +199,20 @@ class CheckerTest {
                   .forEach(answer -> answer.withObjectProperty("request").put("wait_ms", 30_000));
       case KNOWN_ANSWERS ->
           () -> record.answers(Ask.GET).limit(1).forEach(answer -> answer.put("status", 503));
-      case NO_GUESS_IN_LOGS, NOTHING_LEFT, NODES_STAY_UP, NODES_RECOVER ->
+      case NO_GUESS_IN_LOGS,
+          NOTHING_LEFT,
+          NODES_STAY_UP,
+          NODES_RECOVER,
+          RESTORE_KEEPS_SHOWN,
+          RESTORE_HOLDS_WRITES ->
           () -> record.add(new Probe(rule, 0, false, "as seen in the run"));
     };
+  }
+
+  private void floodForAMinute(double perSecond) {
+    for (int call = 0; call < 60 * perSecond; call++) {
+      record.add(new Metered((long) (call * 1e6 / perSecond)));
+    }
   }
 
   private void hideWhyWritesWereInDoubt() {

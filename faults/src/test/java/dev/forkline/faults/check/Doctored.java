@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A dozen workflows from a real run that broke no rule, to be falsified by a test. */
+/** A dozen workflows from real runs that broke no rule, to be falsified by a test. */
 final class Doctored {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -26,6 +26,10 @@ final class Doctored {
 
   Stream<ObjectNode> calls(String step) {
     return lines.stream().filter(line -> line.path("step").asText().equals(step));
+  }
+
+  Stream<ObjectNode> notices() {
+    return lines.stream().filter(line -> line.path("tool").asText().equals("notice"));
   }
 
   Stream<ObjectNode> answers(Ask ask) {
