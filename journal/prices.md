@@ -45,3 +45,16 @@ Each row changes one thing, at a fixed price. The figures are the change in the 
 So the curve is flat, as [start-timing.md](start-timing.md) found: all of this together is worth about 0.02. Finer delays added nothing.
 
 `rejoin` needs few guesses and can use many hedges, and `incident` the reverse. Counting a refuted call as half a hedge took `incident` from 2.25 at 1.30 to 2.27 at 1.32, and left `rejoin` near 1.28. A lower base price did worse: 2.23 at 1.32 with no limit on long shots.
+
+## Other runbooks
+
+As a check against tuning for the built-in workloads, we generated eight runbooks each of other shapes and names, and ran them at 2% to 3% of peak. The calls held. The wait follows each one's ceiling, so a chain with a lower ceiling stays below 2.
+
+| Runbooks | Result | Ceiling |
+| --- | --- | --- |
+| Chains | 1.88 / 1.83 at 1.56 | 2.42 |
+| The same in a tenth of the time, with a third of the warm-up's runs | 1.84 / 1.71 at 1.57 | 2.46 |
+| Chains of 200 values, at odds of 0.85 | 2.14 / 1.85 at 1.55 | 2.80 |
+| Long chains with many log searches, at odds of 0.75 | 2.02 / 1.68 at 1.58 | 3.32 |
+| Paths that rejoin, in three mixes of tools | 2.30 to 2.45, at 1.26 to 1.28 | 2.46 to 2.60 |
+| Trees | 2.44 / 2.33 at 1.26 | 2.65 |

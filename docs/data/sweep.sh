@@ -30,7 +30,7 @@ runs() {
         echo "$odds ${short[$w]} --seed 100 --share 0.05 --set top_odds=$odds"
       done; done
       ;;
-    runs-seen) printf '%s\n' seed "100 learning --seed 100 --set learning.trials=700 --every 45" ;;
+    runs-seen) printf '%s\n' seed "100 learning --seed 100 --set learning.trials=140 --every 45" ;;
     outage)
       echo capacity
       for factor in 1.3 3; do
