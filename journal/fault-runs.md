@@ -14,6 +14,10 @@ The other side of each was reasoned about, not built.
 | An hour in bounded memory | Files of 1,024 workflows that share no key, checked six at a time. 21,070 workflows took 40 MB. | Checking as it runs would leave nothing to check again. |
 | Finding a leaked guess | Every guessable value starts with `gv~`, and no real error holds one. | A rig cannot know what was guessed. |
 | Partitions on one machine | nftables in a namespace of the run's own, with a Unix group for each node. | Nodes learn each other's real addresses, and a proxy cannot tell who dials. |
+| Holds | One write tool at a time is held for 4 s, across the faults. A write is judged only if its turn came after the hold was answered. | An arrival just after the answer may have been released before it. |
+| `max_rate` | A tool of its own is flooded all the time, and its bucket is replayed on the arrivals, with 5 s of allowance for late orders. | A rate on a shared tool is either never reached, or queues calls and so stops the guessing under test. |
+| Notices | Their tool deduplicates, so every failed workflow must send one, under one key. | With a plain tool, any lost worker would excuse a missing notice. |
+| Restore | Two backups: an idle one, which must give the same answers, and one from halfway, whose open workflows must keep their steps and send no write. | An idle backup has nothing to hold. |
 
 ## Runs
 
@@ -34,7 +38,7 @@ The other side of each was reasoned about, not built.
 2. `GET ?wait=` returned `running` early, if the status had been `waiting` or `in_doubt` for a moment.
 3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5. Reads had no deadline; see [leases](leases.md).
 4. On a starved machine, writes went in doubt on a live worker: one by its time-out, and 156 as "cannot be reached".
-5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. The cause is not known.
+5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. Its record was lost. `1806ffa` makes such a read wait for that write's commit.
 
 ## Mistakes of the rig
 
@@ -50,5 +54,7 @@ The other side of each was reasoned about, not built.
 
 - A tool sees an arrival, not a release. One attempt that arrives just after a cancel always passes.
 - A killed process keeps its page cache, so a missing sync shows only under real power loss, with `--api`.
-- Faults do not include clock jumps, or slow and full disks. `max_rate`, the end of `retry_for`, holds and notices are not
-  in the workload, and the backup is taken when the cluster is idle.
+- Faults do not include clock jumps, or slow and full disks. The end of `retry_for`, deadlines, `on_doubt` notices, dry runs
+  and expiring history are not in the workload. Only tools are held, never a runbook, a namespace or the cluster.
+- A rate that is exceeded by less than 5 s of calls passes.
+- A restored cluster's hold is never released, so its open workflows are not seen to finish.
