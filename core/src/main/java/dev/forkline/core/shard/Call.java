@@ -76,11 +76,16 @@ final class Call implements Outlook.Call {
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
-    if (retired || winner != null || open() > 0 || !reads.maySend(version)) {
+    if (retired || winner != null || open() > 0) {
+      return;
+    }
+    // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
+    // that.
+    if (!reads.maySend(version)) {
+      leaveQueue();
       return;
     }
     if (context.now() < retryAt) {
-      // If its tool is redefined meanwhile, no step comes back for a permit that it holds.
       leaveQueue();
       reads.wakeAt(retryAt);
       return;

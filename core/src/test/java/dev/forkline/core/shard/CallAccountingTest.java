@@ -148,6 +148,17 @@ class CallAccountingTest {
   }
 
   @Test
+  void permitGrantedDuringAdoptionIsNotKept() {
+    story.permits.full = true;
+    story.submit("a");
+    story.failOverWithNoWorker();
+    assertThat(story.permits.open).isOne();
+    story.on(new Event.WorkerJoined(Story.WORKER));
+    story.admit();
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
   void leaderSeatedBeforeAnyWorkerAsksThoseThatConnectLater() {
     story.submit("a");
     ToWorker.Read read = story.reads.getFirst();
