@@ -13,8 +13,10 @@ import java.util.function.Predicate;
 final class Coverage {
   private final long[] terms;
 
-  Coverage(int shards) {
+  /** A ledger knows its own term at once, or a deposed leader could stand in for its own node. */
+  Coverage(int shards, int ownShard, long ownTerm) {
     terms = new long[shards];
+    terms[ownShard] = ownTerm;
   }
 
   void heard(Mail.Sender sender) {

@@ -43,7 +43,7 @@ final class Ledger {
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
-    roll = new Roll(first, shards, now);
+    roll = new Roll(first, local.id.shard(shards), shards, now);
     buckets = new Buckets(local.fullAt(), local.quota(), now);
     finder = new LimitFinder(local.finding(), now);
   }

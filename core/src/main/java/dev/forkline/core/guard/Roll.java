@@ -33,10 +33,10 @@ final class Roll {
   /** What the nodes had when they first reported, which is safe to move whoever else there is. */
   private long brought;
 
-  Roll(Serial first, int shards, long now) {
+  Roll(Serial first, int shard, int shards, long now) {
     this.first = first;
     openedAt = now;
-    coverage = new Coverage(shards);
+    coverage = new Coverage(shards, shard, first.term());
   }
 
   /** Returns false for a report that is late, or whose gate may still obey an earlier keeper. */

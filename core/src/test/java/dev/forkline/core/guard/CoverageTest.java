@@ -1,0 +1,25 @@
+package dev.forkline.core.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CoverageTest {
+  @Test
+  void deposedLeaderOfTheLedgersOwnShardCoversNothing() {
+    var seats = new Seats(1);
+    seats.seated(0, 3, 0);
+    seats.tookOver(0);
+    var tool = new ToolId("default", "logs");
+    var quota = new Quota(1, 0, 0, 1000);
+    var deposed =
+        new Holder(
+            "c0", seats.sender(), new ToolGate(tool, quota, seats, () -> {}).report(true, 0), 0);
+    for (long ownTerm : List.of(3L, 8L)) {
+      var coverage = new Coverage(1, 0, ownTerm);
+      coverage.heard(seats.sender());
+      assertThat(coverage.isTakenOver(List.of(deposed))).isEqualTo(ownTerm == 3);
+    }
+  }
+}
