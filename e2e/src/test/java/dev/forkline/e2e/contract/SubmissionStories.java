@@ -162,7 +162,7 @@ abstract class SubmissionStories extends Story {
         api.ask(
             Api.DEFAULT + "/workflows/" + fresh("typed"),
             request -> {
-              request.expectContinue(true).PUT(BodyPublishers.ofString(body));
+              request.PUT(BodyPublishers.ofString(body));
               if (!type.isEmpty()) {
                 request.header("Content-Type", type);
               }
