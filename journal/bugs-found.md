@@ -4,7 +4,7 @@ Each is fixed unless it says otherwise. Seed numbers hold only at the commit bef
 
 ## By the simulator
 
-The leader and the desk had passed 56 story tests. Each of their bugs now has one of its own. The last three are the guard's.
+The leader and the desk had passed 56 story tests. Each of their bugs now has one of its own. The last five concern tools' limits.
 
 | Bug | Harm | The check that fired | How often |
 | --- | --- | --- | --- |
@@ -19,6 +19,8 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A new keeper of a tool's limit that heard of no earlier lease took itself for the first. After a restart it granted the whole limit while another shard's calls were open. | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 3 in 60,000 |
 | A deposed leader that did not know it still counted in the guard ([leases](leases.md) has the fix, and what is left). Its stale seat made a ledger believe that every open call is counted (seeds 260329, 473892 and 848820 at f514d9c), or its old ledger granted its own node a slot that has moved on (54897). | The same | The same | 4 in 1,000,000 |
 | A leader with no worker links and no live workflow said that it counted every earlier call (665530, 840123). Now only a shard's first leader does. | The same | The same | 2 in 1,000,000 |
+| A permit that was granted while a new leader waited for a late worker was kept, though no plan wanted the call any more (762001, 873617, 997965 at 8f3d915). The fix for the row above had made that wait possible. | A tool with one slot was blocked for good | Everything finishes | 3 in 1,000,000 |
+| A new ledger had not yet heard from its own node, and took a deposed leader of its own shard for the newest (206513 at 8f3d915). | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 1 in 1,000,000 |
 
 ## By other tests
 
@@ -33,6 +35,12 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A cold node stalled submissions for 3 s on its return. | A fault probe |
 | An approval or a resolve took effect, and was answered 409. | `forkline faults` |
 | A long poll answered `running` before its wait was over. | `forkline faults` |
+| A starved worker sent a write just before its time-out, which made a needless doubt. | `forkline faults` |
+| A paused worker woke and made reads whose slots had been given away: 7 calls on a limit of 5. The cause was inferred from the record. | `forkline faults` |
+| In serial mode, a read left after a doubt that its leader never committed. The record was lost, so the cause was inferred, and then shown by a story. | `forkline faults` |
+| A shared key outlasted its window when its receipt was delayed by an election. | `forkline faults`, on separate machines |
+| A wait ended 10 ms early when its shard moved to a node whose clock was ahead. | `forkline faults`, on separate machines |
+| A first submission got 200 instead of 201 when its leader changed. | The contract tests |
 | The slot of a call that was handed to a new leader was used again: 5 calls on a limit of 4. | The guard's random lease test |
 | The guard never polled a restarted node, let random 429s choke a tool, took a cold start for a queue, and took steady or sudden overload for normal. | The guard's stories |
 | The predictor stored chance matches as echoes, and undercounted hedges. | `forkline lab` |
