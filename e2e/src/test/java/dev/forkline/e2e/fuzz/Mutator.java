@@ -93,7 +93,7 @@ final class Mutator {
           .valueStream()
           .toList();
 
-  private final long seed = Long.getLong("seed", new Random().nextLong());
+  private final long seed = Long.getLong("seed", 1);
   private final Random random = new Random(seed);
 
   static int rounds(int usual) {

@@ -1,7 +1,6 @@
 /**
- * Feeds mutations of good input to each parser. A run draws its seed, and a failure names it;
- * {@code -Dseed=N} repeats it, and {@code -Drounds=N} makes it longer. No mutated address is ever
- * called.
+ * Feeds mutations of good input to each parser. CI always uses one seed, so that it repeats; {@code
+ * -Dseed=N} explores, and {@code -Drounds=N} makes it longer. No mutated address is ever called.
  */
 @NullMarked
 package dev.forkline.e2e.fuzz;
