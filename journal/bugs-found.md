@@ -40,6 +40,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | In serial mode, a read left after a doubt that its leader never committed. The record was lost, so the cause was inferred, and then shown by a story. | `forkline faults` |
 | A shared key outlasted its window when its receipt was delayed by an election. | `forkline faults`, on separate machines |
 | A wait ended 10 ms early when its shard moved to a node whose clock was ahead. | `forkline faults`, on separate machines |
+| Half a surrogate pair in a tool's URL got 500. | The API fuzzer, the first time that it ran with seed 1 |
 | A first submission got 200 instead of 201 when its leader changed. | The contract tests |
 | The slot of a call that was handed to a new leader was used again: 5 calls on a limit of 4. | The guard's random lease test |
 | The guard never polled a restarted node, let random 429s choke a tool, took a cold start for a queue, and took steady or sudden overload for normal. | The guard's stories |

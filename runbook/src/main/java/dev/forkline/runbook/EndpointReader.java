@@ -6,6 +6,7 @@ import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,6 +91,10 @@ final class EndpointReader {
         tool.required("url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs.");
     String text = field.text();
     if (text == null) {
+      return NOWHERE;
+    }
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      field.reject("\"url\" holds half of a character.", "Type it again.");
       return NOWHERE;
     }
     try {
