@@ -32,6 +32,13 @@ The other side of each was reasoned about, not built.
 | 2 | 240 s | 20,993 | 25 | Nothing, at a load average of about 120. Bugs 3 and 4 did not recur, which does not show them fixed. |
 | 1 | 60 s, at 20 a second | 1,237 | 8 | Bug 5 |
 
+With holds, a rate, notices and a backup under load added:
+
+| Commit | Seed | Load for | Workflows | Faults | Found |
+| --- | --- | --- | --- | --- | --- |
+| Before `b21a1d0` | 1 | 30 s and 40 s, at 50 a second | 1,544 and 2,059 | 3 and 6 | Nothing. These tried out the new rules, with kills and pauses only. |
+| `75a659c` | 70143 | 420 s | 36,826 | 60 | Bug 6, in 6 writes. The other 46 rules held, over 2,724 hedged reads, 30 holds, 2 moves and 2 restores. |
+
 ## Bugs in Forkline
 
 1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
@@ -39,6 +46,8 @@ The other side of each was reasoned about, not built.
 3. Just after a paused worker woke, a tool had 7 calls open against a `max_concurrency` of 5. Reads had no deadline; see [leases](leases.md).
 4. On a starved machine, writes went in doubt on a live worker: one by its time-out, and 156 as "cannot be reached".
 5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. Its record was lost. `1806ffa` makes such a read wait for that write's commit.
+6. For 7 s, a coordinator lost the connections that it had accepted, and kept those that it had dialled. So it went on leading
+   but heard no worker, and after 6.5 s it put its open writes in doubt, on five healthy workers. Shorter cuts did not show it.
 
 ## Mistakes of the rig
 
