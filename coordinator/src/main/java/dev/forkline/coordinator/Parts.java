@@ -28,6 +28,7 @@ import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Services;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.coordinator.workers.Hearing;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -79,6 +80,7 @@ final class Parts {
   final MetadataCopy metadata;
   final Speculator speculator;
   final Limiter limiter;
+  private final Hearing hearing;
   private final Shards shards;
   final Router router;
   final Listing listing;
@@ -133,6 +135,7 @@ final class Parts {
                         limiter.guard(),
                         speculator,
                         observer)));
+    hearing = new Hearing(mesh, shards.workers(), config.coordinators().size() <= 1);
     router = new Router(mesh, metadata);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
@@ -199,6 +202,7 @@ final class Parts {
     pulse.every(Pulse.MILLIS, mesh::findSilent);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
     pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
+    pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);

@@ -56,6 +56,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Departed departed = new Departed();
   private volatile Roster roster = new Roster(List.of(), List.of());
   private Downlink.@Nullable Coordinators coordinators;
+  private volatile boolean cutOff;
   private volatile boolean turnedAway;
   private volatile long fullPulses;
   private long calmPulses = RELIEF_PULSES;
@@ -111,6 +112,15 @@ public final class WorkerPool implements Workers, Link.Handler {
   public boolean hasStopped(WorkerId worker) {
     WorkerLink link = byId.get(worker);
     return (link == null || !link.up) && departed.hasExited(worker);
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return cutOff;
+  }
+
+  void setCutOff(boolean cutOff) {
+    this.cutOff = cutOff;
   }
 
   /** Sends a leader's order, or drops it if there is no link. */

@@ -18,6 +18,11 @@ public interface Workers {
   /** The last reading of the worker's own monotonic clock that reached this node. */
   long clockMillis(WorkerId worker);
 
+  /** Whether this node hears no worker through a fault of its own, so that silence says nothing. */
+  default boolean isCutOff() {
+    return false;
+  }
+
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
   boolean hasStopped(WorkerId worker);
 }

@@ -115,7 +115,8 @@ final class Senders {
       }
       context.send(
           attempt.worker(), new ToWorker.Inquire(attempt.call(), write, attempt.deadline()));
-      contact.unanswered = Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1;
+      boolean counts = !context.node.workers().isCutOff();
+      contact.unanswered = counts ? Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1 : 1;
       contact.askAt = context.now() + ASK_AGAIN_MILLIS;
     }
     alarm.ringBy(contact.askAt);

@@ -39,6 +39,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean holding;
   boolean pausing;
   boolean workerStopped;
+  boolean cutOff;
   @Nullable String refusal;
   int liveInNamespace;
 
@@ -145,6 +146,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public long clockMillis(WorkerId worker) {
     return clock.getAsLong();
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return cutOff;
   }
 
   @Override

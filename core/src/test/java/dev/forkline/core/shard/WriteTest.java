@@ -168,6 +168,18 @@ class WriteTest {
   }
 
   @Test
+  void leaderThatIsCutOffFromEveryWorkerDoubtsNothing() {
+    Story story = writing("page");
+    story.stage.cutOff = true;
+    story.pass(60_000);
+    story.stage.cutOff = false;
+    story.pass(3000);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(3000);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
   void workerThatKeepsAnsweringIsNotDoubted() {
     Story story = writing("page");
     for (int second = 0; second < 20; second++) {
