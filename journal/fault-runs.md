@@ -38,6 +38,9 @@ With holds, a rate, notices and a backup under load added:
 | --- | --- | --- | --- | --- | --- |
 | Before `b21a1d0` | 1 | 30 s and 40 s, at 50 a second | 1,544 and 2,059 | 3 and 6 | Nothing. These tried out the new rules, with kills and pauses only. |
 | `75a659c` | 70143 | 420 s | 36,826 | 60 | Bug 6, in 6 writes. The other 46 rules held, over 2,724 hedged reads, 30 holds, 2 moves and 2 restores. |
+| `7dc71c7` | 70143 | 420 s | 36,818 | 57 | Nothing, with all 47 rules exercised. It drew no long one-way cut, so it says nothing of bug 6. |
+| `75a659c` | 70143 | 200 s, at 40 a second | 8,255 | 16, all one-way cuts | Bug 6, in 4 writes |
+| `7dc71c7` | 70143 | The same | 8,265 | The same 16 | Nothing |
 
 ## Bugs in Forkline
 
@@ -48,6 +51,7 @@ With holds, a rate, notices and a backup under load added:
 5. Once, in serial mode, a read arrived before the reply of the write before it, which carries on after a doubt. Its record was lost. `1806ffa` makes such a read wait for that write's commit.
 6. For 7 s, a coordinator lost the connections that it had accepted, and kept those that it had dialled. So it went on leading
    but heard no worker, and after 6.5 s it put its open writes in doubt, on five healthy workers. Shorter cuts did not show it.
+   Since `7dc71c7`, a leader doubts nothing while it alone hears no worker.
 
 ## Mistakes of the rig
 
@@ -65,5 +69,7 @@ With holds, a rate, notices and a backup under load added:
 - A killed process keeps its page cache, so a missing sync shows only under real power loss, with `--api`.
 - Faults do not include clock jumps, or slow and full disks. The end of `retry_for`, deadlines, `on_doubt` notices, dry runs
   and expiring history are not in the workload. Only tools are held, never a runbook, a namespace or the cluster.
+- A seed does not always replay its faults: two runs of one seed drew different ones. `--only` with one kind did repeat.
+- A resumed workflow's first turn has no known start, so any earlier loss of a worker excuses a doubt there.
 - A rate that is exceeded by less than 5 s of calls passes.
 - A restored cluster's hold is never released, so its open workflows are not seen to finish.
