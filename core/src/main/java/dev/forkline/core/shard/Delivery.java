@@ -32,6 +32,10 @@ final class Delivery {
   private final Runnable onForgotten;
   private final Alarms.Alarm alarm;
   private final Senders senders;
+
+  /** Another node's clock set an inherited pause, and a Retry-After must not be cut short. */
+  private final long notBefore;
+
   private Write.State state;
   private Runnable onChange = () -> {};
   private Context.@Nullable Ticket ticket;
@@ -48,6 +52,10 @@ final class Delivery {
     order = write.order();
     state = write.state();
     tool = Tool.of(order.tool());
+    notBefore =
+        state.stage() instanceof Write.Stage.Due due
+            ? due.at() + context.seat.clockLeadMillis()
+            : 0;
     alarm = context.alarms.make(this::proceed);
     senders = new Senders(context, order.id(), tool, this::wake);
     state.senders().forEach(attempt -> senders.inherit(attempt, target()));
@@ -143,7 +151,7 @@ final class Delivery {
       change(machine -> machine.review(context.now()));
     }
     if (state.stage() instanceof Write.Stage.Due(long at, _)) {
-      releaseFrom(at);
+      releaseFrom(Math.max(at, notBefore));
     } else {
       leaveQueue();
     }

@@ -180,6 +180,18 @@ class WriteTest {
   }
 
   @Test
+  void newLeaderWhoseClockMayBeAheadDoesNotCutARetryAfterShort() {
+    Story story = writing("page");
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    story.clockLeadMillis = 400;
+    story.failOver();
+    story.pass(1399);
+    assertThat(story.writes).hasSize(1);
+    story.pass(1);
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
   void workerThatKeepsAnsweringIsNotDoubted() {
     Story story = writing("page");
     for (int second = 0; second < 20; second++) {
