@@ -5,17 +5,20 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** One entry of cluster.json, and the process that now runs it. */
 public final class Node {
   private final JsonNode entry;
   private final Path log;
-  private volatile long pid;
+
+  /** A handle knows when its process began, so a pid that is used again is not taken for it. */
+  private volatile Optional<ProcessHandle> process;
 
   Node(JsonNode entry, Path directory) {
     this.entry = entry;
     this.log = directory.resolve(id() + "-by-hand.log");
-    this.pid = entry.path("pid").asLong();
+    this.process = ProcessHandle.of(entry.path("pid").asLong());
   }
 
   public String id() {
@@ -42,30 +45,30 @@ public final class Node {
   /** Runs the entry's {@code command}, from a directory that has nothing to do with it. */
   public Process start() {
     try {
-      Process process =
+      Process started =
           new ProcessBuilder(entry.path("command").valueStream().map(JsonNode::asText).toList())
               .directory(new File("/"))
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
               .start();
-      pid = process.pid();
-      return process;
+      process = Optional.of(started.toHandle());
+      return started;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   public void signal(String name) {
-    Command.run("sh", "-c", "kill -" + name + " " + pid).exits(0);
+    Command.run("sh", "-c", "kill -" + name + " " + process.orElseThrow().pid()).exits(0);
   }
 
   public void kill() {
-    ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+    process.ifPresent(ProcessHandle::destroyForcibly);
     Patience.await(id() + " exits").until(() -> !isRunning());
   }
 
   /** A zombie that nobody reaps has no command. */
   public boolean isRunning() {
-    return ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
+    return process.flatMap(handle -> handle.info().command()).isPresent();
   }
 }
