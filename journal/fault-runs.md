@@ -42,6 +42,20 @@ With holds, a rate, notices and a backup under load added:
 | `75a659c` | 70143 | 200 s, at 40 a second | 8,255 | 16, all one-way cuts | Bug 6, in 4 writes |
 | `7dc71c7` | 70143 | The same | 8,265 | The same 16 | Nothing |
 
+The hour, at `1af203a` with seed 7, had 424 faults and 27 violations. It began before most of the fixes, and so met them again: the 8 of its
+18 excess calls that the report shows came as a worker woke or rejoined (bug 3), 4 were waits that a new leader ended up to 9 ms early, and 3 were bug 6.
+The other 2 were new: a `Retry-After` cut short in the same way as the waits. We had fixed the wait, and not looked for its twin.
+
+On separate machines, with power cuts and partitions from outside:
+
+| Build | Verdict |
+| --- | --- |
+| Near `0e5e3a9` | 108 violations: bugs 1 and 2, the rig's cancel rule, and a shared key that outlasted its window |
+| Two later ones, the second `62288c1` | One workflow each: a wait that ended early |
+| `478dbd9` | Nothing |
+| `478dbd9`, with random faults | Void. A coordinator was never started again, so the shards rightly waited and every last read got 503. The checker reported 8,588 violations, where it should have said that it could not read. |
+| `75a659c` | Nothing |
+
 ## Bugs in Forkline
 
 1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
