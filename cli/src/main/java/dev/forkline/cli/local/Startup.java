@@ -33,6 +33,7 @@ final class Startup {
       Math.max(4, Runtime.getRuntime().availableProcessors());
 
   private static final int LOG_TAIL_BYTES = 1500;
+  private static final Duration BALANCING_PATIENCE = Duration.ofSeconds(6);
 
   private final Path root;
   private final List<LocalNode> nodes;
@@ -66,6 +67,7 @@ final class Startup {
         apis.stream().map(api -> new Cluster(List.of(api), token, Duration.ZERO, null)).toList();
     try {
       await(views, patience);
+      awaitEvenLeaders(views.getFirst(), views.size());
     } finally {
       views.forEach(Cluster::close);
       new ClusterFile(
@@ -92,6 +94,33 @@ final class Startup {
                 .formatted(obstacle, root.resolve("logs")));
       }
       Thread.sleep(100);
+    }
+  }
+
+  /**
+   * An idle cluster spreads its leaders in a moment. A busy one takes its time, and each move may
+   * repeat a read, so the first workflows are better off after it.
+   */
+  private static void awaitEvenLeaders(Cluster view, int coordinators) throws InterruptedException {
+    long deadline = System.nanoTime() + BALANCING_PATIENCE.toNanos();
+    while (!hasEvenLeaders(view, coordinators) && System.nanoTime() - deadline < 0) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static boolean hasEvenLeaders(Cluster view, int coordinators)
+      throws InterruptedException {
+    try {
+      JsonNode shards = view.send(Request.to("cluster")).path("shards");
+      Map<String, Long> led =
+          shards
+              .valueStream()
+              .collect(
+                  Collectors.groupingBy(s -> s.path("leader").asText(""), Collectors.counting()));
+      int fair = Math.ceilDiv(shards.size(), coordinators);
+      return !led.containsKey("") && led.values().stream().allMatch(count -> count <= fair);
+    } catch (ForklineException e) {
+      return false;
     }
   }
 
