@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>testkit</module>
     <module>runbook</module>
     <module>core</module>
     <module>replication</module>
@@ -60,6 +61,12 @@
         <version>6.1.3</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>dev.forkline</groupId>
+        <artifactId>forkline-testkit</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

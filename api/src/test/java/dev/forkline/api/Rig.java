@@ -11,6 +11,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
 import dev.forkline.worker.secret.Secrets;
@@ -18,8 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +40,7 @@ final class Rig implements AutoCloseable {
   private static @Nullable Rig shared;
 
   final FakeTools tools = new FakeTools();
-  final int port = freePort();
+  final int port = FreePorts.one();
   final Client root = new Client("http://127.0.0.1:" + port, ROOT_TOKEN);
   final ApiNode node;
 
@@ -67,8 +66,8 @@ final class Rig implements AutoCloseable {
   Rig(Tracing tracing, ApiLimits.Patience patience) {
     try {
       directory = Files.createTempDirectory("forkline-api");
-      int link = freePort();
-      int replication = freePort();
+      int link = FreePorts.one();
+      int replication = FreePorts.one();
       NodeConfig config =
           config(
               "role: coordinator\nid: c0\ndata: data\napi: %d\nlisten: %d\nreplication: %d"
@@ -112,14 +111,6 @@ final class Rig implements AutoCloseable {
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline).as("time past the deadline").isNegative();
       LockSupport.parkNanos(10_000_000);
-    }
-  }
-
-  static int freePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

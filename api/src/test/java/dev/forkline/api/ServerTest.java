@@ -14,6 +14,7 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.Route;
 import dev.forkline.api.http.Server;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.Authority;
@@ -38,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServerTest {
-  private final int port = Rig.freePort();
+  private final int port = FreePorts.one();
   private final CountDownLatch parked = new CountDownLatch(1);
 
   @Test

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.forkline.cli.Shell.Result;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -70,7 +71,7 @@ class ClientCommandsTest {
             "--timeout",
             "60s",
             "--port",
-            Shell.freePorts(3))
+            FreePorts.inARow(3))
         .exits(0);
     String url = "http://127.0.0.1:" + tools.getAddress().getPort() + "/";
     Path file = Files.writeString(directory.resolve("all.yaml"), DEFINITIONS.replace("URL", url));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.local.ClusterFile;
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -136,7 +137,7 @@ class LocalClusterTest {
             "--shards",
             2,
             "--port",
-            Shell.freePorts(12));
+            FreePorts.inARow(12));
     forkline(Stream.concat(usual, Stream.of(more)).toArray()).exits(0);
     return cluster;
   }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -64,7 +65,7 @@ class OfflineCommandsTest {
 
   @Test
   void busyPortIsNamedAndLeavesNoHalfMadeCluster() throws IOException {
-    int port = Shell.freePorts(3);
+    int port = FreePorts.inARow(3);
     try (var _ = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {
       assertThat(
               forkline("up", "--dir", directory, "--coordinators", 1, "--port", port)
@@ -77,7 +78,7 @@ class OfflineCommandsTest {
 
   @Test
   void unreachableClusterHasItsOwnExitCode() {
-    String address = "127.0.0.1:" + Shell.freePorts(1);
+    String address = "127.0.0.1:" + FreePorts.one();
     assertThat(
             forkline("list", "--address", address, "--token", "t", "--retry-for", "1ms")
                 .exits(Exit.UNAVAILABLE)

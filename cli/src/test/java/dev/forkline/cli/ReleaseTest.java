@@ -2,6 +2,7 @@ package dev.forkline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -51,7 +52,7 @@ class ReleaseTest {
                 "-eu",
                 Files.writeString(temporary.resolve("script"), script).toString(),
                 Path.of("..").toRealPath().toString(),
-                "" + Shell.freePorts(3))
+                "" + FreePorts.inARow(3))
             .directory(temporary.toFile())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile());

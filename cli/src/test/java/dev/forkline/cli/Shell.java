@@ -4,13 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Json;
-import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the command in this JVM. */
@@ -39,22 +34,5 @@ final class Shell {
             .setErr(new PrintWriter(err))
             .execute(args);
     return new Result(exit, out.toString(), err.toString());
-  }
-
-  /** The first of some free ports in a row, below those that the system hands to clients. */
-  static int freePorts(int count) {
-    return ThreadLocalRandom.current()
-        .ints(1000, 24_000, 32_000)
-        .filter(first -> IntStream.range(first, first + count).allMatch(Shell::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 }

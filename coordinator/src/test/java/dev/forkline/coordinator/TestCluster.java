@@ -18,13 +18,12 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -230,9 +229,7 @@ final class TestCluster implements AutoCloseable {
     return config;
   }
 
-  private static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
+  private static Address freeAddress() {
+    return new Address("127.0.0.1", FreePorts.one());
   }
 }

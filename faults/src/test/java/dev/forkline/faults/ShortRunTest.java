@@ -2,6 +2,7 @@ package dev.forkline.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +25,7 @@ class ShortRunTest {
                 "--seconds=60",
                 "--rate=20",
                 "--workers=3",
-                "--port=19900")
+                "--port=" + FreePorts.inARow(100))
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();

@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.host.LocalHost;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +26,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.FileUtils;
 
 /** One real group on loopback. Closing it fails the test if replicas ever disagreed. */
@@ -35,10 +33,6 @@ final class Cluster implements AutoCloseable {
   static final int GROUP = 0;
   static final long ELECTION_MILLIS = 150;
   private static final long PATIENCE_SECONDS = 60;
-
-  /** Below the range that outgoing connections use, so that a stopped node's port stays free. */
-  private static final AtomicInteger PORTS =
-      new AtomicInteger(20_000 + new Random().nextInt(10_000));
 
   final Wires wires = new Wires();
   final History history = new History();
@@ -278,16 +272,7 @@ final class Cluster implements AutoCloseable {
   }
 
   private int port(String node) {
-    return ports.computeIfAbsent(node, _ -> freePort());
-  }
-
-  private static int freePort() {
-    int port = PORTS.incrementAndGet();
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return port;
-    } catch (IOException taken) {
-      return freePort();
-    }
+    return ports.computeIfAbsent(node, _ -> FreePorts.one());
   }
 
   @Override

@@ -11,10 +11,10 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.worker.mcp.McpListing;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -142,10 +142,7 @@ class McpCallsTest extends Rig {
   @Tag("long")
   @Timeout(300)
   void theReferenceServersToolsAreListedAndCalled() throws Exception {
-    int port;
-    try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = FreePorts.one();
     var command =
         new ProcessBuilder(
             "npx", "--yes", "@modelcontextprotocol/server-everything@2026.8.31", "streamableHttp");

@@ -20,7 +20,7 @@ record Fixture(Path directory) {
   static final Path ALL = Path.of("src/test/resources/formats").toAbsolutePath();
 
   /** The data holds its coordinator's address, and that of each write's tool. */
-  private static final int TOOL_PORT = LocalCluster.FIXED_PORTS;
+  private static final int TOOL_PORT = 24_980;
 
   private static final int CLUSTER_PORT = TOOL_PORT + 1;
 

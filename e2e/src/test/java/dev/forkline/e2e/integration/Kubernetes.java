@@ -1,7 +1,7 @@
 package dev.forkline.e2e.integration;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.e2e.rig.LocalCluster;
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.Authority;
 import java.io.IOException;
@@ -18,7 +18,7 @@ final class Kubernetes {
 
   Kubernetes(Machine machine) throws Exception {
     this.machine = machine;
-    int port = LocalCluster.freePorts();
+    int port = FreePorts.inARow(3);
     url = "https://127.0.0.1:" + port;
     authority = Authority.in(machine.directory.resolve("pki"));
     admin = authority.issue("apiserver", List.of());

@@ -4,7 +4,7 @@ import static dev.forkline.e2e.integration.Site.assertStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.e2e.rig.LocalCluster;
+import dev.forkline.testkit.FreePorts;
 import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
@@ -65,7 +65,7 @@ class McpTest {
   }
 
   private static String serve(Machine machine) throws Exception {
-    int port = LocalCluster.freePorts();
+    int port = FreePorts.one();
     ProcessBuilder command =
         machine.command(
             "node",

@@ -3,8 +3,8 @@ package dev.forkline.e2e.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -20,7 +20,7 @@ final class Monitoring {
 
   Monitoring(Machine machine, Site site, Shop shop) throws Exception {
     this.machine = machine;
-    int port = LocalCluster.freePorts();
+    int port = FreePorts.inARow(2);
     prometheus = "http://127.0.0.1:" + port;
     alertmanager = "http://127.0.0.1:" + (port + 1);
     startAlertmanager(site);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Workflows;
-import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -30,8 +30,7 @@ final class Site {
     this.machine = machine;
     directory = machine.directory.resolve("cluster");
     machine.<AutoCloseable>own(() -> forkline("down"));
-    forkline("up", "--coordinators", 3, "--workers", 2, "--port", LocalCluster.freePorts())
-        .exits(0);
+    forkline("up", "--coordinators", 3, "--workers", 2, "--port", FreePorts.inARow(20)).exits(0);
     JsonNode file = Json.parse(Files.readString(directory.resolve("cluster.json"))).tree();
     token = file.path("token").asText();
     apis = file.findValuesAsText("api").stream().map(URI::create).toList();

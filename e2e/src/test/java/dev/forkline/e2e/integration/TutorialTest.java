@@ -3,7 +3,7 @@ package dev.forkline.e2e.integration;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.e2e.rig.LocalCluster;
+import dev.forkline.testkit.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -24,7 +24,7 @@ class TutorialTest {
   @Test
   void everyCommandWorksAndPrintsWhatThePageShows(@TempDir Path directory) throws Exception {
     String page = Files.readString(Machine.ROOT.resolve("docs/tutorial.md"));
-    int port = LocalCluster.freePorts();
+    int port = FreePorts.inARow(20);
     String commands =
         blocks(page, "sh").replace("7400", "" + port).replace("7490", "" + (port + 9));
     try (var machine = new Machine(directory)) {

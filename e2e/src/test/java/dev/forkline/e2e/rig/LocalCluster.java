@@ -1,22 +1,16 @@
 package dev.forkline.e2e.rig;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 
 /** A cluster of {@code forkline up}, known only through its cluster.json. */
 public final class LocalCluster implements AutoCloseable {
-  /** From here on are ports that {@link #freePorts} leaves to tests whose ports cannot vary. */
-  public static final int FIXED_PORTS = 24_980;
-
   private static final int PORTS = 20;
 
   private final Path directory;
@@ -25,7 +19,7 @@ public final class LocalCluster implements AutoCloseable {
   private List<Node> nodes = List.of();
 
   public LocalCluster(Path directory, int coordinators, int workers, Object... more) {
-    this(freePorts(), directory, coordinators, workers, more);
+    this(FreePorts.inARow(PORTS), directory, coordinators, workers, more);
   }
 
   public LocalCluster(int port, Path directory, int coordinators, int workers, Object... more) {
@@ -33,24 +27,6 @@ public final class LocalCluster implements AutoCloseable {
     this.directory = directory;
     options = new ArrayList<>(List.of(more));
     options.addAll(List.of("--coordinators", coordinators, "--workers", workers, "--port", port));
-  }
-
-  /** The first of some free ports in a row, below those that the system hands to clients. */
-  public static int freePorts() {
-    return ThreadLocalRandom.current()
-        .ints(1000, 24_000 / PORTS, FIXED_PORTS / PORTS)
-        .map(block -> block * PORTS)
-        .filter(first -> IntStream.range(first, first + PORTS).allMatch(LocalCluster::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
   }
 
   public void up() {

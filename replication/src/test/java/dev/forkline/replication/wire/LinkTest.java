@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
+import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,15 +24,7 @@ class LinkTest {
 
   @TempDir Path dir;
   private final AtomicInteger handled = new AtomicInteger();
-  private final int port = freePort();
-
-  private static int freePort() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    } catch (IOException e) {
-      throw new AssertionError(e);
-    }
-  }
+  private final int port = FreePorts.one();
 
   private HostConfig config(String token, HostConfig.@Nullable Tls tls) {
     return config(token, "test", tls);

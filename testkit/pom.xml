@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.forkline</groupId>
+    <artifactId>forkline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>forkline-testkit</artifactId>
+  <description>What the tests of several modules share.</description>
+</project>
