@@ -21,6 +21,9 @@ final class Expiry {
   /** However full the disk, whoever waits for a workflow gets this long to read its result. */
   private static final long GRACE_MILLIS = 60_000;
 
+  /** Another node's clock began each promised window, so keys and ids outstay theirs by this. */
+  private static final long SKEW_MILLIS = 5_000;
+
   /** A reminder to look at a shared key, which may have been granted again by then. */
   record Due(long at, KeyId id) {
     Due(SharedKey key) {
@@ -108,7 +111,7 @@ final class Expiry {
       if (ended == null) {
         continue;
       }
-      if (ended.endedAt() >= now - Retention.ID_WINDOW.toMillis()) {
+      if (ended.endedAt() >= now - SKEW_MILLIS - Retention.ID_WINDOW.toMillis()) {
         break;
       }
       dropId(change, ended.key(), number);
@@ -118,10 +121,11 @@ final class Expiry {
   }
 
   private boolean dropKeys(Change change) throws RocksDBException {
-    List<Due> dues = database.range(keysFrom, Keys.ALL_KEY_EXPIRIES.and(now), CHUNK, Due.class);
+    long over = Math.max(0, now - SKEW_MILLIS);
+    List<Due> dues = database.range(keysFrom, Keys.ALL_KEY_EXPIRIES.and(over), CHUNK, Due.class);
     for (Due due : dues) {
       SharedKey key = database.get(Keys.appliedKey(due.id()), SharedKey.class);
-      if (key != null && key.expiresAt() < now) {
+      if (key != null && key.expiresAt() < over) {
         change.delete(Keys.appliedKey(due.id()));
       }
       keysFrom = Keys.keyExpiry(due.at(), due.id());

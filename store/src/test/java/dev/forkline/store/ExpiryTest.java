@@ -106,7 +106,7 @@ class ExpiryTest extends StoreFixture {
     var again = new SharedKey(id, holder, 30 * DAY, receipt(31 * DAY));
 
     change(open, applied);
-    expireAt(30 * DAY);
+    expireAt(30 * DAY + 1000); // This clock may be ahead of the one that began the window.
     assertThat(store.key(id)).isEqualTo(applied);
     assertThat(store.openKeys()).isEmpty();
 

@@ -13,6 +13,7 @@ final class ApprovalTurn implements Turn {
   private final Run run;
   private final Entry entry;
   private final Phase.Approving phase;
+  private final long endsAt;
   private @Nullable StepRecord decided;
 
   ApprovalTurn(Run run, Entry entry, Demand.Approval demand) {
@@ -23,12 +24,13 @@ final class ApprovalTurn implements Turn {
         run.progress().phase() instanceof Phase.Approving logged
             ? logged
             : new Phase.Approving(entry.step().id(), demand.message(), entry.turnAt(), until);
+    endsAt = entry.context().endOf(phase.since(), phase.until());
     this.entry = new Entry(entry.context(), entry.step(), phase.since());
   }
 
   /** Takes a person's word, unless it is about another step or comes too late. */
   boolean decide(String step, boolean approved, String by, String comment) {
-    if (!step.equals(phase.step()) || entry.context().now() >= phase.until()) {
+    if (!step.equals(phase.step()) || entry.context().now() >= endsAt) {
       return false;
     }
     Json output =
@@ -63,10 +65,10 @@ final class ApprovalTurn implements Turn {
     if (decided != null) {
       return new Verdict.Confirmed(decided);
     }
-    if (entry.context().now() >= phase.until()) {
+    if (entry.context().now() >= endsAt) {
       return new Verdict.Confirmed(entry.failed(null, "nobody approved in time", entry.timing()));
     }
-    run.wakeAt(phase.until());
+    run.wakeAt(endsAt);
     return new Verdict.Pending(phase);
   }
 }

@@ -30,6 +30,7 @@ final class Context {
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Runnable> tickets = new HashMap<>();
   private List<Effect> effects = new ArrayList<>();
+  private final long seatedAt;
   private long now;
   private long numbers;
 
@@ -38,6 +39,7 @@ final class Context {
     this.store = store;
     this.node = node;
     this.now = now;
+    seatedAt = now;
   }
 
   long now() {
@@ -46,6 +48,17 @@ final class Context {
 
   void advanceTo(long time) {
     now = Math.max(now, time);
+  }
+
+  /** When a timer that was set at {@code since} is surely over, whichever leader set it. */
+  long endOf(long since, long until) {
+    return until == Alarms.NEVER ? until : until + skewAt(since);
+  }
+
+  /** How far this clock may be from the one that gave this shard's log that time. */
+  long skewAt(long loggedAt) {
+    boolean maybeInherited = seat.term() > 1 && loggedAt <= seatedAt + seat.skewMillis();
+    return maybeInherited ? seat.skewMillis() : 0;
   }
 
   CallId nextCall() {

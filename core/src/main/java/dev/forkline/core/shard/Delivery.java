@@ -53,9 +53,7 @@ final class Delivery {
     state = write.state();
     tool = Tool.of(order.tool());
     notBefore =
-        state.stage() instanceof Write.Stage.Due due
-            ? due.at() + context.seat.clockLeadMillis()
-            : 0;
+        state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
     alarm = context.alarms.make(this::proceed);
     senders = new Senders(context, order.id(), tool, this::wake);
     state.senders().forEach(attempt -> senders.inherit(attempt, target()));
@@ -119,8 +117,12 @@ final class Delivery {
     wake();
   }
 
+  private WriteMachine machine() {
+    return new WriteMachine(tool, state, context.skewAt(state.firstAt()));
+  }
+
   private void change(Consumer<WriteMachine> move) {
-    var machine = new WriteMachine(tool, state);
+    var machine = machine();
     move.accept(machine);
     if (!machine.state(state.revision()).equals(state)) {
       state = machine.state(state.revision() + 1);
@@ -218,7 +220,7 @@ final class Delivery {
 
   private void release(WorkerId worker, Gate.Permit permit) {
     long now = context.now();
-    long within = new WriteMachine(tool, state).sendWithinMillis(lateAttempts, now);
+    long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);

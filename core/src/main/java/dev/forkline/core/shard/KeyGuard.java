@@ -88,9 +88,12 @@ final class KeyGuard {
 
     void claim(KeyMessage.Claim claim) {
       WriteId claimant = claim.claimant();
-      if (key == null || context.now() >= key.expiresAt()) {
+      // The holder's shard timed the window, on its own clock.
+      if (key == null || context.now() - context.seat.skewMillis() >= key.expiresAt()) {
         change(new SharedKey(id, claimant, claim.windowMillis(), null));
         askHolder();
+      } else if (context.now() >= key.expiresAt()) {
+        return; // Too late to share, and maybe too early to send. The claimant asks again.
       } else if (key.receipt() != null) {
         tell(claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (!key.holder().equals(claimant)) {

@@ -158,7 +158,8 @@ final class Run {
   private void checkDeadline() {
     long allowed = prefix.runbook().deadlineMillis();
     if (allowed > 0 && progress().stop() == null && !prefix.isWhole()) {
-      long deadline = prefix.submission().startedAt() + allowed;
+      long startedAt = prefix.submission().startedAt();
+      long deadline = context.endOf(startedAt, startedAt + allowed);
       if (context.now() >= deadline) {
         stop(null);
       } else {

@@ -3,9 +3,9 @@ package dev.forkline.core.shard;
 /**
  * Which shard a leader leads, out of how many, and in which term.
  *
- * @param clockLeadMillis how far this leader's clock may be ahead of an earlier leader's
+ * @param skewMillis how far this leader's clock may be from that of any other
  */
-public record Seat(int shard, int shards, long term, long clockLeadMillis) {
+public record Seat(int shard, int shards, long term, long skewMillis) {
   /** For leaders that share one clock. */
   public Seat(int shard, int shards, long term) {
     this(shard, shards, term, 0);

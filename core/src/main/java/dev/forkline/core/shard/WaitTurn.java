@@ -18,9 +18,7 @@ final class WaitTurn implements Turn {
             ? logged
             : new Phase.Sleeping(
                 entry.step().id(), entry.turnAt(), entry.turnAt() + demand.millis());
-    // Another node's clock set an inherited end, and a wait must not be short.
-    boolean inherited = run.progress().phase() instanceof Phase.Sleeping;
-    endsAt = phase.until() + (inherited ? entry.context().seat.clockLeadMillis() : 0);
+    endsAt = entry.context().endOf(phase.since(), phase.until());
     this.entry = new Entry(entry.context(), entry.step(), phase.since());
   }
 

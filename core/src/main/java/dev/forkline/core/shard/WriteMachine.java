@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class WriteMachine {
-  /** Allows for the nodes' clocks and for a request's way to the tool. */
+  /** Allows for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
 
   /** How long a worker may take to get and send an attempt. It doubles if that was too short. */
   private static final long SEND_WITHIN_MILLIS = 4000;
 
   private final Tool tool;
+  private final long skewMillis;
   private final List<Write.Attempt> senders;
   private Write.Stage stage;
   private int attempts;
@@ -45,8 +46,10 @@ final class WriteMachine {
   private long retryUntil;
   private @Nullable Resolution resolved;
 
-  WriteMachine(Tool tool, Write.State state) {
+  /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
+  WriteMachine(Tool tool, Write.State state, long skewMillis) {
     this.tool = tool;
+    this.skewMillis = skewMillis;
     senders = new ArrayList<>(state.senders());
     stage = state.stage();
     attempts = state.attempts();
@@ -96,7 +99,7 @@ final class WriteMachine {
     if (!isUnsure()) {
       return Alarms.NEVER;
     }
-    return tool.deduplicatesMillis() == 0 ? 0 : firstAt + usableWindowMillis();
+    return tool.deduplicatesMillis() == 0 ? 0 : firstAt + usableWindowMillis() - skewMillis;
   }
 
   private long usableWindowMillis() {

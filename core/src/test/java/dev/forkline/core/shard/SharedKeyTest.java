@@ -96,6 +96,21 @@ class SharedKeyTest {
   }
 
   @Test
+  void claimThatAnotherClockMayPutInsideTheWindowWaitsUntilNoneCan() {
+    Story story = twoPagers("");
+    story.endWrite(Story.success("{}"));
+    story.skewMillis = 400;
+    story.failOver();
+    story.pass(10_399);
+    story.submit("c");
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.get("c").steps()).isEmpty();
+
+    story.pass(KeyClaim.REPEAT_MILLIS);
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
+  }
+
+  @Test
   void lateReceiptDoesNotLengthenTheWindow() {
     Story story = twoPagers("");
     story.deliveringKeyMail = false;

@@ -35,12 +35,29 @@ class StepKindsTest {
   void newLeaderWhoseClockMayBeAheadDoesNotCutAWaitShort() {
     var story = new Story("steps: [{id: pause, wait: 5s}, {id: check, tool: logs}]");
     story.submit("a");
-    story.clockLeadMillis = 400;
+    story.skewMillis = 400;
     story.failOver();
     story.pass(5399);
     assertThat(story.reads).isEmpty();
     story.pass(1);
     assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void newLeaderWhoseClockMayBeAheadCutsNoApprovalOrDeadlineShort() {
+    for (String runbook :
+        List.of(
+            "steps: [{id: ok, approval: {message: Go, timeout: 5s}}]",
+            "deadline: 5s\nsteps: [{id: ok, approval: {message: Go}}]")) {
+      var story = new Story(runbook);
+      story.submit("a");
+      story.skewMillis = 400;
+      story.failOver();
+      story.pass(5399);
+      assertThat(story.status("a")).isEqualTo(Status.WAITING);
+      story.pass(1);
+      assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    }
   }
 
   @Test

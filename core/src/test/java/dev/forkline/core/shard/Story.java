@@ -73,7 +73,7 @@ final class Story {
   boolean replicating = true;
 
   /** What the next leader is told of its clock. */
-  long clockLeadMillis;
+  long skewMillis;
 
   /** While false, messages about shared keys wait in {@link #keyMail}. */
   boolean deliveringKeyMail = true;
@@ -97,7 +97,7 @@ final class Story {
 
   private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
-    return new Leader(new Seat(0, 1, ++term, clockLeadMillis), store, node, now);
+    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */

@@ -183,7 +183,7 @@ class WriteTest {
   void newLeaderWhoseClockMayBeAheadDoesNotCutARetryAfterShort() {
     Story story = writing("page");
     story.endWrite(new Outcome.NotApplied("429", 1000, true));
-    story.clockLeadMillis = 400;
+    story.skewMillis = 400;
     story.failOver();
     story.pass(1399);
     assertThat(story.writes).hasSize(1);
@@ -356,6 +356,17 @@ class WriteTest {
     story.ask(new Request.Cancel(Story.key("a"), "test"));
     assertThat(story.permits.open).isZero();
     assertThat(story.writes).isEmpty();
+  }
+
+  @Test
+  void newLeaderWhoseClockMayBeBehindEndsTheWindowThatMuchSooner() {
+    Story story = writing("ticket");
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.stage.holding = true;
+    story.skewMillis = 5000;
+    story.failOver();
+    story.pass(41_000);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test

@@ -140,7 +140,9 @@ final class ShardLog {
     world.reachedIf(
         committed.writes().stream().anyMatch(ShardLog::isReleased), Race.SHARD_MOVES_DURING_WRITE);
     previous = latest;
-    latest = dice.among(candidates).lead(this, new Seat(shard, cluster.setting.shards(), ++terms));
+    latest =
+        dice.among(candidates)
+            .lead(this, new Seat(shard, cluster.setting.shards(), ++terms, world.maxSkewMillis()));
     electing = false;
   }
 

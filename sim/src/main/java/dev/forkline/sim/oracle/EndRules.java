@@ -40,7 +40,7 @@ record EndRules(World world) {
 
   private boolean isLate(Course course) {
     long deadline = course.script.deadlineMillis();
-    return deadline > 0 && world.now() + world.maxSkewMillis() >= course.startedAt + deadline;
+    return deadline > 0 && world.now() >= course.startedAt + deadline;
   }
 
   private static boolean isDryAtWrite(Course course) {

@@ -111,7 +111,7 @@ final class LogRules {
       Course course, ScriptStep.Action action, StepRecord record, long turnAt) {
     require(
         record.result() != StepRecord.Result.SKIPPED, "rule 1: a due step is not skipped", course);
-    long waited = world.now() - course.earliestTurn + world.maxSkewMillis();
+    long waited = world.now() - course.earliestTurn;
     switch (action) {
       case ScriptStep.Wait(long millis) -> {
         expect(course, record, StepRecord.Result.COMPLETED);

@@ -163,7 +163,7 @@ final class WriteRules {
       world.reachedIf(true, Race.WAKES_PAST_WINDOW);
     } else if (later.deed().key != null && later.deed().key.equals(earlier.deed().key)) {
       require(
-          later.at() - earlier.at() >= earlier.deed().windowMillis - world.maxSkewMillis()
+          later.at() - earlier.at() >= earlier.deed().windowMillis
               || isRepeat(earlier)
               || isRepeat(later),
           "rule 5: a shared key takes effect once in its window",
