@@ -1440,9 +1440,10 @@ components:
         next: {type: string}
     Cluster:
       type: object
-      required: [coordinators, shards, workers]
+      required: [balanced, coordinators, shards, workers]
       properties:
         cluster_id: {type: string}
+        balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         metadata: {$ref: "#/components/schemas/Group"}
         shards: {type: array, items: {$ref: "#/components/schemas/Group"}}

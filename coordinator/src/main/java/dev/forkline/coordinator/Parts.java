@@ -135,7 +135,7 @@ final class Parts {
                         limiter.guard(),
                         speculator,
                         observer)));
-    hearing = new Hearing(mesh, shards.workers(), config.coordinators().size() <= 1);
+    hearing = new Hearing(mesh, shards.workers(), this::members);
     router = new Router(mesh, metadata);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
@@ -160,7 +160,7 @@ final class Parts {
                         : shards.machine(log)));
     LoneFounder.answer(mesh, host);
     recovery = new Recovery(mesh, host);
-    mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows));
+    mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows, hearing::isDeaf));
     ExecutorService reports = own(Threads.pool("status", 1));
     mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
 
@@ -204,13 +204,22 @@ final class Parts {
     pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
-    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(preloader.isWarm() && whyNotReady() == null));
+    pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(
         Gauges.EVERY_MILLIS,
         () ->
             doorman.update(
                 gauges.read(Math.max(shards.lagMillis(), shards.workers().fullMillis()))));
+  }
+
+  private boolean isFitToLead() {
+    return preloader.isWarm() && !hearing.isDeaf() && whyNotReady() == null;
+  }
+
+  private int members() {
+    Topology topology = metadata.topology();
+    return topology == null ? 0 : topology.coordinators().size();
   }
 
   private void alignClock() {

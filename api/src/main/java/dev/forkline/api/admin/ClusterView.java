@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster, as an operator sees it. */
 record ClusterView(
     @Nullable String clusterId,
+    boolean balanced,
     List<Node> coordinators,
     ClusterStatus.@Nullable Group metadata,
     List<ClusterStatus.Group> shards,
@@ -76,6 +77,7 @@ record ClusterView(
   static ClusterView of(ClusterStatus status) {
     return new ClusterView(
         status.clusterId(),
+        status.balanced(),
         status.coordinators().stream().map(Node::of).toList(),
         status.metadata(),
         status.shards(),

@@ -67,7 +67,7 @@ final class Startup {
         apis.stream().map(api -> new Cluster(List.of(api), token, Duration.ZERO, null)).toList();
     try {
       await(views, patience);
-      awaitEvenLeaders(views.getFirst(), views.size());
+      awaitBalance(views.getFirst());
     } finally {
       views.forEach(Cluster::close);
       new ClusterFile(
@@ -101,24 +101,16 @@ final class Startup {
    * An idle cluster spreads its leaders in a moment. A busy one takes its time, and each move may
    * repeat a read, so the first workflows are better off after it.
    */
-  private static void awaitEvenLeaders(Cluster view, int coordinators) throws InterruptedException {
+  private static void awaitBalance(Cluster view) throws InterruptedException {
     long deadline = System.nanoTime() + BALANCING_PATIENCE.toNanos();
-    while (!hasEvenLeaders(view, coordinators) && System.nanoTime() - deadline < 0) {
+    while (!isBalanced(view) && System.nanoTime() - deadline < 0) {
       Thread.sleep(100);
     }
   }
 
-  private static boolean hasEvenLeaders(Cluster view, int coordinators)
-      throws InterruptedException {
+  private static boolean isBalanced(Cluster view) throws InterruptedException {
     try {
-      JsonNode shards = view.send(Request.to("cluster")).path("shards");
-      Map<String, Long> led =
-          shards
-              .valueStream()
-              .collect(
-                  Collectors.groupingBy(s -> s.path("leader").asText(""), Collectors.counting()));
-      int fair = Math.ceilDiv(shards.size(), coordinators);
-      return !led.containsKey("") && led.values().stream().allMatch(count -> count <= fair);
+      return view.send(Request.to("cluster")).path("balanced").asBoolean();
     } catch (ForklineException e) {
       return false;
     }

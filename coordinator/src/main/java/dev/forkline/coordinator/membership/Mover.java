@@ -17,11 +17,15 @@ import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,13 +56,21 @@ public final class Mover implements AutoCloseable {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final IntUnaryOperator liveWorkflows;
+  private final BooleanSupplier deaf;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
   private final Map<Integer, Long> straySince = new HashMap<>();
   private final Map<String, Member> addresses = new HashMap<>();
   private long nextHandOverAt = Long.MIN_VALUE;
 
-  public Mover(Host host, Mesh mesh, MetadataCopy metadata, IntUnaryOperator liveWorkflows) {
+  /** {@code deaf} says that only other coordinators hear workers. */
+  public Mover(
+      Host host,
+      Mesh mesh,
+      MetadataCopy metadata,
+      IntUnaryOperator liveWorkflows,
+      BooleanSupplier deaf) {
+    this.deaf = deaf;
     this.liveWorkflows = liveWorkflows;
     this.host = host;
     this.mesh = mesh;
@@ -128,11 +140,12 @@ public final class Mover implements AutoCloseable {
   }
 
   /**
-   * The heir may have only just started, so it gets time to warm up on one busy shard at a time.
+   * The heir may have only just started, so it gets time to warm up on one busy shard at a time. A
+   * shard that stands still here gains nothing by waiting.
    */
   private void handOver(Log log, String heir) {
     long now = ClusterClock.monotonicMillis();
-    if (now >= nextHandOverAt) {
+    if (now >= nextHandOverAt || deaf.getAsBoolean()) {
       boolean busy = liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS;
       nextHandOverAt = busy ? now + BUSY_HAND_OVER_MILLIS : now;
       step(log.group(), log.transferLeadership(heir));
@@ -141,8 +154,9 @@ public final class Mover implements AutoCloseable {
 
   private @Nullable String heir(GroupStatus status, Assignment wanted) {
     Stream<String> heirs;
-    if (!wanted.members().contains(mesh.self())) {
-      heirs = Stream.concat(Stream.of(wanted.leader()), wanted.members().stream());
+    boolean stalled = status.group() != Topology.METADATA && deaf.getAsBoolean();
+    if (stalled || !wanted.members().contains(mesh.self())) {
+      heirs = Stream.concat(Stream.of(wanted.leader()), inTurn(wanted.members(), status.group()));
     } else if (wanted.moving() || status.group() == Topology.METADATA) {
       heirs = Stream.of();
     } else {
@@ -154,6 +168,14 @@ public final class Mover implements AutoCloseable {
         .filter(id -> mesh.hasBeenFit(id, FIT_MILLIS))
         .findFirst()
         .orElse(null);
+  }
+
+  /** In an order that differs between groups, so that no one heir gets them all. */
+  private Stream<String> inTurn(List<String> members, int group) {
+    var others = new ArrayList<>(members);
+    others.remove(mesh.self());
+    Collections.rotate(others, group);
+    return others.stream();
   }
 
   private void step(int group, CompletableFuture<?> step) {

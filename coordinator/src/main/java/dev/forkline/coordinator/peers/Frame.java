@@ -14,7 +14,8 @@ sealed interface Frame {
    * @param number orders one incarnation's beats, which may come over two links
    * @param leads the term of each group that the sender leads
    * @param metadataLeader its address, for a newcomer whose config names only other coordinators
-   * @param fit whether it is ready, and so can be given more to lead
+   * @param fit whether it is ready and hears workers if any node does, and so can be given more to
+   *     lead
    */
   record Beat(
       Contact contact,

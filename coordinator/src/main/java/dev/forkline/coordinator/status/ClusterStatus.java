@@ -8,9 +8,11 @@ import org.jspecify.annotations.Nullable;
  * The cluster, as one coordinator can see it now. It is given even when no group has a leader.
  *
  * @param clusterId null until this node has learned it
+ * @param balanced whether every shard has a leader, and no leader or replica is due to move
  */
 public record ClusterStatus(
     @Nullable String clusterId,
+    boolean balanced,
     List<Node> coordinators,
     @Nullable Group metadata,
     List<Group> shards,

@@ -37,13 +37,16 @@ public final class Survey {
     var described = new TreeMap<Integer, ClusterStatus.Group>();
     groups.forEach((group, replicas) -> described.put(group, group(topology, group, replicas)));
     List<String> removed = topology == null ? List.of() : topology.removed();
+    ClusterStatus.Group metadata = described.remove(Topology.METADATA);
+    List<ClusterStatus.Group> shards = List.copyOf(described.values());
     return new ClusterStatus(
         topology == null ? null : topology.clusterId(),
+        topology != null && Balance.isReached(topology, shards, accounts),
         contacts.values().stream()
             .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
             .toList(),
-        described.remove(Topology.METADATA),
-        List.copyOf(described.values()),
+        metadata,
+        shards,
         workers(accounts.values()));
   }
 
