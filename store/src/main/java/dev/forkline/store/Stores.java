@@ -49,8 +49,14 @@ public final class Stores implements AutoCloseable {
       throws IOException {
     var stores = new Stores(directory, retention, clock);
     stores.every(BUDGET_CHECK, () -> stores.expire(true));
-    stores.every(AGE_CHECK, () -> stores.expire(false));
+    stores.every(ageCheck(retention), () -> stores.expire(false));
     return stores;
+  }
+
+  /** A short history is overstayed by half at most. */
+  private static Duration ageCheck(Retention retention) {
+    long seconds = retention.history().toSeconds() / 2;
+    return Duration.ofSeconds(Math.clamp(seconds, BUDGET_CHECK.toSeconds(), AGE_CHECK.toSeconds()));
   }
 
   /** The store of a shard, always the same one. Call {@link ShardStore#restore} before using it. */
