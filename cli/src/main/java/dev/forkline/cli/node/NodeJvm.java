@@ -23,6 +23,10 @@ public final class NodeJvm {
           "-XX:+ExplicitGCInvokesConcurrent", // Admission asks for one when the heap looks full.
           // Left to itself, G1 lets garbage fill the heap to where admission stops guessing.
           "-XX:-G1UseAdaptiveIHOP",
+          // A workflow's data outlives any number of young collections, so it is copied only twice.
+          "-XX:MaxTenuringThreshold=1",
+          // A larger heap makes that no cheaper, and G1 would grow it to the limit in the attempt.
+          "-XX:GCTimeRatio=4",
           "-XX:+UseCompactObjectHeaders",
           // The work is spread over much code. Less inlining gets it compiled in half the time.
           "-XX:FreqInlineSize=100",
@@ -32,6 +36,12 @@ public final class NodeJvm {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");
+
+  /** A step touches memory all over the heap. With small pages, it costs a quarter more. */
+  private static final List<String> LINUX_FLAGS =
+      System.getProperty("os.name").equals("Linux")
+          ? List.of("-XX:+UseTransparentHugePages")
+          : List.of();
 
   private NodeJvm() {}
 
@@ -46,6 +56,7 @@ public final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark(config));
     command.addAll(role == Role.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
+    command.addAll(role == Role.WORKER ? List.of() : LINUX_FLAGS);
     command.addAll(flags);
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
@@ -56,9 +67,11 @@ public final class NodeJvm {
     return command;
   }
 
-  /** Variables that make the process smaller. It runs without them too. */
+  /** Variables that make the process smaller or faster. It runs without them too. */
   public static Map<String, String> environment(Role role) {
-    return role == Role.WORKER ? WorkerMain.ENVIRONMENT : Map.of("MALLOC_ARENA_MAX", "4");
+    return role == Role.WORKER
+        ? WorkerMain.ENVIRONMENT
+        : Map.of("MALLOC_ARENA_MAX", "4", "GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
   }
 
   /** The argument by which a node's process is found. It comes first: systems cut long lists. */
