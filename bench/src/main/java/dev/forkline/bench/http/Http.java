@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientBuilder;
@@ -25,12 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/2 client, so that tens of thousands of long polls need only a few sockets. */
 public final class Http implements AutoCloseable {
+  /** A loop carries about 10,000 requests a second. More of them only wake each other. */
+  private static final int EVENT_LOOPS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+
   private static final int CONNECT_MILLIS = 10_000;
   private static final int SILENCE_MILLIS = 90_000;
   private static final int PING_MILLIS = 1_000;
   private static final int MAX_UNANSWERED_PINGS = 4;
 
-  private final Vertx vertx = Vertx.vertx();
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
   private final HttpClient watching;
   private final HttpClient patient;
 
@@ -64,7 +69,7 @@ public final class Http implements AutoCloseable {
     return vertx
         .httpClientBuilder()
         .with(options)
-        .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(4));
+        .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(EVENT_LOOPS));
   }
 
   /** Gives up on a server that stalls for a few seconds, so that the caller can try another. */

@@ -15,7 +15,14 @@ public record ToolProcess(Process process, String url) implements AutoCloseable 
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-Xmx2g",
-            "-XX:MaxGCPauseMillis=20",
+            // A tool's pauses count as the engine's gaps. In this much room, they are rare.
+            "-XX:+UseParallelGC",
+            "-Xmn768m",
+            "-XX:MetaspaceSize=128m",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+IgnoreUnrecognizedVMOptions", // Only Linux has the next.
+            "-XX:+UseTransparentHugePages",
+            "-Dio.netty.leakDetection.level=disabled",
             "-cp",
             System.getProperty("java.class.path"),
             ToolsCommand.class.getName(),
