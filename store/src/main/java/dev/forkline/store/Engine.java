@@ -91,6 +91,8 @@ final class Engine implements AutoCloseable {
       case OPEN -> {}
       case INDEX -> {
         table.setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
+        // Each submission looks for an id that is not there.
+        tuned.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
         storeLargeValuesOnce(tuned.setBlobGarbageCollectionAgeCutoff(0.25));
       }
       case HISTORY -> {
