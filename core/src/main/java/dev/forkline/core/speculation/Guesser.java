@@ -24,9 +24,6 @@ final class Guesser {
   private static final int MAX_OUTPUT_CLUES = 6;
   private static final int MAX_ARGS_BYTES = 8_192;
 
-  /** Of a hopeless runbook's workflows, one in this many goes on trying, to notice a change. */
-  private static final int SCOUT_ONE_IN = 8;
-
   private final Outlook outlook;
   private final RealPath real;
   private final Wiring wiring;
@@ -86,7 +83,7 @@ final class Guesser {
 
   private Chances guess(Prospect prospect, Facet facet) {
     Forecast forecast =
-        bothers() && mayBeGuessed(facet)
+        mayBeGuessed(facet)
             ? learning.guess(question(facet, arguments(prospect.demand)))
             : Forecast.NONE;
     var chances = new ArrayList<Chance>(forecast.guesses().size());
@@ -107,7 +104,7 @@ final class Guesser {
     lessons++;
     JsonNode view = requireNonNull(real.scope().view(index));
     for (Facet facet : wiring.of(index).offers) {
-      if (bothers() && mayBeGuessed(facet)) {
+      if (mayBeGuessed(facet)) {
         JsonNode meaning = evaluations(index).realValue(facet, real.scope()).meaning;
         var answer = new Answer(meaning, facet.cut(view));
         learning.teach(
@@ -187,10 +184,6 @@ final class Guesser {
       }
     }
     return new Question(facet.topic, arguments, context);
-  }
-
-  private boolean bothers() {
-    return !record.isHopeless() || outlook.submission().key().id().hashCode() % SCOUT_ONE_IN == 0;
   }
 
   private boolean mayBeGuessed(Facet facet) {

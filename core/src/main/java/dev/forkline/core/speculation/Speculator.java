@@ -3,12 +3,16 @@ package dev.forkline.core.speculation;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.TablePredictor;
+import dev.forkline.core.state.Submission;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node's planner. Every method may be called from any thread. */
 public final class Speculator implements Planner {
+  /** Of a hopeless runbook's workflows, one in this many goes on trying, to notice a change. */
+  private static final int SCOUT_ONE_IN = 8;
+
   private final Catalog catalog;
   private final Learning learning;
   private final Tactics tactics;
@@ -29,8 +33,16 @@ public final class Speculator implements Planner {
     return switch (outlook.submission().mode()) {
       case SERIAL -> SerialLookahead.INSTANCE;
       case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
-      case SPECULATIVE -> new GuessingLookahead(outlook, learning, catalog, tactics);
+      case SPECULATIVE ->
+          isWorthTrying(outlook.submission())
+              ? new GuessingLookahead(outlook, learning, catalog, tactics)
+              : new ParallelLookahead(new RealPath(outlook));
     };
+  }
+
+  private boolean isWorthTrying(Submission submission) {
+    return submission.key().id().hashCode() % SCOUT_ONE_IN == 0
+        || !learning.record(submission.key().namespace(), submission.runbook()).isHopeless();
   }
 
   /**
