@@ -201,7 +201,7 @@ final class Parts {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
-    pulse.every(Pulse.MILLIS, () -> limiter.watch(shards.workers()));
+
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));

@@ -54,6 +54,7 @@ final class Applier {
       case Fact.Advanced last -> advance(last);
       case Fact.WriteChanged(var write) -> change.put(Keys.write(write.order().id()), write);
       case Fact.WriteForgotten(var id) -> change.delete(Keys.write(id));
+      case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
       case Fact.KeyChanged(var key) -> store(key);
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));

@@ -13,6 +13,7 @@ import dev.forkline.core.state.WriteId;
  *          w write                              Write
  *          k key                                SharedKey without a receipt
  *          m                                    Marks
+ *          a                                    Fact.Allowed
  * INDEX    p digest                             Program
  *          i workflow                           Ending
  *          e number                             Summary, in the order of ending
@@ -30,6 +31,7 @@ final class Keys {
   static final Key ALL_LIVE = new Key(Family.OPEN, 'l');
   static final Key ALL_WRITES = new Key(Family.OPEN, 'w');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
+  static final Key ALLOWED = new Key(Family.OPEN, 'a');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
   static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');

@@ -1,6 +1,8 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -160,6 +162,13 @@ public final class ShardStore implements Store, AutoCloseable {
   @Override
   public List<SharedKey> openKeys() {
     return read(open -> open.database.all(Keys.ALL_OPEN_KEYS, SharedKey.class));
+  }
+
+  @Override
+  public List<Allowance> allowances() {
+    return read(open -> open.database.all(Keys.ALLOWED, Fact.Allowed.class)).stream()
+        .flatMap(fact -> fact.allowances().stream())
+        .toList();
   }
 
   /** Whether it has been restored, and not closed since. */

@@ -2,12 +2,14 @@ package dev.forkline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
@@ -59,6 +61,18 @@ class ShardStoreTest extends StoreFixture {
       }
     }
     assertThat(store.progress(new WorkflowKey("other", "w1"))).isNull();
+  }
+
+  @Test
+  void keepsOnlyTheLastAllowancesAcrossARestart() throws Exception {
+    assertThat(store.allowances()).isEmpty();
+    var calls = List.of(new Allowance.Calls("default", Json.parse("{}"), 3));
+    var last = new Allowance(2, List.of(new WorkerId("w0", "first")), calls, 99);
+    store.apply(
+        new Batch(List.of(new Fact.Allowed(List.of(new Allowance(1, List.of(), calls, 9))))));
+    store.apply(new Batch(List.of(new Fact.Allowed(List.of(last)))));
+    store.restore(snapshot("s"));
+    assertThat(store.allowances()).containsExactly(last);
   }
 
   @Test

@@ -11,10 +11,7 @@ import dev.forkline.core.guard.Exchange;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.core.guard.Mail;
 import dev.forkline.core.port.Catalog;
-import dev.forkline.core.port.Workers;
-import dev.forkline.core.state.WorkerId;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -38,7 +35,7 @@ public final class Limiter implements AutoCloseable {
   private final Exchange exchange;
   private final BlockingQueue<Letter> unread = new ArrayBlockingQueue<>(MAX_UNREAD);
   private final Semaphore wakeUps = new Semaphore(0);
-  private List<WorkerId> workers = List.of();
+
   private volatile boolean closed;
 
   public Limiter(Catalog catalog, Peers peers, MetadataCopy metadata, ClusterClock clock) {
@@ -62,15 +59,6 @@ public final class Limiter implements AutoCloseable {
           }
         });
     Thread.ofPlatform().name("limits").daemon().start(Halt.onFailure("limits", this::run));
-  }
-
-  /** Called at every pulse, to tell the guard of a worker that has gone. */
-  public void watch(Workers pool) {
-    List<WorkerId> now = pool.all();
-    if (!now.equals(workers) && !new HashSet<>(now).containsAll(workers)) {
-      guard.workerLost(clock.now());
-    }
-    workers = now;
   }
 
   private void wake() {

@@ -2,7 +2,6 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Seat;
 import java.util.Collection;
-import java.util.function.Predicate;
 
 /**
  * Works out whether a ledger hears of every call to its tool.
@@ -29,21 +28,12 @@ final class Coverage {
     return holder.sender.seats().stream().anyMatch(this::isNewest);
   }
 
-  boolean isComplete(Collection<Holder> holders, Quota quota, long now) {
-    return all(holders, seat -> seat.doubtAt() == 0 || now >= quota.overAt(seat.doubtAt()));
-  }
-
-  /** Like {@link #isComplete}, except for the calls that lost workers may have had open. */
-  boolean isTakenOver(Collection<Holder> holders) {
-    return all(holders, Seat::tookOver);
-  }
-
-  private boolean all(Collection<Holder> holders, Predicate<Seat> test) {
+  boolean isComplete(Collection<Holder> holders) {
     // A term has one leader, so no shard is counted twice.
     return holders.stream()
             .flatMap(holder -> holder.sender.seats().stream())
             .filter(this::isNewest)
-            .filter(test)
+            .filter(Seat::tookOver)
             .count()
         == terms.length;
   }

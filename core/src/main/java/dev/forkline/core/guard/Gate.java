@@ -29,8 +29,8 @@ public interface Gate {
   default void seated(int shard, long term, long now) {}
 
   /**
-   * Every call that the shard's earlier leaders left open is now {@link #adopted}, and no worker
-   * takes another from them. What those leaders held of any limit can be given to others.
+   * Every call that the shard's earlier leaders can have open is now {@link #adopted}. What those
+   * leaders held of any limit can be given to others.
    */
   default void tookOver(int shard, long now) {}
 

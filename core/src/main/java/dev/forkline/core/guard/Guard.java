@@ -105,7 +105,7 @@ public final class Guard implements Gate {
 
   @Override
   public void seated(int shard, long term, long now) {
-    seats.seated(shard, term, now);
+    seats.seated(shard, term);
     seatsChanged();
   }
 
@@ -130,11 +130,6 @@ public final class Guard implements Gate {
 
   private void seatsChanged() {
     gates.values().forEach(ToolGate::seatsChanged);
-  }
-
-  /** A worker has gone out of touch, and so cannot tell a new leader what it has open. */
-  public void workerLost(long now) {
-    seats.workerLost(now);
   }
 
   /** Only the runbooks that call the tool are refused, so one hung tool holds up no other. */

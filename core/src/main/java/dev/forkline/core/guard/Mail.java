@@ -17,10 +17,9 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
   /**
    * The leadership of a shard.
    *
-   * @param tookOver whether every worker that it knew of has said what it has open
-   * @param doubtAt until then, earlier leaders may have sent calls that this one does not count
+   * @param tookOver whether it counts every call that earlier leaders can have open
    */
-  public record Seat(int shard, long term, boolean tookOver, long doubtAt) {}
+  public record Seat(int shard, long term, boolean tookOver) {}
 
   /** Orders grants: by the term of the ledger's keeper, then as it made them. */
   public record Serial(long term, long number) {
@@ -36,7 +35,6 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    *
    * @param number orders one gate's reports
    * @param obeyed the latest grant that the gate has taken in
-   * @param inherited whether it held a lease on a declared limit from an earlier keeper
    * @param slots how many calls it may have open
    */
   public record Report(
@@ -44,7 +42,6 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
       Quota quota,
       long number,
       Serial obeyed,
-      boolean inherited,
       int slots,
       Need need,
       List<Tokens> tokens,

@@ -15,10 +15,6 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return new Quota(concurrency, tool.maxRate(), tool.maxBurst(), tool.timeoutMillis());
   }
 
-  boolean isDeclared() {
-    return concurrency > 0 || rate > 0;
-  }
-
   /**
    * Whether a guess that finds no place, with so few calls open, has only come to the wrong node.
    */

@@ -28,8 +28,6 @@ final class Roll {
   /** Whether a node that never reported here can still hold a lease from an earlier keeper. */
   private boolean unsure = true;
 
-  private boolean inherited;
-
   /** What the nodes had when they first reported, which is safe to move whoever else there is. */
   private long brought;
 
@@ -50,7 +48,7 @@ final class Roll {
     if (holder == null) {
       holder = new Holder(node, sender, report, now);
       holders.put(life, holder);
-      inherited |= report.inherited();
+
       brought += report.slots();
     } else if (report.number() <= holder.report.number()) {
       return false;
@@ -63,17 +61,14 @@ final class Roll {
 
   /** Forgets the nodes whose calls are counted by others, or must be over by now. */
   void review(List<String> live, Quota quota, long now) {
-    complete = coverage.isComplete(holders.values(), quota, now);
+    complete = coverage.isComplete(holders.values());
     List.copyOf(holders.values()).stream()
         .filter(holder -> holder.isSilent(now) || !live.contains(holder.node))
         .filter(holder -> isReplaced(holder, live) || now >= quota.overAt(holder.leaseUntil))
         .forEach(holders.values()::remove);
     boolean allAnswered = live.stream().allMatch(node -> hears(node, now));
     ready |= allAnswered || complete || now - openedAt >= PATIENCE_MILLIS;
-    // Every keeper leases to every node. If none has had a lease, a lost worker had no call of this
-    // tool, unless all have restarted since: so live workers must still be asked.
-    boolean isFirst =
-        ready && !inherited && (first.term() == 1 || coverage.isTakenOver(holders.values()));
+    boolean isFirst = ready && first.term() == 1;
     unsure &= !(complete || isFirst || now >= quota.overAt(openedAt + Pacing.LEASE_MILLIS));
   }
 

@@ -16,24 +16,20 @@ final class Seats {
 
   private volatile long oldestRevision = Long.MAX_VALUE;
   private volatile Sender sender;
-  private long workerLostAt;
 
   Seats(long life) {
     this.life = life;
     sender = new Sender(life, 0, List.of());
   }
 
-  synchronized void seated(int shard, long term, long now) {
-    seats.put(shard, new Seat(shard, term, false, now));
+  synchronized void seated(int shard, long term) {
+    seats.put(shard, new Seat(shard, term, false));
     firstRevisions.put(shard, revision() + 1);
     publish();
   }
 
-  /** A worker that is gone could not say what it had open, so that much doubt stays. */
   synchronized void tookOver(int shard) {
-    seats.computeIfPresent(
-        shard,
-        (_, seat) -> new Seat(shard, seat.term(), true, Math.min(seat.doubtAt(), workerLostAt)));
+    seats.computeIfPresent(shard, (_, seat) -> new Seat(shard, seat.term(), true));
     publish();
   }
 
@@ -51,10 +47,6 @@ final class Seats {
       resigned(shard);
     }
     return deposed;
-  }
-
-  synchronized void workerLost(long now) {
-    workerLostAt = now;
   }
 
   private void publish() {

@@ -14,9 +14,6 @@ final class Tenancy {
   private @Nullable Lease lease;
   private Finding finding = Finding.NONE;
 
-  /** The term of the first keeper that leased it part of a declared limit. */
-  private long firstTerm = Long.MAX_VALUE;
-
   /** Returns false for a grant that is late, or from a keeper that has been replaced. */
   boolean obey(Serial serial) {
     if (!serial.isAfter(obeyed)) {
@@ -26,14 +23,11 @@ final class Tenancy {
     return true;
   }
 
-  void renew(Lease next, Quota quota, long now) {
+  void renew(Lease next, long now) {
     lease = next;
     finding = next.finding();
     fullAt.putAll(next.fullAt());
     fullAt.values().removeIf(at -> at <= now);
-    if (quota.isDeclared()) {
-      firstTerm = Math.min(firstTerm, obeyed.term());
-    }
   }
 
   void end() {
@@ -68,10 +62,6 @@ final class Tenancy {
 
   Serial obeyed() {
     return obeyed;
-  }
-
-  boolean isInherited() {
-    return firstTerm < obeyed.term();
   }
 
   Finding finding() {

@@ -244,7 +244,7 @@ final class ToolGate {
     }
     int before = tenancy.slots(quota);
     if (lease != null && lease.life() == seats.life()) {
-      tenancy.renew(lease, grant.quota(), now);
+      tenancy.renew(lease, now);
       lease.transfers().forEach(lanes::take);
       lingering.free(lease.countedRevision(), now);
       endOutlivedLease();
@@ -309,7 +309,6 @@ final class ToolGate {
         quota,
         numbers++,
         tenancy.obeyed(),
-        tenancy.isInherited(),
         tenancy.slots(quota),
         lanes.need(open(), weight),
         lanes.report(weight, now),

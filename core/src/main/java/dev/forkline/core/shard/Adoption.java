@@ -15,9 +15,6 @@ final class Adoption {
   /** How long new reads wait for the slowest worker's answer. */
   private static final long PATIENCE_MILLIS = 400;
 
-  /** Workers that lost the same coordinators dial again within this long of each other. */
-  private static final long GATHER_MILLIS = 2_000;
-
   /**
    * After this long, a worker that connects has nothing of an earlier leader's worth asking for.
    */
@@ -27,6 +24,7 @@ final class Adoption {
   private final Attempts attempts;
   private final Runs runs;
   private final long askUntil;
+  private final boolean inherits;
   private final Map<WorkerId, Long> firstAskedAt = new HashMap<>();
   private final Set<WorkerId> unanswered = new HashSet<>();
 
@@ -34,12 +32,6 @@ final class Adoption {
   private final Set<WorkerId> awaited = new HashSet<>();
 
   private final Alarms.Alarm patience;
-  private final Alarms.Alarm gathered;
-
-  /** It began with no worker, so it cannot yet know who has earlier leaders' calls. */
-  private boolean gathering;
-
-  private boolean tookOver;
 
   Adoption(Context context, Attempts attempts, Runs runs) {
     this.context = context;
@@ -47,10 +39,10 @@ final class Adoption {
     this.runs = runs;
     askUntil = context.now() + ASK_FOR_MILLIS;
     patience = context.alarms.make(this::finish);
-    gathered = context.alarms.make(this::onGathered);
+
     context.node.workers().all().forEach(this::ask);
-    gathering = awaited.isEmpty() && (runs.count() > 0 || context.seat.term() > 1);
-    attempts.setAdopting(runs.count() > 0 && !awaited.isEmpty());
+    inherits = runs.count() > 0;
+    attempts.setAdopting(inherits && !awaited.isEmpty());
   }
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
@@ -59,7 +51,8 @@ final class Adoption {
     context.node.workers().all().stream()
         .filter(worker -> !firstAskedAt.containsKey(worker))
         .forEach(this::onJoined);
-    tellGateIfDone();
+    // The inheritance counts what earlier leaders left, unless this one is itself out of date.
+    context.journal.then(() -> context.node.gate().tookOver(context.seat.shard(), context.now()));
     if (attempts.isAdopting()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }
@@ -67,12 +60,11 @@ final class Adoption {
 
   /** One that was asked before is asked again, since its link may have lost the question. */
   void onJoined(WorkerId worker) {
-    boolean isFirst = gathering && firstAskedAt.isEmpty();
+    boolean isFirst = inherits && firstAskedAt.isEmpty();
     boolean isNew = !firstAskedAt.containsKey(worker) && context.now() < askUntil;
     if (isFirst) {
       attempts.setAdopting(true);
       patience.ringBy(context.now() + PATIENCE_MILLIS);
-      gathered.ringBy(context.now() + GATHER_MILLIS);
     }
     if (isFirst || isNew || unanswered.contains(worker)) {
       ask(worker);
@@ -100,22 +92,12 @@ final class Adoption {
         attempts.forget(worker, held.call());
       }
     }
-    holding.open().forEach(read -> attempts.countStray(read, context.now() - read.ageMillis()));
+    holding
+        .open()
+        .forEach(read -> attempts.countStray(worker, read, context.now() - read.ageMillis()));
+    context.allowances.inheritance.heard(worker, holding.open());
     unanswered.remove(worker);
-    tellGateIfDone();
     expectNothingFrom(worker);
-  }
-
-  private void onGathered() {
-    gathering = false;
-    tellGateIfDone();
-  }
-
-  private void tellGateIfDone() {
-    if (!tookOver && !gathering && unanswered.isEmpty()) {
-      tookOver = true;
-      context.node.gate().tookOver(context.seat.shard(), context.now());
-    }
   }
 
   void expectNothingFrom(WorkerId worker) {

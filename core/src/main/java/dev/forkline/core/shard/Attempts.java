@@ -46,19 +46,20 @@ final class Attempts {
     this.adopting = adopting;
   }
 
-  void track(Attempt attempt, long withinMillis, Tool tool) {
-    var lease = new Lease(context, requireNonNull(attempt.permit), () -> onExpired(attempt));
-    lease.expireAfter(attempt.sentAt, withinMillis, tool);
+  void track(Attempt attempt, long withinMillis, Allowances.Place place) {
+    var lease = new Lease(context, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
+    lease.expireAfter(attempt.sentAt, withinMillis, place.tool());
     open.put(attempt.id, new Open(attempt, lease));
   }
 
   /** Counts an earlier leader's read against its tool, unless a step has adopted it. */
-  void countStray(FromWorker.OpenRead read, long sentAt) {
+  void countStray(WorkerId worker, FromWorker.OpenRead read, long sentAt) {
     CallId id = read.call();
     if (!open.containsKey(id)) {
       var target = new Gate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
       Gate.Permit permit = context.node.gate().adopted(target, context.now());
-      var lease = new Lease(context, permit, () -> strays.remove(id));
+      var place = new Allowances.Place(read.namespace(), target.tool(), worker);
+      var lease = new Lease(context, permit, place, () -> strays.remove(id));
       lease.expireAfter(sentAt, 0, target.tool());
       strays.put(id, lease);
     }

@@ -27,6 +27,8 @@ final class Context {
   /** Every lease that has not ended. One can outlive the write or the step that it was for. */
   final Set<Lease> leases = new LinkedHashSet<>();
 
+  final Allowances allowances;
+
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Runnable> tickets = new HashMap<>();
   private List<Effect> effects = new ArrayList<>();
@@ -40,6 +42,7 @@ final class Context {
     this.node = node;
     this.now = now;
     seatedAt = now;
+    allowances = new Allowances(this);
   }
 
   long now() {

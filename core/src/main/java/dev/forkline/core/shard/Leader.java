@@ -61,6 +61,7 @@ public final class Leader {
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);
         writes.onLost(worker);
+        context.allowances.reviewSoon();
         adoption.expectNothingFrom(worker);
       }
     }

@@ -15,13 +15,19 @@ final class Lease {
 
   private final Context context;
   private final Gate.Permit permit;
+  private final Allowances.@Nullable Place place;
   private final Alarms.Alarm expiry;
   private boolean ended;
 
-  Lease(Context context, Gate.Permit permit, Runnable onExpiry) {
+  /** {@code place} is null for a call that an earlier leader may have made. */
+  Lease(Context context, Gate.Permit permit, Allowances.@Nullable Place place, Runnable onExpiry) {
     this.context = context;
     this.permit = permit;
+    this.place = place;
     context.leases.add(this);
+    if (place != null) {
+      context.allowances.opened(place);
+    }
     expiry =
         context.alarms.make(
             () -> {
@@ -42,6 +48,9 @@ final class Lease {
       ended = true;
       expiry.clear();
       context.leases.remove(this);
+      if (place != null) {
+        context.allowances.closed(place);
+      }
       permit.end(outcome, tookMillis, context.now());
     }
   }

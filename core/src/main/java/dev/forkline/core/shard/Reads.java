@@ -94,7 +94,8 @@ final class Reads {
     long within = limited ? attempt.call.sendWithinMillis() : 0;
     long deadline =
         limited ? context.node.workers().clockMillis(attempt.worker) + within : Long.MAX_VALUE;
-    attempts.track(attempt, within, tool);
+    var place = place(attempt, tool);
+    attempts.track(attempt, within, place);
     var call =
         new ToolCall(
             attempt.id,
@@ -105,7 +106,31 @@ final class Reads {
             attempt.guessed,
             null,
             submission.traceParent());
-    context.send(attempt.worker, new ToWorker.Read(call, version, deadline));
+    var order = new ToWorker.Read(call, version, deadline);
+    if (context.allowances.allow(place, within)) {
+      context.send(attempt.worker, order);
+    } else {
+      context.journal.then(() -> sendLate(attempt, order, tool));
+    }
+  }
+
+  /** The log may have stalled, and an operator have switched guessing off meanwhile. */
+  private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
+    Gate.Target target = target(tool, order.version());
+    if (attempt.kind == Attempt.Kind.CONFIRMED
+        || context
+            .node
+            .catalog()
+            .guessing(target.namespace(), target.runbook(), tool.name())
+            .enabled()) {
+      context.send(attempt.worker, order);
+    } else {
+      attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
+    }
+  }
+
+  private Allowances.Place place(Attempt attempt, Tool tool) {
+    return new Allowances.Place(prefix.submission().key().namespace(), tool, attempt.worker);
   }
 
   /** Takes over an earlier leader's read, unless no step could use it. */
@@ -129,7 +154,7 @@ final class Reads {
     call.add(attempt);
     if (outcome == null) {
       // The worker may have got to it as late as this, and its time-out runs from then.
-      attempts.track(attempt, context.now() - held.ageMillis() - sentAt, tool);
+      attempts.track(attempt, context.now() - held.ageMillis() - sentAt, place(attempt, tool));
     } else {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());

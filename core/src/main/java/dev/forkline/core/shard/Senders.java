@@ -55,13 +55,21 @@ final class Senders {
 
   /** An attempt of this leader's, which is not asked about before it is dispatched. */
   void expect(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
+    // A write waits for its intent in any case, and the allowance is logged with that.
+    context.allowances.allow(count(attempt, withinMillis, permit), withinMillis);
+  }
+
+  private Allowances.Place count(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
+    var place = new Allowances.Place(write.workflow().namespace(), tool, attempt.worker());
     contacts.put(
-        attempt.call(), new Contact(attempt, new Lease(context, permit, () -> {}), withinMillis));
+        attempt.call(),
+        new Contact(attempt, new Lease(context, permit, place, () -> {}), withinMillis));
+    return place;
   }
 
   /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
   void inherit(Write.Attempt attempt, Gate.Target target) {
-    expect(attempt, 0, context.node.gate().adopted(target, context.now()));
+    count(attempt, 0, context.node.gate().adopted(target, context.now()));
     watch(attempt.call(), context.now());
   }
 

@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import java.util.List;
+
 /** Something that a leader has decided. Replicas store facts without judging them. */
 public sealed interface Fact {
   /** A program that a later submission names. */
@@ -26,4 +28,7 @@ public sealed interface Fact {
 
   /** A shared key whose holder did not apply its write. */
   record KeyFreed(KeyId id) implements Fact {}
+
+  /** What the shard's leaders can have open at limited tools. It replaces the last such fact. */
+  record Allowed(List<Allowance> allowances) implements Fact {}
 }

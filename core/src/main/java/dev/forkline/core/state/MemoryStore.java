@@ -18,6 +18,7 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, Progress> progress = new LinkedHashMap<>();
   private final Map<WriteId, Write> writes = new LinkedHashMap<>();
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
+  private List<Allowance> allowances = List.of();
 
   @Override
   public void apply(Batch batch) {
@@ -38,6 +39,7 @@ public final class MemoryStore implements Store {
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
+        case Fact.Allowed allowed -> allowances = allowed.allowances();
       }
     }
   }
@@ -78,6 +80,11 @@ public final class MemoryStore implements Store {
   @Override
   public @Nullable SharedKey key(KeyId id) {
     return keys.get(id);
+  }
+
+  @Override
+  public List<Allowance> allowances() {
+    return allowances;
   }
 
   @Override

@@ -32,4 +32,7 @@ public interface Store {
 
   /** The keys without a receipt, in a repeatable order. */
   List<SharedKey> openKeys();
+
+  /** Those of the last {@link Fact.Allowed}. */
+  List<Allowance> allowances();
 }

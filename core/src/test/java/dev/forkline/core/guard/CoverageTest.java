@@ -9,7 +9,7 @@ class CoverageTest {
   @Test
   void deposedLeaderOfTheLedgersOwnShardCoversNothing() {
     var seats = new Seats(1);
-    seats.seated(0, 3, 0);
+    seats.seated(0, 3);
     seats.tookOver(0);
     var tool = new ToolId("default", "logs");
     var quota = new Quota(1, 0, 0, 1000);
@@ -19,7 +19,7 @@ class CoverageTest {
     for (long ownTerm : List.of(3L, 8L)) {
       var coverage = new Coverage(1, 0, ownTerm);
       coverage.heard(seats.sender());
-      assertThat(coverage.isTakenOver(List.of(deposed))).isEqualTo(ownTerm == 3);
+      assertThat(coverage.isComplete(List.of(deposed))).isEqualTo(ownTerm == 3);
     }
   }
 }

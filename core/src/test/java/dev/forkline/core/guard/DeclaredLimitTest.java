@@ -103,12 +103,12 @@ class DeclaredLimitTest {
     var seats = new Seats(7);
     var quota = new Quota(1, 0, 0, 30_000);
     var gate = new ToolGate(new ToolId("default", "logs"), quota, seats, () -> {});
-    seats.seated(0, 1, 0);
+    seats.seated(0, 1);
     var late =
         new Mail.Lease(
             7, seats.revision(), 15_000, 1, 0, 0, 0, List.of(), Map.of(), Mail.Finding.NONE);
     seats.resigned(0);
-    seats.seated(0, 3, 2_000);
+    seats.seated(0, 3);
 
     gate.obey(new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 

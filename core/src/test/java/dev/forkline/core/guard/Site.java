@@ -193,12 +193,17 @@ final class Site implements Catalog, Exchange.Cluster {
     depose(shard);
     leaders.put(shard, node);
     node.guard.seated(shard, ++terms[shard], now);
-    if (adopts) {
-      open.stream()
-          .filter(call -> call.shard == shard)
-          .forEach(call -> call.permit = node.guard.adopted(target(call), now));
-      node.guard.tookOver(shard, now);
+    for (Call call : open) {
+      if (call.shard == shard) {
+        Gate.Permit permit = node.guard.adopted(target(call), now);
+        if (adopts) {
+          call.permit = permit;
+        } else {
+          after(Quota.of(tool).overAt(now) - now, () -> permit.end(new Outcome.NotSent(), 0, now));
+        }
+      }
     }
+    node.guard.tookOver(shard, now);
     queued.stream().filter(call -> call.shard == shard).toList().forEach(this::ask);
   }
 

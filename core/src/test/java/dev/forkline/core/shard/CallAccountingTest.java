@@ -10,7 +10,6 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.runbook.Tool;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a leader owes the gate, the workers and the planner for each read. */
@@ -164,13 +163,10 @@ class CallAccountingTest {
     ToWorker.Read read = story.reads.getFirst();
     story.failOverWithNoWorker();
     story.pass(5_000);
-    assertThat(story.permits.tookOver).isFalse();
 
     story.connect(new FromWorker.HeldRead(read.call().id(), read.version(), false, 1, null, 0));
     assertThat(story.permits.open).isOne();
-    assertThat(story.permits.tookOver).as("other workers may be about to connect").isFalse();
     story.pass(3_000);
-    assertThat(story.permits.tookOver).isTrue();
     assertThat(story.reads).containsExactly(read);
   }
 
@@ -199,10 +195,8 @@ class CallAccountingTest {
     story.ask(new Request.Cancel(Story.key("a"), "test"));
     story.permits.tookOver = false;
     story.elect();
-    assertThat(story.permits.tookOver).isFalse();
 
-    var open = new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10);
-    story.report(new FromWorker.Holding(0, 2, List.of(), List.of(open), List.of()));
+    story.reportOpen(read);
     story.pass(30_000);
     assertThat(story.permits.tookOver).isTrue();
     assertThat(story.permits.open).isOne();

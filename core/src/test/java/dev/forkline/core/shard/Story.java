@@ -46,6 +46,8 @@ final class Story {
       ---
       {kind: tool, name: owners, effect: read, url: "http://127.0.0.1/owners", fresh_for: 10s}
       ---
+      {kind: tool, name: scarce, effect: read, url: "http://127.0.0.1/scarce", max_concurrency: 9}
+      ---
       {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/health"}
       ---
       {kind: tool, name: page, effect: write, url: "http://127.0.0.1/page", retry_for: 5s}
@@ -104,6 +106,17 @@ final class Story {
   void failOver(FromWorker.HeldRead... held) {
     elect();
     report(new FromWorker.Holding(0, term, List.of(held)));
+  }
+
+  /** The worker tells the newest leader that it has these reads at their tools. */
+  void reportOpen(ToWorker.Read... open) {
+    var atTools =
+        Stream.of(open)
+            .map(
+                read ->
+                    new FromWorker.OpenRead(read.call().id(), "default", read.call().tool(), 10))
+            .toList();
+    report(new FromWorker.Holding(0, term, List.of(), atTools, List.of()));
   }
 
   /** A new leader takes over what is committed, and has not heard from the worker yet. */

@@ -72,7 +72,7 @@ final class Coordinator extends Host {
   }
 
   void lost(WorkerId worker) {
-    limiter.guard.workerLost(clock());
+
     terms.values().forEach(term -> term.post(new Event.WorkerLost(worker)));
   }
 

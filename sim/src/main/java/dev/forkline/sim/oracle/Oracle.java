@@ -105,16 +105,14 @@ public final class Oracle {
   }
 
   /**
-   * Restarted coordinators cannot count the calls of a worker that is away, and a changed limit
-   * takes a moment to reach every node. Seeds that can draw either are not judged.
+   * A changed limit takes a moment to reach every node, so seeds that can redefine a tool are not
+   * judged.
    */
   private void checkLimit(Exchange sent) {
     int limit = sent.tool.maxConcurrency();
     boolean strict = world.mix().harmsOnlyCoordinators();
-    boolean excused =
-        sent.overdue
-            || world.mix().has(Fault.COORDINATOR_CRASH)
-            || world.mix().has(Fault.REDEFINITION);
+    boolean excused = sent.overdue || world.mix().has(Fault.REDEFINITION);
+
     if (limit > 0 && (strict || !excused)) {
       String namespace = sent.call.workflow().namespace();
       long open =

@@ -1,0 +1,117 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.ToolId;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Allowance;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Holds a place at its tool for each call that earlier leaders were allowed, until every worker
+ * that could have the call has said what it has open, or the call must be over.
+ */
+final class Inheritance {
+  private record Places(Allowance.Calls calls, Deque<Lease> leases) {
+    Allowance.Calls left() {
+      return new Allowance.Calls(calls.namespace(), calls.tool(), leases.size());
+    }
+  }
+
+  /** What is not yet accounted for of one term's allowance. */
+  private record Rest(long term, Set<WorkerId> unheard, Map<ToolId, Places> tools, long until) {
+    boolean isSettled() {
+      return unheard.isEmpty() || tools.values().stream().allMatch(it -> it.leases().isEmpty());
+    }
+  }
+
+  private final Context context;
+  private final Runnable onShrunk;
+  private final List<Rest> rests = new ArrayList<>();
+
+  Inheritance(Context context, Runnable onShrunk) {
+    this.context = context;
+    this.onShrunk = onShrunk;
+    context.store.allowances().forEach(this::hold);
+  }
+
+  private void hold(Allowance allowance) {
+    var rest =
+        new Rest(
+            allowance.term(),
+            new LinkedHashSet<>(allowance.workers()),
+            new LinkedHashMap<>(),
+            allowance.until());
+    rests.add(rest);
+    for (Allowance.Calls calls : allowance.tools()) {
+      var target = new Gate.Target(calls.namespace(), "", Tool.of(calls.tool()), Json.NULL);
+      var id = new ToolId(calls.namespace(), target.tool().name());
+      var places = new Places(calls, new ArrayDeque<>());
+      rest.tools().put(id, places);
+      for (int i = 0; i < calls.count(); i++) {
+        Gate.Permit permit = context.node.gate().adopted(target, context.now());
+        var lease = new Lease(context, permit, null, () -> onExpired(rest, id));
+        lease.expireAfter(allowance.until(), 0, target.tool());
+        places.leases().add(lease);
+      }
+    }
+  }
+
+  private void onExpired(Rest rest, ToolId tool) {
+    rest.tools().remove(tool);
+    rests.removeIf(Rest::isSettled);
+    onShrunk.run();
+  }
+
+  /** A worker takes no more calls from earlier leaders, and those that it has are now counted. */
+  void heard(WorkerId worker, List<FromWorker.OpenRead> open) {
+    for (Rest rest : rests) {
+      if (rest.unheard().remove(worker)) {
+        open.stream().filter(it -> it.call().term() == rest.term()).forEach(it -> free(rest, it));
+        if (rest.unheard().isEmpty()) {
+          rest.tools().values().forEach(places -> places.leases().forEach(Inheritance::free));
+        }
+        onShrunk.run();
+      }
+    }
+    rests.removeIf(Rest::isSettled);
+  }
+
+  private static void free(Rest rest, FromWorker.OpenRead read) {
+    Tool tool = Tool.of(read.tool());
+    Places places = rest.tools().get(new ToolId(read.namespace(), tool.name()));
+    if (tool.maxConcurrency() > 0 && places != null && !places.leases().isEmpty()) {
+      free(places.leases().remove());
+    }
+  }
+
+  private static void free(Lease lease) {
+    lease.end(new Outcome.NotSent(), 0);
+  }
+
+  /** When the last call of an earlier leader's can have left its worker. */
+  long until() {
+    return rests.stream().mapToLong(Rest::until).max().orElse(0);
+  }
+
+  /** What the next leader must hold in its turn. */
+  List<Allowance> left() {
+    return rests.stream().map(Inheritance::allowance).toList();
+  }
+
+  private static Allowance allowance(Rest rest) {
+    var tools =
+        rest.tools().values().stream().map(Places::left).filter(it -> it.count() > 0).toList();
+    return new Allowance(rest.term(), List.copyOf(rest.unheard()), tools, rest.until());
+  }
+}
