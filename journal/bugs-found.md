@@ -22,6 +22,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A permit that was granted while a new leader waited for a late worker was kept, though no plan wanted the call any more (762001, 873617, 997965 at 8f3d915). The fix for the row above had made that wait possible. | A tool with one slot was blocked for good | Everything finishes | 3 in 1,000,000 |
 | A new ledger had not yet heard from its own node, and took a deposed leader of its own shard for the newest (206513 at 8f3d915). | `max_concurrency` exceeded for a moment | A tool has no more calls open than it declares | 1 in 1,000,000 |
 | A leader whose clock was ahead ended a deadline early, and freed a shared key early. The checks had forgiven both ([clocks](clocks.md)). | A second effect just inside a key's window | A shared key takes effect once in its window | Within the first 200 seeds |
+| Nothing remembered the reads of a worker that was lost together with its leaders ([leases](leases.md)). The check had left out seeds that crash a coordinator. | `max_concurrency` exceeded for up to a time-out | A tool has no more calls open than it declares | 4 in 2,000, with the fix taken out |
 
 ## By other tests
 

@@ -75,8 +75,25 @@ simulator had judged the limit only in seeds that harm no worker.
 
 Then we judged the limit under every fault. Of 9,563 seeds 30 failed, and all six that we opened could redefine the tool,
 which the check did not allow for. Without such seeds, and with all four fixes, 1 of 15,000 failed: both coordinators had
-died, and a worker was paused while one came back. That case is in [limits](../docs/limits.md).
+died, and a worker was paused while one came back. A fault run of 9 paused workers and 11 restarts of everything kept the limit over 1,492 calls.
 
-The simulator now judges the limit in every seed that cannot draw that case or a redefinition. Seeds 0 to 99,999 pass. That is too
-few to show that the deposed leader's case, at 4 in a million, is gone. A fault run of 9 paused workers and 11 restarts of
-everything kept the limit over 1,492 calls.
+## Calls that nobody remembers
+
+Reads are not logged, so a new leader learned of them only from the workers. It could not tell a worker that was away from one that
+had never existed. We had written that down as a limit, but the promise has no such exception.
+
+| Option | Cost |
+| --- | --- |
+| Freeze limited tools for a time-out after a restart (reasoned) | 32 s at every `down` and `up`, and at every crash of a lone coordinator. |
+| Log the workers' names, and freeze only while one is missing (reasoned) | After a power cut, 5 open calls would stop a tool with 500 places. |
+| Log every read before it is sent (reasoned) | A round of replication for each. |
+| Log a bound: how many calls, on which workers, until when (kept) | A round of replication when a shard's count grows by more than a quarter, and one fact every 1.5 s. |
+
+A successor holds one place for each call of the bound, and frees it when the call's worker answers or the time is up. The bound's end
+also fences a deposed leader, which cannot renew it. The guard became simpler: it no longer tracks lost workers, or waits 2 s for them to dial.
+
+The simulator now judges the limit in every seed that cannot redefine a tool. With the successor ignoring the bound (a planted bug),
+4 of 2,000 seeds fail. With it, none of 60,000 did. It also found that a guess could wait out a stalled log, and leave after guessing was switched off.
+
+The price is in small limits. When a coordinator and a worker die together, each of its shards holds its recent peak, which can add up to
+more than that coordinator's share.
