@@ -21,6 +21,9 @@ is several elections long, so what this costs is the loss of the group's majorit
 shards that are themselves healthy. The alternative, only reasoned about, was to answer a hold once every node has it. One dead node would then
 leave the operator without an answer, and still say nothing about what that node does.
 
+A second look, also only reasoned, tried to take the metadata group off the writes' path by logging each hold in every shard. Then a hold
+cannot be answered while any one shard lacks a majority, which is when an operator is likeliest to want one. The lease stays.
+
 Such a workflow shows as `running`, not as held: nobody has to act, and a long poll must not wake.
 
 ## Found later
@@ -28,8 +31,8 @@ Such a workflow shows as `running`, not as held: nobody has to act, and a long p
 - **A newcomer never joined.** It dialled only the coordinators in its config, and the metadata leader was not among them. Every test had listed
   all of them; growing a cluster of real processes found it. Beats now carry the leader's address.
 - **A lone founder's old disk** says that it is the only member, so it has nobody to catch up from. Waiting for the config's coordinators at
-  every start would let one dead node block a restart. So the disk lists the groups that have never begun to move, and the node asks only while there
-  are any. `init` refuses a config that names too few others. Still open: a copy made during the last groups' first move.
+  every start would let one dead node block a restart. So the disk listed the groups that had never begun to move, and the node asked only while there
+  were any. That left two holes, which [safe-recovery.md](safe-recovery.md#a-replica-that-seems-to-be-alone) closes.
 - **A new token did not protect a restored cluster.** The operator gives it to every machine, also one that still has its old disk, whose terms are
   later. Writing the restore procedure showed it. Each data directory now records its cluster's id, and Raft's greeting signs it.
 - **Asking twice to go on after a full stop** starved the election, as each forcing raised the term to pass. A test that polled found it.

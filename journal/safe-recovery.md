@@ -29,7 +29,7 @@ clean-shutdown marker does not help, because a copy of the disk has the marker t
 | A Ratis leader elected in the middle of a joint change goes on with the new members alone, though the joint entry never committed. Swapping C for D, A and D then commit without B or C, which are a majority of the old members. We change one member at a time. | Reading `LeaderStateImpl`; `aLeaderElectedInMidChangeCannotSplitTheGroup` fails without the fix. |
 | Among five, a vote can be forgotten by a replica that recovers before the election ends. A candidate now asks its majority twice. | Reasoning. The test forges the restart. |
 | Setting aside a whole log for one bad entry would lose everything when a power cut tears a write on every replica. We keep the sound prefix. | Reasoning. |
-| A node that founded the group alone has nobody to ask if it gets that disk back. It now listens for a second, which only narrows the hole. `LoneFounder` closes it for a founder whose config names the others: see [metadata.md](metadata.md). | Reading how a cluster is set up on real machines. |
+| A node that founded the group alone has nobody to ask if it gets that disk back. It listened for a second, which only narrowed the hole. See below. | Reading how a cluster is set up on real machines. |
 | Each repeat of the operator's order raised the term by 1,000, and starved the election. | The coordinator's membership test. |
 | Group 0 could not start: Ratis reserves that id. The tests used group 7. | The first end-to-end run. |
 | A machine that used its log while it was being made met a half-built replica. | A run with an unrelated bug planted. |
@@ -40,3 +40,19 @@ tenth, a leader that keeps a wiped follower's acknowledgements, got a test of it
 
 The model has 3.1 million states. With two entries it had not finished after a minute and 10 million
 states, before a reduction that was not tried on it. It leaves out five replicas and changes of members.
+
+## A replica that seems to be alone
+
+An old copy of a lone founder's disk is, bit for bit, the disk of a cluster that never grew. So the evidence must come from elsewhere. The
+rejected options were only reasoned about.
+
+| Option | Verdict |
+| --- | --- |
+| Listen for a second | The first version. It fails whenever the others are down or cut off. |
+| List the unmoved groups on the disk, and ask the config's coordinators while there are any | The second. The list changed before the log did, so a copy from between the two asked nobody. A config that named nobody was not covered. |
+| A cluster founded alone never grows | Closes everything, and makes a laptop's cluster, and `init`, need a backup to go further. |
+| **Decide from the log itself, before Ratis starts; grow only to nodes that the config names** | Chosen. Shards ask the holders in the metadata. The metadata group asks the config, and moves first. |
+
+Working it through showed two more ways to be alone wrongly. A wiped founder replays the log from its start, where it was the only member, and
+could crash there; a replica now notes how far the log went when it joined. And a newcomer that was still being added could tell a wiped founder
+that it was the only member; only members introduce a group now.

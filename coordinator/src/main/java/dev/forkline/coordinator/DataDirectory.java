@@ -70,23 +70,6 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("cluster");
   }
 
-  Path unmovedGroups() {
-    return root.resolve("unmoved");
-  }
-
-  /** Makes this a wiped node, but deletes nothing. Returns where the replicas now are. */
-  Path setAside() throws IOException {
-    Path aside = Files.createTempDirectory(root, "old-copy-");
-    // The founding goes last: until then, a crash leads to the same questions again.
-    for (Path path : List.of(replication(), unmovedGroups(), foundingFile())) {
-      if (Files.exists(path)) {
-        Files.move(path, aside.resolve(path.getFileName()));
-        Sealed.sync(root);
-      }
-    }
-    return aside;
-  }
-
   Path lessons() {
     return root.resolve("lessons");
   }

@@ -9,7 +9,7 @@ import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
 import dev.forkline.coordinator.membership.Allegiance;
-import dev.forkline.coordinator.membership.LoneFounder;
+import dev.forkline.coordinator.membership.Bystanders;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
@@ -18,6 +18,7 @@ import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.preload.Preloader;
@@ -35,6 +36,7 @@ import dev.forkline.core.speculation.Tactics;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
+import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
@@ -75,7 +77,7 @@ final class Parts {
   private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
   private final DataDirectory data;
   private final Preloader preloader;
-  private final LoneFounder loneFounder;
+
   final Mesh mesh;
   final MetadataCopy metadata;
   final Speculator speculator;
@@ -109,8 +111,7 @@ final class Parts {
     this.started = started;
     data = own(new DataDirectory(duties.data()));
     Metadata founding = data.founding();
-    loneFounder =
-        new LoneFounder(data.unmovedGroups(), founding == null ? null : founding.topology());
+
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     Network network = own(network(config));
     preloader = own(new Preloader());
@@ -139,26 +140,24 @@ final class Parts {
     router = new Router(mesh, metadata);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
-    var metadataReplica = own(new MetadataReplica(mesh));
+    var seeds = new Seeds(mesh, config.coordinators());
+    var metadataReplica = own(new MetadataReplica(mesh, seeds));
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
     limiter.start();
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
-    if (loneFounder.hasOldDisk(mesh, config.coordinators())) {
-      LOG.warn(
-          "This disk is from before the cluster grew. Its replicas are now in {}, and will be fetched again.",
-          data.setAside());
-    }
+    var bystanders =
+        new Bystanders(mesh, metadata, seeds, founding == null ? null : founding.topology());
     host =
         own(
             Hosts.start(
-                hostConfig(duties, allegiance),
+                hostConfig(duties, allegiance, bystanders),
                 log ->
                     log.group() == Topology.METADATA
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
-    LoneFounder.answer(mesh, host);
+    Bystanders.answer(mesh, host);
     recovery = new Recovery(mesh, host);
     mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows, hearing::isDeaf));
     ExecutorService reports = own(Threads.pool("status", 1));
@@ -186,7 +185,8 @@ final class Parts {
         budget > 0 ? budget : Retention.DEFAULT.diskBudgetBytes());
   }
 
-  private HostConfig hostConfig(NodeConfig.Coordinator duties, Allegiance allegiance) {
+  private HostConfig hostConfig(
+      NodeConfig.Coordinator duties, Allegiance allegiance, Witnesses witnesses) {
     TlsFiles tls = config.tls();
     return new HostConfig(
         config.id(),
@@ -194,7 +194,9 @@ final class Parts {
         data.replication(),
         config.token(),
         allegiance::clusterId,
-        tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()));
+        tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()),
+        witnesses,
+        HostConfig.Tuning.DEFAULT);
   }
 
   private void schedule(Pulse pulse) {
@@ -235,7 +237,7 @@ final class Parts {
   }
 
   private void take(Metadata copy) {
-    loneFounder.note(copy.topology());
+
     doorman.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
     follow(copy);
     preloader.take(copy.catalog());

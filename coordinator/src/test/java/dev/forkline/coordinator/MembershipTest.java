@@ -1,28 +1,29 @@
 package dev.forkline.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Trees;
 import dev.forkline.coordinator.status.ClusterStatus;
+import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
+import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.store.Query;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -54,6 +55,7 @@ class MembershipTest {
   void oneCoordinatorGrowsToSixAndLosesItsFounder() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 6)) {
       Node door = cluster.start("c1");
+      introduce(cluster, "c1");
       cluster.awaitReady();
       var traffic = new Traffic(cluster, door);
       for (int i = 2; i < 6; i++) {
@@ -146,42 +148,64 @@ class MembershipTest {
   }
 
   @Test
-  void aFounderRolledBackToWhenItWasAloneStartsNoSecondCluster() throws IOException {
+  void aFounderTakesNoFirstPeerThatItsConfigDoesNotName() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 3)) {
-      cluster.stop("c0");
-      copy(directory.resolve("c0"), directory.resolve("old"));
-      List.of("c0", "c1", "c2").forEach(id -> startInBackground(cluster, id).join());
-      awaitBalance(cluster, 3);
-      List<String> later = new Traffic(cluster, cluster.node("c1")).finish();
-      List.of("c0", "c1", "c2").forEach(cluster::stop);
-      cluster.wipe("c0");
-      copy(directory.resolve("old"), directory.resolve("c0"));
-      cluster.seed("c0", "c1", "c2");
+      Node newcomer = cluster.start("c1");
 
-      CompletableFuture<Node> founder = startInBackground(cluster, "c0");
-      assertThatThrownBy(() -> founder.get(4, SECONDS)).isInstanceOf(TimeoutException.class);
-      cluster.start("c1");
-      cluster.start("c2");
-
-      founder.join();
-      awaitBalance(cluster, 3);
-      assertAllKept(cluster, later);
+      awaitReason(newcomer, "its first peer must be under \"coordinators\"");
+      new Traffic(cluster, cluster.node("c0")).finish();
+      assertThat(cluster.node("c0").status().join().coordinators()).hasSize(1);
+      assertThat(newcomer.nodeStatus().metadata()).isNull();
     }
   }
 
   @Test
-  void aFounderTakesNoWorkflowUntilEveryGroupHasItsReplicas() throws IOException {
-    try (var cluster = new TestCluster(directory, 3)) {
-      var alone = new Founding("test", cluster.contacts().subList(0, 1), 12, 3);
-      Coordinator.found(cluster.configs().getFirst(), alone);
-      cluster.start("c1");
-      cluster.start("c2");
-      Node founder = cluster.start("c0");
-      cluster.stop("c2");
-      TestCluster.await("a catalog", () -> founder.catalogIsCurrent() ? null : "none");
-      cluster.defineRunbooks();
+  void aFounderRolledBackToWhenItWasAloneStartsNoSecondCluster() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 3)) {
+      cluster.stop("c0");
+      copy(directory.resolve("c0"), directory.resolve("old"));
+      List<String> later = growToThreeAndStop(cluster);
+      cluster.wipe("c0");
+      copy(directory.resolve("old"), directory.resolve("c0"));
 
-      assertThat(founder.whyNotReady()).contains("still forming");
+      assertFounderWaitsAndRefills(cluster, later);
+    }
+  }
+
+  @Test
+  void aShardThatWasStillAloneOnAFoundersOldDiskDoesNotStartAgain() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 3)) {
+      cluster.stop("c0");
+      Path shard = directory.resolve("c0/replication/group-2");
+      copy(shard, directory.resolve("old"));
+      List<String> later = growToThreeAndStop(cluster);
+      Trees.delete(shard);
+      copy(directory.resolve("old"), shard);
+
+      assertFounderWaitsAndRefills(cluster, later);
+    }
+  }
+
+  @Test
+  void aClusterTakesNoWorkflowAndNoChangeUntilEveryGroupHasItsReplicas() throws IOException {
+    try (var cluster = TestCluster.start(directory, 1, 3)) {
+      cluster.start("c1");
+      introduce(cluster, "c1");
+      cluster.awaitReady();
+      cluster.stop("c0");
+      cluster.stop("c1");
+      for (String id : List.of("c2", "c1", "c0")) {
+        cluster.seed(id, "c0", "c1", "c2");
+      }
+      cluster.start("c1");
+      Node founder = cluster.start("c0");
+      awaitReason(founder, "still forming");
+      TestCluster.await("a catalog", () -> founder.catalogIsCurrent() ? null : "none");
+
+      assertThat(cluster.change(new Change.PutNamespace("early")))
+          .isInstanceOfSatisfying(
+              Verdict.Refused.class, no -> assertThat(no.message()).contains("still forming"));
+
       assertThat(
               founder
                   .ask(TestCluster.submission("early", "page"), TestCluster.PATIENCE_MILLIS)
@@ -192,6 +216,8 @@ class MembershipTest {
       cluster.start("c2");
       cluster.awaitReady();
       cluster.ask(TestCluster.submission("early", "page"));
+      assertThat(cluster.change(new Change.PutNamespace("early")))
+          .isInstanceOf(Verdict.Accepted.class);
     }
   }
 
@@ -225,16 +251,47 @@ class MembershipTest {
     }
   }
 
-  private static CompletableFuture<Node> startInBackground(TestCluster cluster, String id) {
-    return CompletableFuture.supplyAsync(
+  /** Restarts the founder with a config that names these others too. */
+  private static void introduce(TestCluster cluster, String... others) throws IOException {
+    cluster.stop("c0");
+    cluster.seed("c0", Stream.concat(Stream.of("c0"), Stream.of(others)).toArray(String[]::new));
+    cluster.start("c0");
+  }
+
+  /** Returns the workflows that ran on all three. */
+  private static List<String> growToThreeAndStop(TestCluster cluster) throws IOException {
+    cluster.start("c0");
+    cluster.start("c1");
+    cluster.start("c2");
+    introduce(cluster, "c1", "c2");
+    awaitBalance(cluster, 3);
+    List<String> ids = new Traffic(cluster, cluster.node("c1")).finish();
+    List.of("c0", "c1", "c2").forEach(cluster::stop);
+    return ids;
+  }
+
+  private static void assertFounderWaitsAndRefills(TestCluster cluster, List<String> later)
+      throws IOException {
+    Node founder = cluster.start("c0");
+    for (int look = 0; look < 40; look++) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(100));
+      NodeStatus status = founder.nodeStatus();
+      assertThat(status.metadataVersion()).isZero();
+      assertThat(status.replicas()).noneMatch(replica -> replica.log().role() == Role.LEADER);
+    }
+    cluster.start("c1");
+    cluster.start("c2");
+    awaitBalance(cluster, 3);
+    assertAllKept(cluster, later);
+  }
+
+  private static void awaitReason(Node node, String words) {
+    TestCluster.await(
+        node.id() + " to say " + words,
         () -> {
-          try {
-            return cluster.start(id);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        task -> new Thread(task).start());
+          String reason = String.valueOf(node.whyNotReady());
+          return reason.contains(words) ? null : reason;
+        });
   }
 
   private static void copy(Path from, Path to) throws IOException {

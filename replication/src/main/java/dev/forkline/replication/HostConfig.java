@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster gives the cluster's id, or null until this node has learned it. Only nodes with
  *     the same id connect, so the disks of two clusters never meet, whatever their tokens.
  * @param tls null for plain TCP
+ * @param witnesses asked before a replica runs as its group's only member
  */
 public record HostConfig(
     String nodeId,
@@ -22,6 +23,7 @@ public record HostConfig(
     String token,
     Supplier<@Nullable String> cluster,
     @Nullable Tls tls,
+    Witnesses witnesses,
     Tuning tuning) {
 
   /** PEM files for mutual TLS. */
@@ -50,7 +52,7 @@ public record HostConfig(
       String token,
       Supplier<@Nullable String> cluster,
       @Nullable Tls tls) {
-    this(nodeId, bind, dataDir, token, cluster, tls, Tuning.DEFAULT);
+    this(nodeId, bind, dataDir, token, cluster, tls, Witnesses.NONE, Tuning.DEFAULT);
   }
 
   @Override

@@ -39,6 +39,7 @@ final class Cluster implements AutoCloseable {
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
+  volatile String[] witnesses = {};
 
   private final Path root;
   private final Map<String, Integer> ports = new ConcurrentHashMap<>();
@@ -73,6 +74,9 @@ final class Cluster implements AutoCloseable {
               "token of " + root,
               () -> "test",
               null,
+              _ ->
+                  new Witnesses.Ask(
+                      members(witnesses).stream().filter(m -> !m.id().equals(node)).toList()),
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
           node, new LocalHost(config, log -> ledgerFor(node, log), net -> wires.around(node, net)));

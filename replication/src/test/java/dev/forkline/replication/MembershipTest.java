@@ -5,9 +5,9 @@ import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.GroupStatus.Role;
-import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest extends ClusterStory {
@@ -39,21 +39,70 @@ class MembershipTest extends ClusterStory {
   }
 
   @Test
-  void aFounderRolledBackToWhenItWasAloneIsFoundByTheOthers() throws Exception {
-    // It listens for two time-outs only, so these must be long enough for a busy machine.
-    cluster.electionMillis = HostConfig.Tuning.DEFAULT.electionMillis();
-    Hosts.found(cluster.dir("a"), GROUP, cluster.members("a"));
-    Path founded = cluster.copyDisk("a");
-    cluster.start("a", "b", "c");
-    cluster.changeMembers("a", "b", "c");
-    cluster.assertNothingLost("a", "b", "c");
-    cluster.kill("a", "b", "c");
-    cluster.rollBack("a", founded);
-    cluster.start("b");
-    cluster.awaitWaiting("b", "an answer from a and c");
+  void aFounderRolledBackToWhenItWasAloneWaitsForItsWitnessAndRefills() throws Exception {
+    cluster.found("a");
+    cluster.commit("alone");
+    cluster.kill("a");
+    Path alone = cluster.copyDisk("a");
+    cluster.witnesses = new String[] {"b"};
+    cluster.start("a", "b");
+    cluster.changeMembers("a", "b");
+    cluster.commit("together");
+    cluster.kill("a", "b");
+    cluster.rollBack("a", alone);
+
     cluster.start("a");
-    cluster.awaitWaiting("a", "an answer from c");
-    cluster.start("c");
+    cluster.awaitWaiting("a", "an answer from b");
+    cluster.assertStays("a leads nothing", () -> cluster.leaders().isEmpty());
+
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
+  void aLastMemberIsNotTakenForAnOldDiskByOneThatLeft() throws Exception {
+    cluster.found("a", "b");
+    cluster.commit("together");
+    cluster.changeMembers("a");
+    cluster.commit("alone");
+    cluster.witnesses = new String[] {"b"};
+    cluster.restart("a", "b");
+    cluster.assertNothingLost("a");
+  }
+
+  @Test
+  void aWipedFounderThatCrashesWhileItRefillsDoesNotRunAlone() throws Exception {
+    cluster.found("a");
+    // So large that the entries which name b and c arrive in a later request.
+    cluster.commit("x".repeat(600 << 10));
+    cluster.start("b", "c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.lead("b");
+    cluster.awaitReady("a", "b", "c");
+    cluster.kill("a");
+    cluster.wipe("a");
+    var begun = new AtomicBoolean();
+    var stalled = new AtomicBoolean();
+    cluster.wires.drop(
+        call -> {
+          boolean fromTheStart =
+              call.request() instanceof Message.Append append && !append.raft().hasPreviousLog();
+          if (call.to().equals("a") && fromTheStart) {
+            begun.set(true);
+          } else if (call.to().equals("a") && call.carriesEntries() && begun.get()) {
+            stalled.set(true);
+            return true;
+          }
+          return false;
+        });
+    cluster.start("a");
+    cluster.await("the first entries to reach a", stalled::get);
+
+    cluster.wires.isolate("a");
+    cluster.restart("a");
+    cluster.assertStays("a does not lead", () -> !cluster.leaders().contains("a"));
+
+    cluster.wires.heal();
     cluster.assertNothingLost("a", "b", "c");
   }
 

@@ -2,6 +2,7 @@ package dev.forkline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,9 +18,13 @@ import org.junit.jupiter.api.Test;
 /** Killing a process loses no unsynced write, so this watches the syncs themselves. */
 class SyncTest extends ClusterStory {
   private static final String COMMIT = "forkline.Commit";
+  private static final String VOTE = "forkline.Vote";
 
   @Name(COMMIT)
   private static final class Commit extends Event {}
+
+  @Name(VOTE)
+  private static final class Vote extends Event {}
 
   private List<RecordedEvent> syncs = List.of();
 
@@ -62,6 +67,35 @@ class SyncTest extends ClusterStory {
     for (String received : List.of("/incoming/files/entries", "/incoming/files", "/incoming")) {
       assertThat(syncsOf("c", received)).as(received).isNotEmpty();
     }
+  }
+
+  @Test
+  void aVoteIsSyncedUnderItsNameBeforeItIsGiven() throws Exception {
+    cluster.found("a", "b");
+    Path file = root.resolve("syncs.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO).withoutStackTrace();
+      recording.start();
+      cluster.wires.add(
+          (call, delivery) -> {
+            var vote = new Vote();
+            vote.begin();
+            Message.Reply reply = delivery.deliver();
+            if (call.isRealVote() && reply instanceof Message.Ballot ballot && ballot.granted()) {
+              vote.commit();
+            }
+            return reply;
+          });
+      cluster.lead("b");
+      recording.dump(file);
+    }
+    List<RecordedEvent> events = RecordingFile.readAllEvents(file);
+    syncs = events.stream().filter(event -> event.hasField("path")).toList();
+
+    assertThat(events.stream().filter(event -> event.getEventType().getName().equals(VOTE)))
+        .isNotEmpty()
+        .allSatisfy(
+            vote -> assertThat(syncsOf("", "/current")).anyMatch(sync -> within(sync, vote)));
   }
 
   private Stream<RecordedEvent> syncsOf(String node, String ending) {

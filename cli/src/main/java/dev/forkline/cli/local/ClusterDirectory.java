@@ -85,10 +85,15 @@ final class ClusterDirectory implements AutoCloseable {
   }
 
   /** Adds the nodes that the shape has and the cluster lacks. They join when they start. */
-  void grow(Shape shape) throws IOException {
+  void grow(Shape shape) throws IOException, InterruptedException {
     List<LocalNode> nodes = nodes();
     int port = requireNonNull(nodes.getFirst().coordinator()).api().port();
     int coordinators = requireNonNullElse(shape.coordinators, 0);
+    LocalNode founder = nodes.getFirst();
+    if (coordinators > 1 && founder.config().coordinators().size() == 1) {
+      // A founder's first peers must be in the config that it started with.
+      Processes.stop(Processes.running(List.of(founder.file())), Processes.COORDINATOR_GRACE);
+    }
     describe(
         root.resolve("config"),
         nodes,

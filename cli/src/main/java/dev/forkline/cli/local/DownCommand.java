@@ -13,8 +13,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "down", description = "Stop a cluster that `up` started. Its data stays.")
 public final class DownCommand implements Callable<Integer> {
-  /** Short: a coordinator that is killed loses nothing, and none is left to hand its shards to. */
-  private static final Duration COORDINATOR_GRACE = Duration.ofSeconds(2);
 
   @Option(
       names = "--dir",
@@ -46,7 +44,7 @@ public final class DownCommand implements Callable<Integer> {
         terminal.note(killed + " workers had to be killed. Their open writes may be in doubt.");
       }
       List<ProcessHandle> coordinators = running(files, "c");
-      Processes.stop(coordinators, COORDINATOR_GRACE);
+      Processes.stop(coordinators, Processes.COORDINATOR_GRACE);
       terminal.line("Stopped " + (workers.size() + coordinators.size()) + " processes.");
     }
     return Exit.OK;
@@ -58,9 +56,6 @@ public final class DownCommand implements Callable<Integer> {
         files.configs().stream()
             .filter(file -> file.getFileName().toString().startsWith(initial))
             .toList();
-    return Processes.nodes().stream()
-        .filter(each -> configs.stream().anyMatch(each::runs))
-        .map(Processes.Running::process)
-        .toList();
+    return Processes.running(configs);
   }
 }

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
  * pid: someone may have started it again by hand, and its old pid may now be a stranger's.
  */
 final class Processes {
+  /** Short: a coordinator that is killed loses nothing, and none is left to hand its shards to. */
+  static final Duration COORDINATOR_GRACE = Duration.ofSeconds(2);
+
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private Processes() {}
@@ -39,6 +42,14 @@ final class Processes {
     return ProcessHandle.allProcesses()
         .map(process -> new Running(process, process.info()))
         .filter(running -> running.info().command().orElse("").matches(".*/java( \\(deleted\\))?"))
+        .toList();
+  }
+
+  /** The processes of the nodes that have these config files. */
+  static List<ProcessHandle> running(List<Path> configs) {
+    return nodes().stream()
+        .filter(each -> configs.stream().anyMatch(each::runs))
+        .map(Running::process)
         .toList();
   }
 

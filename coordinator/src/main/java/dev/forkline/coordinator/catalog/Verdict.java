@@ -13,6 +13,8 @@ public sealed interface Verdict {
     NOT_FOUND,
     CONFLICT,
     /** The sender checked it against definitions that have changed since. It should check again. */
-    STALE
+    STALE,
+    /** The cluster has too few replicas to keep it, so far. */
+    TOO_EARLY
   }
 }

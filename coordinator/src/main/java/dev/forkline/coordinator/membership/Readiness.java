@@ -17,8 +17,12 @@ public final class Readiness {
       String self, List<GroupStatus> replicas, MetadataCopy metadata, ClusterClock clock) {
     Topology topology = metadata.topology();
     if (topology != null && !topology.coordinators().containsKey(self)) {
-      return topology.removed().contains(self)
-          ? "This coordinator has been removed, and can be stopped."
+      if (topology.removed().contains(self)) {
+        return "This coordinator has been removed, and can be stopped.";
+      }
+      return topology.isToSpread()
+          ? "%s is alone, and its first peer must be under \"coordinators\" in its config. If this one is not, add it and restart %1$s."
+              .formatted(topology.group(Topology.METADATA).members().getFirst())
           : "This coordinator is joining the cluster.";
     }
     for (GroupStatus replica : replicas) {
@@ -42,12 +46,9 @@ public final class Readiness {
   /**
    * Why a cluster that is still spreading from its founder takes no work yet, or null. Until then,
    * the loss of one disk would lose what it had accepted.
-   *
-   * @param named how many coordinators this node's config names. One that is meant to be alone, as
-   *     on a laptop, waits for nobody.
    */
   public static @Nullable String lackOfCopies(Topology topology, int named) {
-    int wanted = Math.min(topology.replicas(), named);
+    int wanted = topology.copiesNeeded(named);
     long thin = topology.groups().values().stream().filter(g -> g.copies() < wanted).count();
     return thin == 0
         ? null

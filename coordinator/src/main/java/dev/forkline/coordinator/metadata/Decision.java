@@ -2,6 +2,7 @@ package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
@@ -15,9 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 record Decision(@Nullable Update update, Verdict verdict) {
 
-  static Decision on(Proposal proposal, Metadata now) {
+  static Decision on(Proposal proposal, Metadata now, Seeds seeds) {
     Topology topology = now.topology();
+    int needed = topology.copiesNeeded(seeds.addresses().size());
     return switch (proposal) {
+      case Proposal.Edit _ when topology.group(Topology.METADATA).copies() < needed ->
+          new Decision(
+              null,
+              new Verdict.Refused(
+                  Verdict.Cause.TOO_EARLY,
+                  "The cluster is still forming, and takes no change until %d coordinators can keep it."
+                      .formatted(needed)));
       case Proposal.Edit(var command) -> {
         CatalogState.Applied applied = now.catalog().apply(command);
         boolean changed = applied.state().revision() != now.catalog().revision();
@@ -39,14 +48,16 @@ record Decision(@Nullable Update update, Verdict verdict) {
   }
 
   /**
-   * Takes in the live coordinators that are new or have moved, and starts the moves that are due.
+   * Takes in the live coordinators that are new or have moved, and starts the moves that are due. A
+   * founder that is still alone takes only those that it will ask at its next start.
    */
-  static Decision tend(Metadata now, List<Contact> live) {
+  static Decision tend(Metadata now, List<Contact> live, Seeds seeds) {
     Topology next = now.topology();
     for (Contact contact : live) {
       boolean welcome =
           !next.removed().contains(contact.id())
-              && next.coordinators().size() < Topology.MAX_COORDINATORS;
+              && next.coordinators().size() < Topology.MAX_COORDINATORS
+              && (!next.isToSpread() || seeds.name(contact));
       if (welcome || next.coordinators().containsKey(contact.id())) {
         next = next.with(contact);
       }

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
-import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.replication.Log;
 import java.util.ArrayDeque;
@@ -37,6 +37,7 @@ final class MetadataLeader {
   private final Log log;
   private final long term;
   private final Supplier<@Nullable Metadata> applied;
+  private final Seeds seeds;
   private final Executor thread;
   private final Leases leases = new Leases(ClusterClock.monotonicMillis());
   private final Deque<Queued> queue = new ArrayDeque<>();
@@ -49,17 +50,16 @@ final class MetadataLeader {
   private boolean over;
 
   MetadataLeader(
-      Log log,
-      long term,
-      Supplier<@Nullable Metadata> applied,
-      Supplier<List<Contact>> live,
-      Executor thread) {
+      Log log, long term, Supplier<@Nullable Metadata> applied, Seeds seeds, Executor thread) {
     this.log = log;
     this.term = term;
     this.applied = applied;
+    this.seeds = seeds;
     this.thread = thread;
     state = applied.get();
-    tending = new Queued(now -> Decision.tend(now, live.get()), new CompletableFuture<>());
+    tending =
+        new Queued(
+            now -> Decision.tend(now, seeds.mesh().contacts(), seeds), new CompletableFuture<>());
   }
 
   void propose(Proposal proposal, CompletableFuture<Verdict> answer) {
@@ -67,7 +67,7 @@ final class MetadataLeader {
       answer.completeExceptionally(new UnavailableException("Its leader takes no changes now."));
       return;
     }
-    queue.add(new Queued(now -> Decision.on(proposal, now), answer));
+    queue.add(new Queued(now -> Decision.on(proposal, now, seeds), answer));
     appendNext();
   }
 

@@ -4,6 +4,7 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Halt;
@@ -30,12 +31,14 @@ public final class MetadataReplica implements AutoCloseable {
   private static final String SNAPSHOT_FILE = "metadata";
 
   private final Mesh mesh;
+  private final Seeds seeds;
   private final ExecutorService thread;
   private volatile @Nullable Metadata state;
   private volatile @Nullable MetadataLeader leader;
 
-  public MetadataReplica(Mesh mesh) {
+  public MetadataReplica(Mesh mesh, Seeds seeds) {
     this.mesh = mesh;
+    this.seeds = seeds;
     thread = Threads.pool("metadata", 1);
     mesh.answer(PROPOSE, proposal -> askLeader((lead, answer) -> lead.propose(proposal, answer)));
     mesh.answer(Sync.QUESTION, sync -> askLeader((lead, answer) -> lead.sync(sync, answer)));
@@ -109,8 +112,7 @@ public final class MetadataReplica implements AutoCloseable {
 
     @Override
     public void leading(long term) {
-      leader =
-          new MetadataLeader(log, term, () -> state, mesh::contacts, MetadataReplica.this::run);
+      leader = new MetadataLeader(log, term, () -> state, seeds, MetadataReplica.this::run);
       withLeader(MetadataLeader::tend);
       mesh.claim(Topology.METADATA, term);
     }

@@ -39,6 +39,9 @@ public final class Placement {
   public static Topology next(Topology topology, Collection<String> healthy) {
     Topology next = topology;
     for (int group : topology.groups().keySet()) {
+      if (group != Topology.METADATA && topology.isToSpread()) {
+        continue; // So a shard on another node proves to a founder that it is alone no more.
+      }
       Assignment now = next.group(group);
       // A move to a coordinator that was then removed, perhaps because it died, may never end.
       boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;

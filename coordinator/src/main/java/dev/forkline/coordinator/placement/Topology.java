@@ -66,6 +66,22 @@ public record Topology(
     return coordinators.keySet().stream().filter(id -> !removed.contains(id)).toList();
   }
 
+  /** Whether the metadata group may have only one replica so far, and is meant to have more. */
+  public boolean isToSpread() {
+    Assignment metadata = group(METADATA);
+    return replicas > 1 && metadata.members().size() - (metadata.moving() ? 1 : 0) == 1;
+  }
+
+  /**
+   * How many replicas a group needs before it is trusted with anything.
+   *
+   * @param named how many coordinators a node's config names. One that is meant to be alone, as on
+   *     a laptop, waits for nobody.
+   */
+  public int copiesNeeded(int named) {
+    return Math.min(replicas, named);
+  }
+
   /** Adds a coordinator, or takes note of its new zone or addresses. */
   public Topology with(Contact contact) {
     var next = new TreeMap<>(coordinators);

@@ -3,6 +3,7 @@ package dev.forkline.replication.disk;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Roster;
+import dev.forkline.replication.recovery.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * group-N/members     the members when the replica was made; the log and snapshot override it
+ * group-N/joined      where the log of the member that introduced it ended; founders have none
  * group-N/log/        Ratis's directory
  * group-N/snapshots/
  * group-N/incoming/   a snapshot on its way here; "received" once it is whole
@@ -41,7 +43,7 @@ public final class GroupDir {
   public record Tombstone(List<Member> members, Position last) {}
 
   /** The files, checked and ready for Ratis. */
-  public record Opened(Roster firstRoster, Snapshots snapshots, LogFiles log) {}
+  public record Opened(Roster firstRoster, Snapshots snapshots, LogFiles log, Tip tip) {}
 
   private final int group;
   private final Path dir;
@@ -111,7 +113,19 @@ public final class GroupDir {
     create(new Roster(members, List.of()));
   }
 
-  public void create(Roster roster) throws IOException {
+  /** Makes an empty replica of a group that a member has introduced. */
+  public void join(Standing member) throws IOException {
+    Disk.createDirectories(dir);
+    Disk.write(dir.resolve("joined"), member.last());
+    create(member.roster());
+  }
+
+  /** Files that end before this are still being filled, and name the members of long ago. */
+  public Position joinedAt() throws IOException {
+    return Disk.read(dir.resolve("joined"), Position.class).orElse(Position.EMPTY);
+  }
+
+  private void create(Roster roster) throws IOException {
     Disk.createDirectories(dir);
     Disk.write(dir.resolve("members"), roster);
     Files.deleteIfExists(tombstone);
@@ -132,9 +146,9 @@ public final class GroupDir {
     }
     Disk.delete(dir.resolve("incoming"));
     var snapshots = new Snapshots(dir.resolve("snapshots"));
-    log.repair(snapshots.latest());
+
     Roster roster = Disk.read(dir.resolve("members"), Roster.class).orElse(Roster.UNKNOWN);
-    return new Opened(roster, snapshots, log);
+    return new Opened(roster, snapshots, log, log.repair(roster, snapshots.latest()));
   }
 
   /** The incoming snapshot replaces the log and all other snapshots at the next {@link #open}. */

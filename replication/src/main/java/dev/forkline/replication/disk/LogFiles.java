@@ -2,6 +2,7 @@ package dev.forkline.replication.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.forkline.replication.recovery.Roster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -31,7 +33,8 @@ public final class LogFiles {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFiles.class);
   private static final String OPEN = "log_inprogress_";
-  private static final String VOTE_FILE = "(#.*\\n)*term=\\d{1,18}\\nvotedFor=[\\w.-]*\\n";
+  private static final Pattern VOTE_FILE =
+      Pattern.compile("(?:#.*\\n)*term=(\\d{1,18})\\nvotedFor=[\\w.-]*\\n");
   private static final int HEADER_BYTES = 8;
   private static final int CHECKSUM_BYTES = 4;
 
@@ -54,6 +57,16 @@ public final class LogFiles {
     }
   }
 
+  /**
+   * Ratis renames its vote file into place, and does not sync the name: a power cut would bring the
+   * vote before back. Returns the term that is now safe from that.
+   */
+  public long syncVote() throws IOException {
+    long term = votedTerm();
+    Disk.sync(dir);
+    return term;
+  }
+
   /** After a truncation, a new segment may take the name of an old one. */
   public void forgetSegmentName() {
     namedSegment = null;
@@ -64,8 +77,9 @@ public final class LogFiles {
    * a power cut looks just like rot, and may strike every replica at once, so the entries before
    * the damage must stay. Losing those after it only makes this an older disk.
    */
-  void repair(@Nullable Snapshot snapshot) throws IOException {
+  Tip repair(Roster first, @Nullable Snapshot snapshot) throws IOException {
     Disk.createDirectories(dir);
+    Tip tip = Tip.of(first, snapshot);
     long base = snapshot == null ? -1 : snapshot.position().index();
     var segments = new ArrayList<>(segments());
     while (segments.size() > 1 && first(segments.get(1).getPath()) <= base + 1) {
@@ -75,9 +89,10 @@ public final class LogFiles {
     boolean sound = true;
     for (LogSegmentPath segment : segments) {
       if (sound && first(segment.getPath()) == next) {
-        var run = new Run(next);
+        var run = new Run(next, tip);
         sound = keepSoundPart(segment, run);
         next = run.next;
+        tip = run.tip;
       } else {
         sound = false;
         setAside(segment.getPath());
@@ -86,8 +101,9 @@ public final class LogFiles {
     if (next <= base) {
       clear(); // Ratis cannot continue a log that ends before its snapshot.
     }
-    resetMetadata(snapshot);
+    resetMetadata(snapshot, tip.last().term());
     Disk.sync(dir);
+    return tip;
   }
 
   void clear() throws IOException {
@@ -103,8 +119,11 @@ public final class LogFiles {
     long next;
     long bytes = HEADER_BYTES;
 
-    Run(long first) {
+    Tip tip;
+
+    Run(long first, Tip before) {
       next = first;
+      tip = before;
     }
 
     void add(LogEntryProto entry) {
@@ -112,6 +131,7 @@ public final class LogFiles {
         throw new IllegalStateException("entry " + next + " is missing");
       }
       next++;
+      tip = tip.then(entry);
       bytes += CodedOutputStream.computeMessageSizeNoTag(entry) + CHECKSUM_BYTES;
     }
   }
@@ -160,11 +180,9 @@ public final class LogFiles {
    * The vote file may be damaged like any other, and recovery does not rely on it. The members are
    * taken from the snapshot, since the log that Ratis noted them from may just have been cut.
    */
-  private void resetMetadata(@Nullable Snapshot snapshot) throws IOException {
-    Path votes = dir.resolve("raft-meta");
-    if (!Files.exists(votes) || !Files.readString(votes, ISO_8859_1).matches(VOTE_FILE)) {
-      long term = snapshot == null ? 0 : snapshot.position().term();
-      Files.writeString(votes, "term=" + term + "\nvotedFor=\n");
+  private void resetMetadata(@Nullable Snapshot snapshot, long lastTerm) throws IOException {
+    if (votedTerm() < lastTerm) {
+      Files.writeString(dir.resolve("raft-meta"), "term=" + lastTerm + "\nvotedFor=\n");
     }
     Path members = dir.resolve("raft-meta.conf");
     if (snapshot == null) {
@@ -172,6 +190,13 @@ public final class LogFiles {
     } else {
       Files.write(members, snapshot.manifest().configuration());
     }
+  }
+
+  /** Negative if the vote file is missing or damaged. */
+  private long votedTerm() throws IOException {
+    Path file = dir.resolve("raft-meta");
+    var vote = VOTE_FILE.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    return vote.matches() ? Long.parseLong(vote.group(1)) : -1;
   }
 
   private void setAside(Path file) throws IOException {

@@ -6,7 +6,6 @@ import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Protos;
 import dev.forkline.replication.recovery.Position;
-import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
@@ -69,18 +68,16 @@ final class Gate {
   /** A replica that has set its files aside cannot vote until it knows the members again. */
   Message.Reply onProbe(Standing asker) throws IOException {
     recovery.hearOf(asker.roster().all());
-    if (asker.roster().includes(self) && !engine.last().reaches(asker.last())) {
-      recovery.outgrown();
-    }
-    if (!engine.roster().known() && asker.roster().includes(self)) {
-      learnMembers(asker.roster());
+
+    if (!engine.roster().known() && asker.introduces(self)) {
+      learnMembers(asker);
     }
     return new Message.Report(standing());
   }
 
-  private synchronized void learnMembers(Roster roster) throws IOException {
+  private synchronized void learnMembers(Standing asker) throws IOException {
     if (!stale) {
-      dir.create(roster);
+      dir.join(asker);
       stale = true;
     }
   }
@@ -138,6 +135,9 @@ final class Gate {
   Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException {
     if (!mayVote(request)) {
       return refusedVote();
+    }
+    if (!request.getPreVote()) {
+      engine.syncVote();
     }
     Message.Ballot ballot = ballot(voter, request);
     if (request.getPreVote() || !ballot.granted()) {

@@ -96,11 +96,11 @@ public final class LocalHost implements Host {
       throws IOException {
     Optional<Tombstone> left = dir.tombstone();
     if (request instanceof Message.Probe(Standing asker, boolean invite)
-        && (invite || asker.roster().includes(config.nodeId()))
+        && (invite || asker.introduces(config.nodeId()))
         && left.map(tombstone -> !tombstone.last().reaches(asker.last())).orElse(true)
         && !closed
         && !replicas.containsKey(dir.group())) {
-      dir.create(asker.roster());
+      dir.join(asker);
       open(dir);
     }
     return new Message.Absent(left.map(Tombstone::members).orElse(List.of()));

@@ -3,6 +3,7 @@ package dev.forkline.replication.host;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Poll;
+import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
@@ -22,7 +23,7 @@ final class Recovery {
   private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
   private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
   private final Peers peers;
-  private volatile boolean outgrown;
+
   private volatile Poll lastPoll = new Poll(List.of());
 
   Recovery(Peers peers) {
@@ -35,9 +36,25 @@ final class Recovery {
 
   Trust trust(Engine engine) {
     Trust now = trust.get();
-    return now instanceof Trust.Bound
-        ? trust.updateAndGet(t -> t.holding(engine.term(), engine.last()))
-        : now;
+    if (now instanceof Trust.Bound
+        && now.holding(engine.term(), engine.last()) instanceof Trust.Whole) {
+      try {
+        long synced = engine.syncVote();
+        return trust.updateAndGet(t -> t.holding(synced, engine.last()));
+      } catch (IOException e) {
+        return now; // The next look tries again.
+      }
+    }
+    return now;
+  }
+
+  boolean suspect() {
+    return trust.get() instanceof Trust.Suspect;
+  }
+
+  /** The replica is its group's only member, so its own log is all that it owes. */
+  void alone(Position last) {
+    trust.updateAndGet(now -> now.polled(new Trust.Bound(last.term(), last)));
   }
 
   /** These nodes are worth asking. Which of them count is for the most complete log to say. */
@@ -45,18 +62,11 @@ final class Recovery {
     members.forEach(member -> heardOf.put(member.id(), member));
   }
 
-  /** Another node shows a later log that names this one, so this one is not alone. */
-  void outgrown() {
-    outgrown = true;
-  }
-
   void poll(Supplier<Standing> own) throws InterruptedException {
     Poll earlier = lastPoll.answers().isEmpty() ? ask(own.get()) : lastPoll;
     lastPoll = ask(own.get());
     Poll steady = lastPoll.steadySince(earlier);
-    if (!outgrown || steady.answers().size() > 1) {
-      steady.bound().ifPresent(bound -> trust.updateAndGet(now -> now.polled(bound)));
-    }
+    steady.bound().ifPresent(bound -> trust.updateAndGet(now -> now.polled(bound)));
   }
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */

@@ -7,10 +7,10 @@ import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.disk.Tip;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Owner;
 import dev.forkline.replication.recovery.Position;
-import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
@@ -65,6 +65,7 @@ final class Supervisor implements Owner {
   private volatile @Nullable Gate gate;
   private volatile String stoppedFor = "its files to be opened";
   private volatile boolean installing;
+  private volatile boolean alone;
   private volatile boolean closed;
   private volatile Position lastHeld = Position.EMPTY;
   private long backoffMillis;
@@ -141,15 +142,23 @@ final class Supervisor implements Owner {
   /** Returns when the engine has failed, or must start again from other files. */
   private void run(Recovery recovery) throws IOException, InterruptedException {
     GroupDir.Opened files = dir.open();
+    alone = recovery.suspect() && files.tip().roster().isOnly(config.nodeId());
+    if (alone) {
+      awaitWitnesses(files.tip());
+      if (closed) {
+        return;
+      }
+      recovery.alone(files.tip().last());
+    }
     Snapshot snapshot = files.snapshots().latest();
     driver.restore(snapshot == null ? null : snapshot.files());
     recovery.hearOf(files.firstRoster().all());
-    try (var engine = new Engine(config, dir, files, this)) {
+    try (var engine = new Engine(config, dir, files, this, alone)) {
       var current = new Gate(config.nodeId(), engine, recovery, peers, dir);
       gate = current;
       installing = false;
       try {
-        listenForOthers(files.firstRoster(), engine);
+
         while (!closed && failure.get() == null && !current.stale()) {
           tend(current);
         }
@@ -163,13 +172,12 @@ final class Supervisor implements Owner {
     }
   }
 
-  /**
-   * A node that founded its group alone may be back with a disk from before the group grew. It then
-   * knows nobody to ask, so it gives the others time to call.
-   */
-  private void listenForOthers(Roster first, Engine engine) throws InterruptedException {
-    if (first.all().size() == 1 && engine.roster().all().size() == 1) {
-      MILLISECONDS.sleep(2 * config.tuning().electionMillis());
+  private void awaitWitnesses(Tip tip) throws IOException, InterruptedException {
+    var solitude = new Solitude(config.nodeId(), peers, config.witnesses(), tip, dir.joinedAt());
+    String obstacle;
+    while (!closed && (obstacle = solitude.obstacle()) != null) {
+      stoppedFor = obstacle;
+      awaitNews(POLL_MILLIS);
     }
   }
 
@@ -238,7 +246,7 @@ final class Supervisor implements Owner {
   @Override
   public void checkMayLead() {
     Gate now = gate;
-    if (now == null || !now.trust().votes(now.engine().term(), now.engine().last())) {
+    if (now == null ? !alone : !now.trust().votes(now.engine().term(), now.engine().last())) {
       var early = new IllegalStateException("it took the lead before it had recovered");
       if (!closed) { // A hand-over can reach a replica that is stopping, which is no fault.
         failed(early);

@@ -4,6 +4,7 @@ import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.LogFiles;
 import dev.forkline.replication.disk.Snapshot;
 import dev.forkline.replication.disk.Snapshots;
 import dev.forkline.replication.recovery.Position;
@@ -49,6 +50,7 @@ public final class Engine implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final RaftGroupId group;
   private final Snapshots snapshots;
+  private final LogFiles log;
   private final Transport transport;
   private final Applier applier;
   private final RaftServer server;
@@ -56,10 +58,12 @@ public final class Engine implements AutoCloseable {
   private final DivisionInfo info;
   private final Intake intake;
 
-  public Engine(HostConfig config, GroupDir dir, GroupDir.Opened files, Owner owner)
+  /** A replica that is known to be {@code alone} elects itself at once. */
+  public Engine(HostConfig config, GroupDir dir, GroupDir.Opened files, Owner owner, boolean alone)
       throws IOException {
     group = RaftGroupId.valueOf(dir.uuid());
     snapshots = files.snapshots();
+    log = files.log();
     transport = new Transport(owner, snapshots);
     applier = new Applier(owner, files, config.tuning());
     // With no members, Ratis waits for a leader to name them.
@@ -70,7 +74,7 @@ public final class Engine implements AutoCloseable {
             .setServerId(RaftPeerId.valueOf(config.nodeId()))
             .setGroup(RaftGroup.valueOf(group, Protos.peers(members)))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(Settings.of(dir.logRoot(), config.tuning(), members.size() == 1))
+            .setProperties(Settings.of(dir.logRoot(), config.tuning(), alone))
             .setParameters(transport.asParameters())
             .setStateMachine(applier)
             .build();
@@ -170,7 +174,16 @@ public final class Engine implements AutoCloseable {
   }
 
   public RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {
-    return server.requestVote(request);
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (reply.getServerReply().getSuccess() && !request.getPreVote()) {
+      syncVote();
+    }
+    return reply;
+  }
+
+  /** Makes the last vote outlast a power cut, and returns its term. */
+  public long syncVote() throws IOException {
+    return log.syncVote();
   }
 
   public boolean onTakeOver(StartLeaderElectionRequestProto request) throws IOException {

@@ -23,15 +23,14 @@ final class Settings {
 
   private Settings() {}
 
-  static RaftProperties of(Path logRoot, Tuning tuning, boolean foundedAlone) {
+  static RaftProperties of(Path logRoot, Tuning tuning, boolean alone) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new Transport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(logRoot.toFile()));
     elections(properties, tuning.electionMillis());
-    if (foundedAlone) { // It listens for two time-outs before it may believe that it is still
-      // alone.
-      Rpc.setFirstElectionTimeoutMin(properties, millis(3 * tuning.electionMillis()));
-      Rpc.setFirstElectionTimeoutMax(properties, millis(3 * tuning.electionMillis()));
+    if (alone) {
+      Rpc.setFirstElectionTimeoutMin(properties, millis(10));
+      Rpc.setFirstElectionTimeoutMax(properties, millis(20));
     }
     log(properties, tuning);
     // A newcomer counts towards commits once it is this close, so a wide gap would stall them.

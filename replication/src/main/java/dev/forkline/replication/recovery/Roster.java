@@ -25,6 +25,10 @@ public record Roster(List<Member> current, List<Member> previous) {
     return all().stream().anyMatch(member -> member.id().equals(id));
   }
 
+  public boolean isOnly(String id) {
+    return known() && all().stream().allMatch(member -> member.id().equals(id));
+  }
+
   /** Whether these nodes could elect a leader, or commit. */
   public boolean quorum(Predicate<String> nodes) {
     return majority(current, nodes) && (previous.isEmpty() || majority(previous, nodes));

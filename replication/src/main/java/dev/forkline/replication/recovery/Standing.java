@@ -14,4 +14,13 @@ public record Standing(
     boolean leads,
     long term,
     Position last,
-    Roster roster) {}
+    Roster roster) {
+
+  /**
+   * Whether a node that lacks the group may take these members for it. The word of a replica that
+   * is still being added is not enough: it would have a wiped founder start again alone.
+   */
+  public boolean introduces(String node) {
+    return roster.includes(id) && roster.includes(node);
+  }
+}
