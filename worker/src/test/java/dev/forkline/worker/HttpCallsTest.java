@@ -1,6 +1,7 @@
 package dev.forkline.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -8,8 +9,15 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -99,6 +107,28 @@ class HttpCallsTest extends Rig {
       var written = (Outcome.Succeeded) leader.write(tool("write"), "{}");
       assertThat(written.output()).isEqualTo(Json.NULL);
       assertThat(written.error()).containsAnyOf("not JSON", "larger than 4 MiB");
+    }
+  }
+
+  @Test
+  void aWriteThatItsWorkerHasGivenUpIsNotDeliveredLater() throws Exception {
+    try (var stalled = new ServerSocket()) {
+      // A window this small holds the request in the worker's kernel, as a partition would.
+      stalled.setReceiveBufferSize(1_024);
+      stalled.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Json tool = StandInLeader.tool("write", "http://127.0.0.1:" + stalled.getLocalPort());
+      String args = "{\"text\":\"" + "x".repeat(12_000) + "\"}";
+      var outcome = new FutureTask<>(() -> leader.write(tool, args));
+      Thread.startVirtualThread(outcome);
+      try (Socket socket = stalled.accept()) {
+        InputStream in = socket.getInputStream();
+        assertThat(in.read()).isEqualTo('P');
+        socket.shutdownOutput();
+        assertThat(outcome.get()).isInstanceOf(Outcome.Unknown.class);
+        worker.close();
+
+        assertThatThrownBy(in::readAllBytes).isInstanceOf(SocketException.class);
+      }
     }
   }
 

@@ -83,11 +83,21 @@ class McpCallsTest extends Rig {
 
   @Test
   void onlyAnErrorThatRefusesTheCallFailsAWrite() throws Exception {
-    onCall(call -> answer(call, "\"error\":{\"code\":-32602,\"message\":\"unknown tool\"}"));
+    onCall(call -> answer(call, "\"error\":{\"code\":-32601,\"message\":\"no such method\"}"));
     assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
 
     onCall(call -> answer(call, "\"error\":{\"code\":-32603,\"message\":\"oops\"}"));
     assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void invalidParamsMayFollowAWriteThatWasApplied() throws Exception {
+    onCall(
+        call ->
+            answer(call, "\"error\":{\"code\":-32602,\"message\":\"Output validation error\"}"));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(leader.read(tool("read", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
   }
 
   @Test

@@ -20,6 +20,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Origin origin;
   private final Channel channel;
   private boolean ready;
+  private boolean dropsUnsent;
   private @Nullable String failure;
   private @Nullable Exchange holder;
 
@@ -64,6 +65,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             fail(written.cause());
           }
         });
+  }
+
+  /**
+   * After an ordinary close, even by a process that was killed, the kernel goes on sending for
+   * minutes. A write could then arrive after its sender was reported to have stopped.
+   */
+  void dropUnsentOnClose(boolean drop) {
+    dropsUnsent = drop;
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, drop ? 0 : -1);
+    }
   }
 
   boolean isClosed() {
@@ -140,7 +152,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String reason) {
     if (failure == null) {
       failure = reason;
-      if (channel.isRegistered()) {
+      var first = channel.pipeline().firstContext();
+      if (dropsUnsent && first != null) {
+        first.close(); // Past TLS, which would go on sending until its goodbye had left.
+      } else if (channel.isRegistered()) {
         channel.close();
       }
       if (holder != null) {

@@ -89,6 +89,9 @@ final class Exchange {
       return;
     }
     unsent = null;
+    if (write) {
+      connection.dropUnsentOnClose(true);
+    }
     // Connecting takes time, and so can a pause of this process. This is the last chance to look.
     if (clock.getAsLong() > sendBy) {
       hangUp(new Ending.TooLate());
@@ -132,6 +135,9 @@ final class Exchange {
       connection.close();
     }
     end(new Ending.Replied(reply.status().code(), reply.headers(), body.toByteArray(), false));
+    if (write && isWritten()) {
+      connection.dropUnsentOnClose(false); // The tool would log a reset.
+    }
   }
 
   private void timedOut() {

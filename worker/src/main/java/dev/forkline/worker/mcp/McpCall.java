@@ -25,11 +25,7 @@ import java.util.function.Consumer;
 final class McpCall {
   /** The JSON-RPC errors that say that the tool was never run. */
   private static final Set<Integer> REFUSALS =
-      Set.of(
-          ErrorCodes.PARSE_ERROR,
-          ErrorCodes.INVALID_REQUEST,
-          ErrorCodes.METHOD_NOT_FOUND,
-          ErrorCodes.INVALID_PARAMS);
+      Set.of(ErrorCodes.PARSE_ERROR, ErrorCodes.INVALID_REQUEST, ErrorCodes.METHOD_NOT_FOUND);
 
   private final Verdicts verdicts;
   private final Consumer<Outcome> report;
@@ -100,7 +96,7 @@ final class McpCall {
   private Outcome ofFailedCall(Exception cause) {
     return switch (session.failure()) {
       case null ->
-          cause instanceof McpError error && REFUSALS.contains(error.getJsonRpcError().code())
+          cause instanceof McpError error && fails(error.getJsonRpcError().code())
               ? new Outcome.Rejected(describe(cause), false)
               : new Outcome.Unknown(describe(cause), 0);
       case Ending.Replied reply when reply.status() == 404 ->
@@ -110,6 +106,11 @@ final class McpCall {
           new Outcome.Unknown("the reply is too large to read", 0);
       case Ending ending -> verdicts.of(ending);
     };
+  }
+
+  /** Servers also answer "invalid params" after the tool has run, if its output misses a schema. */
+  private boolean fails(int code) {
+    return REFUSALS.contains(code) || (code == ErrorCodes.INVALID_PARAMS && !verdicts.write());
   }
 
   /** The tool has not been called, so the outcome is never unknown. */
