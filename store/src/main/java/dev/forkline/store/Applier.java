@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.store.Database.Change;
@@ -18,11 +19,14 @@ final class Applier {
   private final Tables tables;
   private final Change change;
 
-  /** When the workflows that this batch starts began. */
-  private final Map<WorkflowKey, Long> started = new HashMap<>();
+  /** The workflows that this batch starts. */
+  private final Map<WorkflowKey, Submission> started = new HashMap<>();
 
   /** This batch's progress, which readers must not see before its steps. */
   private final Map<WorkflowKey, Fact.Advanced> advanced = new HashMap<>();
+
+  /** A program has no time of its own. The workflow that it is logged for comes next. */
+  private boolean logged;
 
   private long nextEnding;
 
@@ -47,7 +51,10 @@ final class Applier {
 
   private void add(Fact fact) throws RocksDBException {
     switch (fact) {
-      case Fact.ProgramLogged(var program) -> change.put(Keys.program(program.digest()), program);
+      case Fact.ProgramLogged(var program) -> {
+        change.put(Keys.program(program.digest()), program);
+        logged = true;
+      }
       case Fact.Started(var submission) -> start(submission);
       case Fact.StepCommitted(var key, int index, var step) ->
           change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
@@ -73,7 +80,11 @@ final class Applier {
       Expiry.dropHistory(change, requireNonNull(row));
       Expiry.dropId(change, key, earlier.number());
     }
-    started.put(key, submission.startedAt());
+    if (logged) {
+      logged = false;
+      tables.programs.logged(change, submission.program(), submission.startedAt());
+    }
+    started.put(key, submission);
     change.put(slot(key, Keys.SUBMISSION_SLOT), submission);
   }
 
@@ -97,6 +108,10 @@ final class Applier {
         Keys.id(key),
         new Ending(number, request, row.status(), row.committed(), row.startedAt(), row.endedAt()));
     change.put(Keys.ending(number), row);
+    if (row.status() == Status.FAILED) {
+      Submission submission = started.containsKey(key) ? started.get(key) : tables.submission(key);
+      Programs.keep(change, requireNonNull(submission).program(), row.endedAt());
+    }
     for (Key listed : Keys.rows(row)) {
       change.put(listed, row);
     }
@@ -129,8 +144,8 @@ final class Applier {
 
   private Key slot(WorkflowKey key, int slot) {
     Fact.Advanced last = tables.live.get(key);
-    Long startedAt = last != null ? Long.valueOf(last.startedAt()) : started.get(key);
-    invariant(startedAt != null, "only a live workflow changes", key);
-    return Keys.history(key, requireNonNull(startedAt)).and(slot);
+    invariant(last != null || started.containsKey(key), "only a live workflow changes", key);
+    long startedAt = last != null ? last.startedAt() : requireNonNull(started.get(key)).startedAt();
+    return Keys.history(key, startedAt).and(slot);
   }
 }

@@ -12,6 +12,7 @@ import dev.forkline.core.state.WriteId;
  * OPEN     l workflow                           Fact.Advanced of a live workflow
  *          w write                              Write
  *          k key                                SharedKey without a receipt
+ *          u digest                             Programs.Use
  *          m                                    Marks
  *          a                                    Fact.Allowed
  * INDEX    p digest                             Program
@@ -32,6 +33,7 @@ final class Keys {
   static final Key ALL_WRITES = new Key(Family.OPEN, 'w');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
+  static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
   static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');
@@ -53,6 +55,10 @@ final class Keys {
 
   static Key program(String digest) {
     return new Key(Family.INDEX, 'p').and(digest);
+  }
+
+  static Key use(String digest) {
+    return ALL_USES.and(digest);
   }
 
   static Key id(WorkflowKey workflow) {

@@ -30,6 +30,7 @@ import org.rocksdb.RocksDBException;
  */
 final class Tables {
   final Database database;
+  final Programs programs = new Programs(this);
 
   /**
    * The last progress of each live workflow, changed after the database. It changes with every

@@ -34,7 +34,7 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             key,
             "n" + startedAt,
             runbook,
-            "p",
+            runbook,
             input,
             Mode.SERIAL,
             false,

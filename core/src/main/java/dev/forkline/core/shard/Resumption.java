@@ -1,7 +1,5 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
@@ -18,7 +16,7 @@ import java.util.List;
  */
 final class Resumption {
   /** Within this time the new workflow's id is certain to be still taken. */
-  private static final long WITHIN_MILLIS = 23 * 60 * 60 * 1000L;
+  private static final long WITHIN_MILLIS = Program.RESUME_MILLIS;
 
   private static final long MAX_INHERITED_BYTES = 16 << 20;
   private static final int MAX_STEM_CHARS = 160;
@@ -26,7 +24,7 @@ final class Resumption {
 
   private Resumption() {}
 
-  static Reply of(Request.Resume resume, Context context, Runs runs, Watchers watchers) {
+  static Reply of(Request.Resume resume, Context context, Watchers watchers) {
     Reply state = watchers.read(resume.key(), 0, false);
     if (!(state instanceof Reply.Found(var from, var progress, var committed, _))) {
       return state;
@@ -34,7 +32,8 @@ final class Resumption {
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {
       return Requests.conflict("Only a failed workflow can be resumed.");
     }
-    if (context.now() - ended.at() > WITHIN_MILLIS) {
+    Program program = context.store.program(from.program());
+    if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
       return Requests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
@@ -50,7 +49,7 @@ final class Resumption {
             from.dryRun(),
             resume.by(),
             from.traceParent());
-    Program program = requireNonNull(runs.program(from.program()));
+
     return new Reply.Elsewhere(
         new Request.Inherit(submit, from, program, steps, progress.items()), null);
   }

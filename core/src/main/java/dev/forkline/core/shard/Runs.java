@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's live workflows. One stays here until its end is committed. */
@@ -24,17 +25,21 @@ final class Runs {
   private final Context context;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
   private final Map<String, Integer> liveByNamespace = new HashMap<>();
-  private final Map<String, Program> programs = new HashMap<>();
+
+  /** When this leader logged each program, oldest first. Stores drop one that is not renewed. */
+  private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
 
   /** Loads the workflows that earlier leaders left. */
   Runs(Services services) {
     this.services = services;
     this.context = services.context();
     Store store = context.store;
+    var programs = new HashMap<String, Program>();
     for (WorkflowKey key : store.live()) {
       Submission submission = requireNonNull(store.submission(key));
       Progress progress = requireNonNull(store.progress(key));
-      add(submission, progress, store.steps(key, 0, progress.committed()));
+      Program program = programs.computeIfAbsent(submission.program(), store::program);
+      add(submission, requireNonNull(program), progress, store.steps(key, 0, progress.committed()));
     }
   }
 
@@ -45,23 +50,30 @@ final class Runs {
       String request,
       List<StepRecord> steps,
       List<StepRecord> items) {
-    if (program(program.digest()) == null) {
-      programs.put(program.digest(), program);
-      context.journal.record(new Fact.ProgramLogged(program), program.bytes());
-    }
+    log(program);
     context.journal.record(new Fact.Started(submission), submission.input().size());
     for (int index = 0; index < steps.size(); index++) {
       StepRecord step = steps.get(index);
       context.journal.record(new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
-    add(submission, new Progress(request, steps.size(), Phase.RUNNING, items, null), steps)
+    add(submission, program, new Progress(request, steps.size(), Phase.RUNNING, items, null), steps)
         .logbook()
         .log();
   }
 
-  private Run add(Submission submission, Progress progress, List<StepRecord> steps) {
-    var prefix =
-        new Prefix(context, submission, requireNonNull(program(submission.program())), steps);
+  private void log(Program program) {
+    long stale = context.now() - Program.RELOG_MILLIS;
+    while (!loggedAt.isEmpty() && loggedAt.firstEntry().getValue() < stale) {
+      loggedAt.pollFirstEntry();
+    }
+    if (loggedAt.putIfAbsent(program.digest(), context.now()) == null) {
+      context.journal.record(new Fact.ProgramLogged(program), program.bytes());
+    }
+  }
+
+  private Run add(
+      Submission submission, Program program, Progress progress, List<StepRecord> steps) {
+    var prefix = new Prefix(context, submission, program, steps);
     var run = new Run(services, prefix, progress, () -> remove(submission.key()));
     live.put(submission.key(), run);
     liveByNamespace.merge(submission.key().namespace(), 1, Integer::sum);
@@ -72,10 +84,6 @@ final class Runs {
   private void remove(WorkflowKey key) {
     live.remove(key);
     liveByNamespace.computeIfPresent(key.namespace(), (_, count) -> count > 1 ? count - 1 : null);
-  }
-
-  @Nullable Program program(String digest) {
-    return programs.computeIfAbsent(digest, context.store::program);
   }
 
   @Nullable Run get(WorkflowKey key) {

@@ -8,6 +8,12 @@ import java.util.TreeMap;
 
 /** A runbook version with the sources of its tools, by name, as they were when a workflow began. */
 public record Program(String digest, Json runbook, Map<String, Json> tools) {
+  /** A leader logs a program again when it starts a workflow this long after it last did. */
+  public static final long RELOG_MILLIS = 60 * 60 * 1000L;
+
+  /** A failed workflow can be resumed for this long, and needs its program for that. */
+  public static final long RESUME_MILLIS = 23 * RELOG_MILLIS;
+
   /** Names the program by its content. */
   public static Program of(Json runbook, Map<String, Json> tools) {
     var sorted = new TreeMap<>(tools);

@@ -1,0 +1,67 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.store.Database.Change;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Drops the programs that no workflow can need again. It goes by the times in the log, never by the
+ * clock: a replica that is days behind has yet to apply workflows that rely on what it holds.
+ */
+final class Programs {
+  /** Past this, a leader logs the program again, and no workflow that failed can be resumed. */
+  private static final long KEPT_MILLIS = Program.RESUME_MILLIS + 2 * Program.RELOG_MILLIS;
+
+  /** When a program was last logged, or was last seen to be needed. */
+  record Use(String digest, long at) {}
+
+  private final Tables tables;
+  private long sweptAt;
+
+  Programs(Tables tables) {
+    this.tables = tables;
+  }
+
+  /** Room is made only now, since nothing else takes any. */
+  void logged(Change change, String digest, long now) throws RocksDBException {
+    if (now - sweptAt >= Program.RELOG_MILLIS) {
+      sweptAt = now;
+      sweep(change, digest, now);
+    }
+    keep(change, digest, now);
+  }
+
+  static void keep(Change change, String digest, long now) throws RocksDBException {
+    change.put(Keys.use(digest), new Use(digest, now));
+  }
+
+  private void sweep(Change change, String logged, long now) throws RocksDBException {
+    List<Use> old =
+        tables.database.all(Keys.ALL_USES, Use.class).stream()
+            .filter(use -> use.at() < now - KEPT_MILLIS && !use.digest().equals(logged))
+            .toList();
+    Set<String> running = old.isEmpty() ? Set.of() : running();
+    for (Use use : old) {
+      if (running.contains(use.digest())) {
+        keep(change, use.digest(), now);
+      } else {
+        change.delete(Keys.program(use.digest()));
+        change.delete(Keys.use(use.digest()));
+      }
+    }
+  }
+
+  private Set<String> running() throws RocksDBException {
+    var digests = new HashSet<String>();
+    for (WorkflowKey key : tables.live.keySet()) {
+      digests.add(requireNonNull(tables.submission(key)).program());
+    }
+    return digests;
+  }
+}
