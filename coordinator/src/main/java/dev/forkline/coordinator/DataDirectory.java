@@ -1,12 +1,12 @@
 package dev.forkline.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.backup.Manifest;
 import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.metadata.MetadataReplica;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
@@ -109,7 +109,11 @@ final class DataDirectory implements AutoCloseable {
       requireFounder(self, topology);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
-        found(self, manifest.restoredAs(topology), unpacked);
+        Metadata restored = manifest.restoredAs(topology);
+        // As a snapshot, since a catalog may be larger than a log entry.
+        MetadataReplica.writeSnapshot(
+            unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
+        found(self, restored, unpacked);
       } finally {
         Trees.delete(unpacked);
       }
@@ -125,13 +129,12 @@ final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void found(String self, Metadata founding, @Nullable Path shards) throws IOException {
+  private void found(String self, Metadata founding, @Nullable Path snapshots) throws IOException {
     Topology topology = founding.topology();
     Sealed.write(foundingFile(), founding);
     for (int group : topology.groups().keySet()) {
       if (topology.group(group).isHeldBy(self)) {
-        boolean empty = shards == null || group == Topology.METADATA;
-        Path state = empty ? null : requireNonNull(shards).resolve(Integer.toString(group));
+        Path state = snapshots == null ? null : snapshots.resolve(Integer.toString(group));
         Hosts.found(replication(), group, topology.members(group), state);
       }
     }

@@ -3,14 +3,20 @@ package dev.forkline.coordinator;
 import static dev.forkline.coordinator.TestCluster.key;
 import static dev.forkline.coordinator.TestCluster.submission;
 import static dev.forkline.coordinator.TestCluster.untilNot;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
+import dev.forkline.replication.Log;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -36,6 +42,33 @@ class BackupTest {
   @Tag("long")
   void aBackupOfThreeIsRestoredOnFour() throws IOException {
     restores(3, 4);
+  }
+
+  @Test
+  @Tag("long")
+  void aCatalogThatIsLargerThanALogEntryIsRestored() throws IOException {
+    Path file = directory.resolve("backup.zip");
+    Json source = Json.parse('"' + "x".repeat(Limits.MAX_DOCUMENT_BYTES - 2) + '"');
+    int tools = Log.MAX_ENTRY_BYTES / source.size() + 1;
+    try (var old = TestCluster.start(directory.resolve("old"), 1, 1);
+        OutputStream out = Files.newOutputStream(file)) {
+      for (int i = 0; i < tools; i++) {
+        var tool = new Change.PutTool("default", "t" + i, source, ToolEffect.READ, List.of());
+        assertThat(old.change(tool)).isInstanceOf(Verdict.Accepted.class);
+      }
+      old.any().backup(out);
+    }
+
+    try (var restored = new TestCluster(directory.resolve("new"), 1)) {
+      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file);
+      restored.startAll();
+
+      assertThat(
+              requireNonNull(restored.any().catalog().state().namespaces().get("default"))
+                  .tools()
+                  .keySet())
+          .contains("t" + (tools - 1));
+    }
   }
 
   private void restores(int from, int to) throws IOException {

@@ -44,6 +44,14 @@ public final class MetadataReplica implements AutoCloseable {
     mesh.answer(Sync.QUESTION, sync -> askLeader((lead, answer) -> lead.sync(sync, answer)));
   }
 
+  /** Creates {@code directory}, and fills it with what a replica can start from. */
+  public static void writeSnapshot(Path directory, @Nullable Metadata state) throws IOException {
+    Files.createDirectories(directory);
+    if (state != null) {
+      Sealed.write(directory.resolve(SNAPSHOT_FILE), state);
+    }
+  }
+
   public void schedule(Pulse pulse) {
     pulse.every(Sync.RENEW_MILLIS, () -> withLeader(MetadataLeader::tend));
   }
@@ -103,11 +111,7 @@ public final class MetadataReplica implements AutoCloseable {
 
     @Override
     public void snapshot(Path directory) throws IOException {
-      Files.createDirectories(directory);
-      Metadata now = state;
-      if (now != null) {
-        Sealed.write(directory.resolve(SNAPSHOT_FILE), now);
-      }
+      writeSnapshot(directory, state);
     }
 
     @Override
