@@ -20,6 +20,12 @@ groups:
         annotations:
           summary: "A shard may have no leader, in which case its workflows stand still."
           action: "`forkline status` says what it waits for. Start the coordinators that are down."
+      - alert: ForklineLeaderFailed
+        expr: forkline_failed_leaders > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A shard's leader met a bug on {{ $labels.instance }}. If it keeps doing so, that shard's workflows stand still."
+          action: "`forkline status --shards` names the shard. Report the error in that node's log."
       - alert: ForklineNoWorkers
         expr: forkline_workers == 0 and forkline_shards_led > 0
         for: 1m

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A running coordinator, as its users see it: each request goes to the part whose job it is. */
 final class Node implements Coordinator {
-  private final Parts parts;
+  final Parts parts;
 
   Node(Parts parts) {
     this.parts = parts;

@@ -86,7 +86,7 @@ final class Parts {
   private final Shards shards;
   final Router router;
   final Listing listing;
-  private final Host host;
+  final Host host;
   final Recovery recovery;
   private final Mover mover;
   private volatile boolean stopping;

@@ -13,7 +13,6 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -28,7 +27,7 @@ import org.rocksdb.Status;
  * One shard's store. It is closed until {@link #restore}. Any thread may call it.
  *
  * <p>Where no checked exception is declared, a failed disk or a closed store throws {@link
- * UncheckedIOException}; the cause is a {@link CorruptStoreException} if files are damaged. After a
+ * StoreFailedException}; the cause is a {@link CorruptStoreException} if files are damaged. After a
  * failed write, as on a full disk, restore the store and replay the log.
  */
 public final class ShardStore implements Store, AutoCloseable {
@@ -93,7 +92,7 @@ public final class ShardStore implements Store, AutoCloseable {
   public void snapshot(Path snapshot) throws IOException {
     try {
       run(open -> open.checkpoint(snapshot));
-    } catch (UncheckedIOException e) {
+    } catch (StoreFailedException e) {
       throw e.getCause();
     }
     Snapshots.label(snapshot);
@@ -218,10 +217,10 @@ public final class ShardStore implements Store, AutoCloseable {
       Tables open = tables;
       CorruptStoreException known = damage;
       if (known != null) {
-        throw new UncheckedIOException(known);
+        throw new StoreFailedException(known);
       }
       if (open == null) {
-        throw new UncheckedIOException(new IOException(directory + " is closed"));
+        throw new StoreFailedException(new IOException(directory + " is closed"));
       }
       return reading.read(open);
     } catch (RocksDBException e) {
@@ -229,7 +228,7 @@ public final class ShardStore implements Store, AutoCloseable {
       if (failure instanceof CorruptStoreException found) {
         remember(found);
       }
-      throw new UncheckedIOException(failure);
+      throw new StoreFailedException(failure);
     } finally {
       lifetime.readLock().unlock();
     }

@@ -1,7 +1,6 @@
 package dev.forkline.store;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -78,7 +77,7 @@ public final class Stores implements AutoCloseable {
         if (!onlyOverBudget || store.diskBytes() > share) {
           store.expire(clock.getAsLong(), retention.history().toMillis(), share);
         }
-      } catch (UncheckedIOException e) {
+      } catch (StoreFailedException e) {
         if (store.isOpen()) {
           LOG.warn("Could not expire old workflows, and will try again: {}", e.getMessage());
         }

@@ -26,7 +26,7 @@ public final class Catalogs {
           throw switch (cause) {
             case NOT_FOUND -> new ProblemException(404, message);
             case CONFLICT -> new ProblemException(409, message);
-            case STALE, TOO_EARLY -> new ProblemException(503, message + " Ask again.");
+            case STALE, UNAVAILABLE -> new ProblemException(503, message + " Ask again.");
           };
     };
   }

@@ -43,6 +43,10 @@ final class NodeGauges implements MultiCollector {
             "Replicas on this node that know of no leader.",
             node.replicas().stream().filter(replica -> replica.log().leader() == null).count()),
         gauge(
+            "failed_leaders",
+            "Shards whose leader met a bug on this node in the last minute.",
+            node.replicas().stream().filter(replica -> replica.failure() != null).count()),
+        gauge(
             "replica_lag_entries",
             "The most log entries that a follower of this node lacks.",
             node.replicas().stream()

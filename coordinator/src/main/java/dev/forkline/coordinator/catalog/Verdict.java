@@ -14,7 +14,7 @@ public sealed interface Verdict {
     CONFLICT,
     /** The sender checked it against definitions that have changed since. It should check again. */
     STALE,
-    /** The cluster has too few replicas to keep it, so far. */
-    TOO_EARLY
+    /** The cluster cannot take it now. */
+    UNAVAILABLE
   }
 }

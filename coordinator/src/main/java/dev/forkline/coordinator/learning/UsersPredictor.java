@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A predictor from a user's jar. An exception on a shard's thread halts the node, and the next
+ * A predictor from a user's jar. An exception on a shard's thread ends its leader, and the next
  * leader would meet the same one, so here it costs only the guess.
  */
 public final class UsersPredictor implements Predictor {

@@ -24,7 +24,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
           new Decision(
               null,
               new Verdict.Refused(
-                  Verdict.Cause.TOO_EARLY,
+                  Verdict.Cause.UNAVAILABLE,
                   "The cluster is still forming, and takes no change until %d coordinators can keep it."
                       .formatted(needed)));
       case Proposal.Edit(var command) -> {

@@ -19,12 +19,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Leads the metadata group for one term: decides proposals one at a time, and keeps every node's
  * copy up to date. All its methods run on one thread.
  */
 final class MetadataLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
   private static final int MAX_QUEUED = 10_000;
   private static final int RECENT_UPDATES = 64;
 
@@ -111,7 +114,7 @@ final class MetadataLeader {
       return;
     }
     Queued next = queue.getFirst();
-    Decision decision = next.decide().apply(state);
+    Decision decision = decide(next, state);
     append(
         decision.update(),
         () -> {
@@ -119,6 +122,20 @@ final class MetadataLeader {
           spreading.add(
               new Spreading(Metadata.versionOf(state), decision.verdict(), next.answer()));
         });
+  }
+
+  /** A proposal is sent on to each next leader, so one that halted its node would halt them all. */
+  private static Decision decide(Queued next, Metadata state) {
+    try {
+      return next.decide().apply(state);
+    } catch (RuntimeException bug) {
+      LOG.error("The metadata leader met a bug, and changes nothing. Please report this.", bug);
+      return new Decision(
+          null,
+          new Verdict.Refused(
+              Verdict.Cause.UNAVAILABLE,
+              "The metadata leader met a bug. Its log has the details."));
+    }
   }
 
   private void append(@Nullable Update update, Runnable onCommit) {

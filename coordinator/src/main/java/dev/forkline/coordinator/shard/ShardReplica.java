@@ -10,8 +10,8 @@ import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.store.CorruptStoreException;
 import dev.forkline.store.ShardStore;
+import dev.forkline.store.StoreFailedException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,7 @@ final class ShardReplica implements Machine {
   private final Log log;
   private final ShardStore store;
   private final Shards shards;
+  private final Mishap mishap = new Mishap();
   private final Object applying = new Object();
   private volatile long electedIn = NOT_ELECTED;
   private volatile @Nullable Term term;
@@ -45,10 +46,11 @@ final class ShardReplica implements Machine {
     long bytes;
     try {
       bytes = store.diskBytes();
-    } catch (UncheckedIOException closed) {
+    } catch (StoreFailedException closed) {
       bytes = 0;
     }
-    return new NodeStatus.Replica(log.status(), bytes, current == null ? null : current.work());
+    return new NodeStatus.Replica(
+        log.status(), bytes, current == null ? null : current.work(), mishap.recent());
   }
 
   /** A node that has just started may be elected before it has the catalog and the time. */
@@ -58,7 +60,7 @@ final class ShardReplica implements Machine {
 
   synchronized void leadIfElected() {
     if (awaitsNode() && shards.canLead()) {
-      Term next = shards.newTerm(log, electedIn, store);
+      Term next = shards.newTerm(log, electedIn, store, mishap);
       term = next;
       next.start();
       shards.began(log.group(), electedIn);

@@ -163,14 +163,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return node.metadata().get() != null && node.clock().isAgreed();
   }
 
-  Term newTerm(Log log, long term, ShardStore store) {
+  Term newTerm(Log log, long term, ShardStore store, Mishap mishap) {
     var seat =
         new Seat(
             log.group(),
             node.metadata().requireTopology().shards(),
             term,
             ClusterClock.MAX_SKEW_MILLIS);
-    return new Term(seat, log, store, node, leaders::get, threads);
+    return new Term(seat, log, store, mishap, node, leaders::get, threads);
   }
 
   void began(int shard, long term) {

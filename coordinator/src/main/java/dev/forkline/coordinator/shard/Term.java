@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.shard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -16,7 +18,7 @@ import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.Batch;
 import dev.forkline.replication.Log;
 import dev.forkline.store.ShardStore;
-import java.io.UncheckedIOException;
+import dev.forkline.store.StoreFailedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,8 @@ final class Term {
   private final Log log;
   private final ShardStore store;
   private final Services node;
+  private final Mishap mishap;
+  private final ScheduledExecutorService threads;
   private final IntSupplier leadersHere;
   private final Loop loop;
   private final Pace pace = new Pace();
@@ -51,6 +55,7 @@ final class Term {
   private long now;
   private long batches;
   private long batchBytes;
+  private boolean failed;
   private volatile @Nullable InFlight inFlight;
   private volatile NodeStatus.@Nullable Work work;
   private volatile boolean over;
@@ -59,6 +64,7 @@ final class Term {
       Seat seat,
       Log log,
       ShardStore store,
+      Mishap mishap,
       Services node,
       IntSupplier leadersHere,
       ScheduledExecutorService threads) {
@@ -66,6 +72,8 @@ final class Term {
     this.log = log;
     this.store = store;
     this.node = node;
+    this.mishap = mishap;
+    this.threads = threads;
     this.leadersHere = leadersHere;
     loop = new Loop(threads, tasks -> Halt.onFailure(name(), () -> turn(tasks)).run());
   }
@@ -93,7 +101,7 @@ final class Term {
     loop.execute(
         () -> {
           if (over) {
-            reply.completeExceptionally(deposed());
+            reply.completeExceptionally(failed ? new UnavailableException(Mishap.WHAT) : deposed());
           } else if (!reply.isDone()) {
             handle(new Event.Asked(id, request));
           }
@@ -142,7 +150,11 @@ final class Term {
     if (leader != null) {
       Leader resigning = leader;
       leader = null;
-      Halt.onFailure(name(), () -> resigning.resign(tick())).run();
+      try {
+        resigning.resign(tick());
+      } catch (RuntimeException bug) {
+        report(bug);
+      }
     }
     requests.values().forEach(reply -> reply.completeExceptionally(deposed()));
     awaitingRound.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
@@ -157,10 +169,22 @@ final class Term {
       if (leader != null) {
         keepTime(leader);
       }
-    } catch (UncheckedIOException e) {
+    } catch (StoreFailedException e) {
       LOG.error("Giving up shard {}, since its store cannot be read", seat.shard(), e);
       resign();
+    } catch (RuntimeException | StackOverflowError bug) {
+      // Nothing that this leader decided counts before it is committed, so it can just be dropped.
+      // To halt instead would take every shard down, node after node, if the cause is in the log.
+      report(bug);
+      failed = true;
+      end();
+      threads.schedule(() -> log.resign(seat.term()), mishap.note(), MILLISECONDS);
     }
+  }
+
+  private void report(Throwable bug) {
+    LOG.error(
+        "The leader of shard {} met a bug, and gives up. Please report this.", seat.shard(), bug);
   }
 
   private void load() {

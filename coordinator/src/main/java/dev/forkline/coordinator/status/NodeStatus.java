@@ -33,8 +33,10 @@ public record NodeStatus(
    * A replica of a shard.
    *
    * @param work null unless it leads
+   * @param failure why its leader gave up, if one did on this node in the last minute
    */
-  public record Replica(GroupStatus log, long storeBytes, @Nullable Work work) {}
+  public record Replica(
+      GroupStatus log, long storeBytes, @Nullable Work work, @Nullable String failure) {}
 
   /** What a leader has in hand, and how many batches and bytes it has appended in its term. */
   public record Work(

@@ -53,7 +53,7 @@ public final class Survey {
   private static List<NodeStatus.Replica> replicas(NodeStatus node) {
     var replicas = new ArrayList<>(node.replicas());
     if (node.metadata() != null) {
-      replicas.add(new NodeStatus.Replica(node.metadata(), 0, null));
+      replicas.add(new NodeStatus.Replica(node.metadata(), 0, null, null));
     }
     return replicas;
   }
@@ -89,6 +89,9 @@ public final class Survey {
       List<String> members, Map<String, NodeStatus.Replica> replicas, boolean led) {
     for (String member : members) {
       NodeStatus.Replica replica = replicas.get(member);
+      if (replica != null && replica.failure() != null) {
+        return member + ": " + replica.failure();
+      }
       if (replica != null && !replica.log().ready()) {
         return member + ": " + replica.log().waitingFor();
       }

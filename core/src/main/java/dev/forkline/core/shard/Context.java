@@ -10,7 +10,7 @@ import dev.forkline.core.state.WorkerId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ final class Context {
   final Allowances allowances;
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
-  private final Map<Long, Runnable> tickets = new HashMap<>();
+  private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
   private List<Effect> effects = new ArrayList<>();
   private final long seatedAt;
   private long now;
@@ -115,25 +115,40 @@ final class Context {
   Ticket queue(Gate.Target target, long workflowStartedAt, Runnable onGrant) {
     long number = numbers++;
     Runnable wake = () -> node.post().accept(new Event.Admitted(number));
-    tickets.put(number, onGrant);
-    return new Ticket(number, node.gate().confirmed(target, workflowStartedAt, wake, now));
+    var ticket =
+        new Ticket(number, node.gate().confirmed(target, workflowStartedAt, wake, now), onGrant);
+    tickets.put(number, ticket);
+    return ticket;
   }
 
-  void admitted(long ticket) {
-    Runnable onGrant = tickets.get(ticket);
-    if (onGrant != null) {
-      onGrant.run();
+  void admitted(long number) {
+    Ticket ticket = tickets.get(number);
+    if (ticket != null) {
+      ticket.onGrant.run();
     }
+  }
+
+  /** Gives back all that is held of the gate, also by parts that a bug has left half made. */
+  void leaveGate() {
+    endLeases();
+    List.copyOf(tickets.values()).forEach(Ticket::giveUp);
+    node.gate().resigned(seat.shard(), now);
+  }
+
+  void endLeases() {
+    List.copyOf(leases).forEach(lease -> lease.end(null, 0));
   }
 
   /** A place in the gate's queue, until it is used or given up. */
   final class Ticket {
     private final long number;
     private final Gate.Permit permit;
+    private final Runnable onGrant;
 
-    private Ticket(long number, Gate.Permit permit) {
+    private Ticket(long number, Gate.Permit permit, Runnable onGrant) {
       this.number = number;
       this.permit = permit;
+      this.onGrant = onGrant;
     }
 
     boolean isGranted() {

@@ -32,17 +32,22 @@ public final class Leader {
   /** Takes over a shard. The store must hold the whole log of every earlier term. */
   public Leader(Seat seat, Store store, Surroundings node, long now) {
     context = new Context(seat, store, node, now);
-    attempts = new Attempts(context);
-    writes = new Writes(context);
-    keys = new KeyGuard(context);
-    watchers = new Watchers(context, this::progress);
-    runs = new Runs(new Services(context, attempts, writes, watchers));
-    adoption = new Adoption(context, attempts, runs);
-    requests = new Requests(context, runs, writes, watchers);
-    context.runChores();
+    try {
+      attempts = new Attempts(context);
+      writes = new Writes(context);
+      keys = new KeyGuard(context);
+      watchers = new Watchers(context, this::progress);
+      runs = new Runs(new Services(context, attempts, writes, watchers));
+      adoption = new Adoption(context, attempts, runs);
+      requests = new Requests(context, runs, writes, watchers);
+      context.runChores();
+    } catch (RuntimeException | StackOverflowError e) {
+      context.leaveGate(); // Nobody could resign it.
+      throw e;
+    }
   }
 
-  /** Handles one event. An exception is a bug, and the node must stop. */
+  /** Handles one event. After an exception, only {@link #resign} may follow. */
   public List<Effect> on(Event event, long now) {
     context.advanceTo(now);
     if (untouched) {
@@ -133,10 +138,13 @@ public final class Leader {
   public void resign(long now) {
     context.advanceTo(now);
 
-    List.copyOf(context.leases).forEach(lease -> lease.end(null, 0));
-    writes.resign();
-    runs.resign();
-    context.node.gate().resigned(context.seat.shard(), context.now());
+    context.endLeases();
+    try {
+      writes.resign();
+      runs.resign();
+    } finally {
+      context.leaveGate();
+    }
   }
 
   /** Counts what it holds. */
