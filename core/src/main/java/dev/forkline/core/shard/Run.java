@@ -234,7 +234,9 @@ final class Run {
   }
 
   boolean decide(Request.Decide decision) {
-    return turn instanceof ApprovalTurn approval
+    checkDeadline(); // Its alarm may be late, and would drop a decision that we had accepted.
+    return progress().stop() == null
+        && turn instanceof ApprovalTurn approval
         && approval.decide(decision.step(), decision.approved(), decision.by(), decision.comment());
   }
 

@@ -61,6 +61,16 @@ class StepKindsTest {
   }
 
   @Test
+  void approvalThatComesAfterTheDeadlineButBeforeItsAlarmIsRefused() {
+    var story = new Story("deadline: 2s\nsteps: [{id: ok, approval: {message: Go}}]");
+    story.submit("a");
+    story.passUnnoticed(2000);
+    assertThat(story.ask(new Request.Decide(Story.key("a"), "ok", true, "", "ana")))
+        .isInstanceOf(Reply.Refused.class);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
   void onlyAnApprovalInTimeLetsTheWriteGo() {
     var story =
         new Story("steps: [{id: ok, approval: {message: Go, timeout: 5s}}, {id: act, tool: page}]");

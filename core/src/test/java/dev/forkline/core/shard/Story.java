@@ -238,6 +238,11 @@ final class Story {
     }
   }
 
+  /** Time passes, and the next event comes before any alarm has rung. */
+  void passUnnoticed(long millis) {
+    now += millis;
+  }
+
   /** The gate grants every call that is queued. */
   void admit() {
     permits.grantAll();
