@@ -61,7 +61,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 
 ## By reading the code against its libraries
 
-An exception in a leader stops its node, and a cause that is in the log, or that a tool gives again, stops the next one too.
+An exception ends a leader, and a cause that is in the log, or that a tool gives again, ends the next one too.
 So the question was what a reply can make a library do. Each answer got a test that failed before its fix.
 
 | Cause | What it did |
@@ -73,6 +73,19 @@ So the question was what a reply can make a library do. Each answer got a test t
 | RE2/J 1.8 walks through a letter's cases with the JDK's tables and its own, which differ on U+1C80 to U+1C88. | `(?i)[\x{80}-\x{ffff}]` never finished compiling. We found the nine by walking every code point. |
 | CEL's `duration()` slows down sharply on a long text. | A text of 1 MB held the thread for over 6 s, where we stopped it. |
 | A batch could end only between events, and one event (a released hold, a failover) can move every write of a shard. A program's tools were not counted. | Five large writes made one batch. Seventeen would pass the log's 64 MiB, which makes each leader resign in turn (reasoned, not run). A batch may now end after any chore; with batches cut at 300 bytes, 6,000 seeds passed. |
+
+A second reading held the code against the source of Ratis, RocksDB, Netty, Vert.x and MCP's SDKs. [libraries.md](libraries.md) has the whole table.
+
+| Cause | What it did |
+| --- | --- |
+| MCP servers answer -32602 also after the tool has run. | An applied write failed, and freed its key. |
+| The kernel goes on sending after a socket is closed. | A write could arrive after its sender was reported to have stopped. |
+| Ratis does not sync the name of its vote file. | A power cut could take back a term that recovery relied on. |
+| A restore put the catalog in one log entry. | A backup with over 64 MiB of definitions gave a cluster that never started. |
+| A wiped founder replays a log that begins with it alone. | After a crash at that point it could elect itself. |
+| Definitions and tokens were acknowledged while the metadata had one replica. | The loss of one disk lost them. |
+| A leader's exception halted its node. | One bad workflow in a log, or one bad proposal, would have stopped every coordinator in turn. |
+| Programs were never dropped from a store. | Each version of each runbook stayed for good. |
 
 **Not fixed:** `regex.extractAll` searches again after each match, and a pattern such as `a*b|a` reads to the end of the text
 every time. On 20,000 `a`s that held the thread for 5.9 s (one run, on a busy machine). The tariff charges one pass. Charging

@@ -86,6 +86,7 @@ class SyncTest extends ClusterStory {
             }
             return reply;
           });
+      cluster.lead("a");
       cluster.lead("b");
       recording.dump(file);
     }

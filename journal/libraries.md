@@ -1,0 +1,66 @@
+# What we assume of our libraries
+
+Each row is something that a promise rests on, where it was checked, and what came of it. Ratis 3.3.0 was read from its source jars. For the
+others no source jar could be had, so we read the nearest source that could, and ran a test against the real jar wherever a row names one.
+
+| Library | We run | We read |
+| --- | --- | --- |
+| RocksDB | 11.8.1 | 11.9, before its release |
+| Netty | 4.2.20 | 4.2.8-SNAPSHOT |
+| Vert.x | 5.2.3 | 5.2.0-SNAPSHOT |
+| MCP Java SDK | 2.2.0 | 2.1.0-SNAPSHOT |
+
+## Ratis
+
+| We assume | Checked in | Verdict |
+| --- | --- | --- |
+| An entry is synced before it counts | `SegmentedRaftLogWorker.flushIfNecessary`, `BufferedWriteChannel.flush`; `SyncTest` | Holds. Unsafe and asynchronous flushing are off by default. |
+| A leader commits nothing that its own disk lacks | `RaftLogBase.updateCommitIndex` | Holds. |
+| A new segment's name is synced | `StartLogSegment` | It is not. We already did that ourselves. |
+| A vote is synced before it is given | `AtomicFileOutputStream.close` | **Wrong.** The bytes are synced, the rename is not. Recovery's poll hides most of that, but a replica could count as whole on a term that a power cut then took back, which the model forbids. We now sync the directory. |
+| A failed sync stops the replica | `FinalizeLogSegment` | **Not always.** When a segment is closed, an error is only logged. If that sync fails and the next succeeds, the replica is short of data, as with any damaged disk. Syncing each entry would close this, and would leave a slow follower no way to catch up. Left. |
+| A truncation outlasts a power cut | `TruncateLog`, `SegmentedRaftLogInputStream` | It is not synced, but the segment's new name is, and the reader stops at the end that the name gives. Holds. |
+| Only we purge the log | `StateMachineUpdater.takeSnapshot` | Holds. Ratis asks for a snapshot at each stop, gets -1, and purges nothing. We purge to the snapshot before the last synced one. |
+| A sole member waits to be told | Its election code, through `checkMayLead` | It elects itself. So an old disk is now judged [before Ratis starts](safe-recovery.md#a-replica-that-seems-to-be-alone). |
+| No append is retried, and no read uses a lease | `Engine.append`, `RaftServerConfigKeys` | Holds: we use no Ratis client, and leases are off. Our dialer repeats a call once after a stale connection, and each replication message is safe to repeat. |
+| All that we append fits an entry's 64 MiB | Our own callers | **Wrong.** A restore appended the whole catalog, which may hold 128 MiB, and that cluster never started. It now starts from a snapshot. |
+
+## RocksDB
+
+We write without its log. Raft's log and snapshots are the only durable state, and each start throws the working files away.
+
+| We assume | Checked in | Verdict |
+| --- | --- | --- |
+| A checkpoint flushes every column family | `checkpoint.cc` in the JNI, `GetLiveFilesStorageInfo` | Holds: the threshold is 0. The flush is not atomic, but our writer's lock is held throughout. |
+| A checkpoint is durable before the log is purged | `Snapshots.publish`; `SyncTest` | We sync every new file ourselves. |
+| A linked file is never changed | `DeleteScheduler` | Holds. It truncates only a file with one link. |
+| Reads check their blocks and blobs | `options.h`, `BlobFileReader` | Holds by default. An iterator's error shows only in `status()`, which we call. |
+
+## Netty, as the worker's HTTP client and the links
+
+The client is ours, on Netty's codec, so there is no pool, redirect or retry to turn off.
+
+| We assume | Checked in | Verdict |
+| --- | --- | --- |
+| Once a connection is closed, or its worker is dead, no more of a write is sent | `HttpCallsTest` | **Wrong.** The kernel goes on sending what it holds. In the test, a tool read a whole write after its worker had stopped. Across a partition, that could follow a person's `not_applied`. A write's socket now has `SO_LINGER` 0 until it is answered. |
+| Closing a TLS connection is immediate | `SslHandler` | **Wrong.** It goes on flushing for up to 3 s. An unanswered write now closes underneath it. No test forces this. |
+| "No connection" means that no byte left | `Exchange`, `Connection` | Holds: the stage changes before the first write. A client certificate that TLS 1.3 refuses late counts as unknown, which is the safe side. |
+| A reply that is cut short is no reply | `HttpObjectDecoder.decodeLast`; `HttpCallsTest` | Holds with a length or chunks. With neither, HTTP cannot tell. The JSON check then fails it, unless it is a bare number. |
+| Host names are checked | `Origins`, `Network`; `TlsCallsTest` | Holds: both ask for it by name. The replication port checks the authority, and then the node's id in its greeting. |
+| Buffers are bounded | `Exchange`, `OpenLink`, `Frames` | Holds: 4 MiB a reply, 2 KiB before a handshake, 256 MiB of backlog a link. |
+
+## Vert.x, as the API's server
+
+| We assume | Checked in | Verdict |
+| --- | --- | --- |
+| A client that pipelines and never reads takes no memory | `Http1ServerConnection` | Holds: reading pauses at the second request, and an answer counts as done only once the channel takes it. |
+| A stalled client is cut off | `BadClientsTest` | Vert.x does not do that; `ConnectionWatch` does. |
+| HTTP/2 is bounded | `Server.options` | For each connection only: 100,000 streams. Nothing bounds the sum of all connections' streams but the limit on connections. Left. |
+
+## MCP
+
+| We assume | Checked in | Verdict |
+| --- | --- | --- |
+| The SDK never sends a call again | `McpAsyncClient.callTool`, `LifecycleInitializer` | Holds. It starts a new session only for an exception that our transport never throws, and `Session` refuses a second call. |
+| Error -32602 says that the tool did not run | Public servers' source | **Wrong.** The TypeScript SDK checks a tool's output after the tool has run, and uses this code if it misses its schema. Recent versions wrap it in `isError`; other servers send it bare. The write failed and freed its key, so the next workflow sent it again. It is now in doubt. |
+| The SDK logs no argument or reply | `simplelogger.properties` | Its logger is off. |
