@@ -2,9 +2,14 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -140,5 +145,12 @@ public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> m
       expect(millis > 0, "longer than zero", "Lengthen it.");
     }
     return millis;
+  }
+
+  /** The items of a list, as names in sorted order. */
+  Set<String> setOf(Function<Field, @Nullable String> reader) {
+    var names = new TreeSet<String>();
+    items().forEach(item -> names.add(Objects.toString(reader.apply(item), "")));
+    return Collections.unmodifiableSet(names);
   }
 }

@@ -5,12 +5,11 @@ import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a runbook: an ordered list of steps. Two are equal when their sources are. */
-public final class Runbook {
+/** One version of a runbook: an ordered list of steps. */
+public final class Runbook extends Definition {
   static final List<String> FIELDS =
       List.of(
           "kind",
@@ -24,8 +23,6 @@ public final class Runbook {
           "on_doubt");
   private static final SourceCache<Runbook> CACHE = new SourceCache<>(Runbook::compile);
 
-  private final Json source;
-  private final String name;
   private final Inputs inputs;
   private final long deadlineMillis;
   private final Outline outline;
@@ -35,13 +32,7 @@ public final class Runbook {
   private final @Nullable Notice onDoubt;
 
   private Runbook(Json source, Field runbook, Catalog catalog) {
-    this.source = source;
-    runbook.object(FIELDS);
-    runbook.get("kind").oneOf(List.of("runbook"));
-    runbook.get("description").text();
-    name =
-        Objects.toString(
-            runbook.required("name", "Give the runbook a name.").matching(Names.NAME), "");
+    super("runbook", FIELDS, source, runbook);
     inputs = new Inputs(runbook.get("inputs"));
     deadlineMillis = runbook.get("deadline").positiveMillis(0);
 
@@ -92,18 +83,6 @@ public final class Runbook {
     return mistakes;
   }
 
-  public Json source() {
-    return source;
-  }
-
-  public String digest() {
-    return source.digest();
-  }
-
-  public String name() {
-    return name;
-  }
-
   public List<Step> steps() {
     return steps;
   }
@@ -147,20 +126,5 @@ public final class Runbook {
 
   public @Nullable Notice onDoubt() {
     return onDoubt;
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Runbook runbook && source.equals(runbook.source);
-  }
-
-  @Override
-  public int hashCode() {
-    return source.hashCode();
-  }
-
-  @Override
-  public String toString() {
-    return "runbook " + name;
   }
 }

@@ -5,19 +5,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a tool's definition. Two are equal when their sources are. */
-public final class Tool {
+/** One version of a tool's definition. */
+public final class Tool extends Definition {
   static final List<String> FIELDS =
       List.of(
           "kind",
@@ -46,16 +41,12 @@ public final class Tool {
           "outcome",
           "tls",
           "mcp");
-  private static final Pattern OUTPUT_PATH =
-      Pattern.compile("(?:[^.\\[\\]]++|\\[\\d++])(?:\\.[^.\\[\\]]++|\\[\\d++])*+");
   private static final int MAX_COUNT = 1_000_000_000;
   private static final SourceCache<Tool> CACHE = new SourceCache<>(Tool::compile);
 
   /** Names of secrets that hold PEM text: the CA to trust, and the client's certificate and key. */
   public record Tls(@Nullable String ca, @Nullable String cert, @Nullable String key) {}
 
-  private final Json source;
-  private final String name;
   private final ToolEffect effect;
   private final long freshForMillis;
   private final long timeoutMillis;
@@ -67,17 +58,11 @@ public final class Tool {
   private final double maxRate;
   private final int maxBurst;
   private final @Nullable String maxRatePer;
-  private final Set<String> neverGuessArgs;
-  private final List<JsonPointer> neverGuessOutputs;
+  private final NeverGuess neverGuess;
   private final Endpoint endpoint;
 
   private Tool(Json source, Field tool) {
-    this.source = source;
-    tool.object(FIELDS);
-    tool.get("kind").oneOf(List.of("tool"));
-    tool.get("description").text();
-    name =
-        Objects.toString(tool.required("name", "Give the tool a name.").matching(Names.NAME), "");
+    super("tool", FIELDS, source, tool);
     ToolEffect declared = readEffect(tool);
     effect = declared == null ? ToolEffect.WRITE : declared;
 
@@ -88,7 +73,7 @@ public final class Tool {
     notApplied = readStatuses(tool.get("not_applied"));
     affects =
         tool.get("affects").present()
-            ? readSet(tool.get("affects"), each -> each.matching(Names.NAME))
+            ? tool.get("affects").setOf(each -> each.matching(Names.NAME))
             : null;
 
     maxConcurrency = tool.get("max_concurrency").integer(1, MAX_COUNT, 0);
@@ -99,10 +84,7 @@ public final class Tool {
     maxBurst = maxRate == 0 ? 0 : burst;
     maxRatePer = maxRate == 0 ? null : ratePer;
 
-    Field neverGuess = tool.get("never_guess");
-    neverGuess.object(List.of("args", "output"));
-    neverGuessArgs = readSet(neverGuess.get("args"), Field::text);
-    neverGuessOutputs = readOutputPaths(neverGuess.get("output"));
+    neverGuess = NeverGuess.read(tool.get("never_guess"));
     endpoint = EndpointReader.read(tool, declared);
   }
 
@@ -151,12 +133,6 @@ public final class Tool {
         : Set.of(429);
   }
 
-  private static Set<String> readSet(Field field, Function<Field, @Nullable String> reader) {
-    var names = new TreeSet<String>();
-    field.items().forEach(item -> names.add(Objects.toString(reader.apply(item), "")));
-    return Collections.unmodifiableSet(names);
-  }
-
   private static double readRate(Field field) {
     double rate = field.node().doubleValue();
     return field.expect(
@@ -165,39 +141,6 @@ public final class Tool {
             "Write calls a second, such as 20 or 0.5.")
         ? rate
         : 0;
-  }
-
-  private static List<JsonPointer> readOutputPaths(Field field) {
-    if (field.node().isBoolean()) {
-      return field.node().booleanValue() ? List.of(JsonPointer.empty()) : List.of();
-    }
-    var paths = new ArrayList<JsonPointer>();
-    for (Field item : field.items()) {
-      String path = item.node().asText();
-      if (item.expect(
-          item.node().isTextual() && OUTPUT_PATH.matcher(path).matches(),
-          "a path",
-          "Write it like data.items[0].id.")) {
-        JsonPointer pointer = JsonPointer.empty();
-        for (String key : path.split("[.\\[\\]]+")) {
-          pointer = key.isEmpty() ? pointer : pointer.appendProperty(key);
-        }
-        paths.add(pointer);
-      }
-    }
-    return List.copyOf(paths);
-  }
-
-  public Json source() {
-    return source;
-  }
-
-  public String digest() {
-    return source.digest();
-  }
-
-  public String name() {
-    return name;
   }
 
   public ToolEffect effect() {
@@ -258,29 +201,17 @@ public final class Tool {
 
   /** Arguments whose values must never rest on a guess. */
   public Set<String> neverGuessArgs() {
-    return neverGuessArgs;
+    return neverGuess.args();
   }
 
   /** Parts of the output that must never be guessed. The empty pointer is all of it. */
   public List<JsonPointer> neverGuessOutputs() {
-    return neverGuessOutputs;
+    return neverGuess.outputs();
   }
 
   /** Whether these parts of an output stay clear of all that is marked never_guess. */
   public boolean allowsGuessAt(Usage parts) {
-    for (JsonPointer marked : neverGuessOutputs()) {
-      for (JsonPointer read : parts.leaves()) {
-        // The output of a for_each step is a list of replies.
-        if (overlap(marked, read) || (read.mayMatchElement() && overlap(marked, read.tail()))) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  private static boolean overlap(JsonPointer one, JsonPointer other) {
-    return (one + "/").startsWith(other + "/") || (other + "/").startsWith(one + "/");
+    return neverGuess.allows(parts);
   }
 
   public Endpoint endpoint() {
@@ -302,20 +233,5 @@ public final class Tool {
   /** Its name on the MCP server at {@link #url}, or null for a plain HTTP tool. */
   public @Nullable String mcpTool() {
     return endpoint.mcpTool();
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Tool tool && source.equals(tool.source);
-  }
-
-  @Override
-  public int hashCode() {
-    return source.hashCode();
-  }
-
-  @Override
-  public String toString() {
-    return "tool " + name;
   }
 }
