@@ -64,6 +64,9 @@ class ExpressionsTest {
       ${{ cel.bind(x, steps.a.n, x + x) }} -> 14
       ${{ [3, 1, 2].sort().slice(0, 2) }} -> [1,2]
       ${{ regex.extract('pod-42', 'pod-([0-9]+)').orValue('') }} -> "42"
+      ${{ regex.extractAll('pod-4 pod-2', 'pod-[0-9]') }} -> ["pod-4","pod-2"]
+      ${{ regex.extractAll('a=1 b a=2', 'a=([0-9])|b') }} -> ["1","2"]
+      ${{ regex.extractAll('aaa', 'a*b|a') + regex.extractAll('', 'a') }} -> ["a","a","a"]
       ${{ '10.0.0.1'.matches('^([0-9]{1,3}[.]){3}[0-9]{1,3}$') }} -> true
       ${{ base64.encode(bytes('a:b')) }} -> "YTpi"
       ${{ workflow.id }} ${{ workflow.started_at }} -> "inc-1 2027-01-15T08:00:00Z"
@@ -126,6 +129,24 @@ class ExpressionsTest {
     String count =
         "${{ size(steps.a.lines.filter(l, l.n > steps.a.min && l.text.contains('timeout')).map(l, l.n)) }}";
     assertThat(evaluate(count, output)).isEqualTo("10000");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void extractAllPaysForReadingItsTextAgainAndAgain() {
+    String count = "size(regex.extractAll(steps.a.s, '%s'))";
+
+    assertThat(evaluateOnText(count.formatted("a*b|a"), "a".repeat(500_000))).contains("more work");
+    assertThat(evaluateOnText(count.formatted("pod=([a-z]+)"), "slow pod=cart ".repeat(100_000)))
+        .isEqualTo("100000");
+  }
+
+  @Test
+  void extractAllSaysWhatIsWrongWithAPattern() {
+    assertThat(evaluateOnText("regex.extractAll('a', steps.a.s)", "(a)(b)"))
+        .contains("one capturing");
+    assertThat(evaluateOnText("regex.extractAll('a', steps.a.s)", "(a"))
+        .contains("missing closing");
   }
 
   @Test

@@ -82,7 +82,12 @@ public final class Expression {
     Tariff.Meter meter = program.tariff().new Meter(budget);
     try {
       Object value =
-          program.cel().trace(name -> resolve(Hoisting.slot(name), slots, bindings), meter);
+          ScopedValue.where(ExtractAll.BUDGET, budget)
+              .call(
+                  () ->
+                      program
+                          .cel()
+                          .trace(name -> resolve(Hoisting.slot(name), slots, bindings), meter));
       budget.checkSolvent(); // An || can swallow the meter's error.
       return Values.toJson(value);
     } catch (CelEvaluationException e) {

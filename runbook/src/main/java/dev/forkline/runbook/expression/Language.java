@@ -79,6 +79,8 @@ final class Language {
         runtime.addLibraries(functions);
       }
     }
+    compiler.addFunctionDeclarations(ExtractAll.declaration());
+    runtime.addFunctionBindings(ExtractAll.bindings());
     mixArithmetic(compiler, runtime, "_+_", (a, b) -> a + b);
     mixArithmetic(compiler, runtime, "_-_", (a, b) -> a - b);
     mixArithmetic(compiler, runtime, "_*_", (a, b) -> a * b);
@@ -99,8 +101,7 @@ final class Language {
         CelExtensions.bindings(),
         CelExtensions.encoders(OPTIONS),
         CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.RANGE))),
-        CelExtensions.regex(
-            CelRegexExtensions.Function.EXTRACT, CelRegexExtensions.Function.EXTRACTALL));
+        CelExtensions.regex(CelRegexExtensions.Function.EXTRACT));
   }
 
   /**
