@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,12 +40,22 @@ public final class DownCommand implements Callable<Integer> {
     try (var files = new ClusterDirectory(directory)) {
       // Workers go first: they need the coordinators to record their last writes.
       List<ProcessHandle> workers = running(files, "w");
-      int killed = Processes.stop(workers, timeout);
-      if (killed > 0) {
-        terminal.note(killed + " workers had to be killed. Their open writes may be in doubt.");
+      Processes.Stopping first = Processes.stop(workers, timeout);
+      if (first.killed() > 0) {
+        terminal.note(
+            first.killed() + " workers had to be killed. Their open writes may be in doubt.");
       }
       List<ProcessHandle> coordinators = running(files, "c");
-      Processes.stop(coordinators, Processes.COORDINATOR_GRACE);
+      Processes.Stopping second = Processes.stop(coordinators, Processes.COORDINATOR_GRACE);
+      List<Long> survivors =
+          Stream.concat(first.survivors().stream(), second.survivors().stream())
+              .map(ProcessHandle::pid)
+              .toList();
+      if (!survivors.isEmpty()) {
+        throw new IOException(
+            "Processes %s are still running. They may be another user's, or stuck on a disk."
+                .formatted(survivors));
+      }
       terminal.line("Stopped " + (workers.size() + coordinators.size()) + " processes.");
     }
     return Exit.OK;

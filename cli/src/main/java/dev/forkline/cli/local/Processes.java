@@ -65,15 +65,19 @@ final class Processes {
     return process.isAlive() && process.info().commandLine().isPresent();
   }
 
-  /** Asks them to stop, and kills those that take too long. Returns how many were killed. */
-  static int stop(List<ProcessHandle> processes, Duration grace) throws InterruptedException {
+  /** How many had to be killed, and those that run even so. */
+  record Stopping(int killed, List<ProcessHandle> survivors) {}
+
+  /** Asks them to stop, and kills those that take too long. */
+  static Stopping stop(List<ProcessHandle> processes, Duration grace) throws InterruptedException {
     processes.forEach(ProcessHandle::destroy);
     List<ProcessHandle> slow = awaitWhile(Processes::isRunning, processes, grace);
-    slow.forEach(ProcessHandle::destroyForcibly);
-    awaitWhile(Processes::isRunning, slow, Duration.ofSeconds(30));
+    // The system refuses to signal another user's process, and waiting would not change that.
+    List<ProcessHandle> killed = slow.stream().filter(ProcessHandle::destroyForcibly).toList();
+    awaitWhile(Processes::isRunning, killed, Duration.ofSeconds(30));
     // Ports and locks are freed a moment after the command line.
     awaitWhile(ProcessHandle::isAlive, processes, Duration.ofSeconds(2));
-    return slow.size();
+    return new Stopping(killed.size(), slow.stream().filter(Processes::isRunning).toList());
   }
 
   private static List<ProcessHandle> awaitWhile(
