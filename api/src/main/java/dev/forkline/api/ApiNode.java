@@ -15,6 +15,7 @@ import dev.forkline.api.observe.Tracing;
 import dev.forkline.api.workflows.Workflows;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.shard.Observer;
+import dev.forkline.transport.Address;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.util.List;
@@ -79,7 +80,13 @@ public final class ApiNode implements AutoCloseable {
             "Coordinator {} serves the API at {}://{}",
             config.id(),
             config.tls() == null ? "http" : "https",
-            duties.api());
+            dialled(duties));
+  }
+
+  /** A wildcard is no address to give a client, but the name that other nodes use is one. */
+  private static Address dialled(NodeConfig.Coordinator duties) {
+    Address api = duties.api();
+    return api.isWildcard() ? new Address(duties.advertise().host(), api.port()) : api;
   }
 
   List<Route> routes() {

@@ -84,6 +84,7 @@ public final class Benchmark {
         log.println("Measuring the idle gap, and memory for each held workflow");
         probes = new Prober(rig, name + "-" + plan.prefix(), servers).run(plan.workload().probes());
       }
+      log.println("Defining the tools and runbooks for the " + mode + " run");
       var setup = plan.setup(servers.size(), false);
       trials.add(
           rig.prepare(
