@@ -23,6 +23,8 @@ import dev.forkline.cli.node.CertsCommand;
 import dev.forkline.cli.node.InitCommand;
 import dev.forkline.cli.node.NodeCommand;
 import dev.forkline.cli.node.RestoreCommand;
+import dev.forkline.cli.remote.ClientCommand;
+import dev.forkline.cli.remote.Connection;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.cli.trial.TestCommand;
@@ -129,6 +131,9 @@ public final class Forkline {
     var root = new CommandLine(new Forkline());
     List<Class<?>> named =
         COMMANDS.stream().filter(type -> args.length > 0 && name(type).equals(args[0])).toList();
+    if (named.stream().anyMatch(ClientCommand.class::isAssignableFrom)) {
+      Connection.preload();
+    }
     for (Class<?> type : named.isEmpty() ? COMMANDS : named) {
       root.addSubcommand(type);
     }

@@ -7,9 +7,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 
 /**
- * Runs a typical command against a stand-in server, so that bin/forkline can archive its classes.
+ * Runs typical commands against a stand-in server, so that bin/forkline can archive its classes.
  */
 final class Rehearsal {
   private static final String RUNBOOK =
@@ -34,6 +35,10 @@ final class Rehearsal {
     server.start();
     System.setIn(new ByteArrayInputStream(RUNBOOK.getBytes(UTF_8)));
     String address = "127.0.0.1:" + server.getAddress().getPort();
-    Forkline.main(new String[] {"apply", "-", "--address", address, "--token", "none"});
+    for (String command : List.of("apply -", "run r x=y --detach", "get w", "list", "status")) {
+      String[] words = (command + " --token none --address " + address).split(" ", -1);
+      Forkline.commandLine(words).execute(words);
+    }
+    Forkline.main(new String[] {"--help"});
   }
 }

@@ -24,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -33,6 +34,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +86,23 @@ public final class Cluster implements AutoCloseable {
     this.patience = patience;
     var builder =
         HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIME);
-    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    if (tls != null) {
+      builder.sslContext(tls);
+    } else if (nodes.stream().allMatch(node -> "http".equals(node.getScheme()))) {
+      builder.sslContext(trustingNobody());
+    }
+    this.http = builder.build();
+  }
+
+  /** The client would read all of the JDK's authorities even for plain HTTP, which is slow. */
+  private static SSLContext trustingNobody() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[0], null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Every JDK has TLS.", e);
+    }
   }
 
   /** With the default patience and trust. */

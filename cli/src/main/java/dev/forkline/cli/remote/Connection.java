@@ -58,6 +58,15 @@ public final class Connection {
       description = "How long to try a cluster that does not answer. Default: ${DEFAULT-VALUE}.")
   Duration patience;
 
+  /**
+   * Sets up HTTP and JSON on another core while the command line is read. It connects to nothing.
+   */
+  public static void preload() {
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> Cluster.at(List.of(URI.create("http://localhost")), "unused").close());
+  }
+
   /** Whether an option, and not only a variable, names a cluster. */
   public boolean isGiven() {
     return directory != null || !addresses.isEmpty();
