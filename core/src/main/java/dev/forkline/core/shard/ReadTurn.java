@@ -22,6 +22,10 @@ import java.util.List;
  * The step is confirmed only by a real, fresh result of that very version. A call made early on a
  * right guess has the same name, and so is found here; one made on a wrong guess has another name,
  * and is never looked at. No guess, fork or cancel takes part in this decision.
+ *
+ * @see Prefix#version how a read is named
+ * @see Call#takeTurn how a result that is too old is dropped
+ * @see Call#onEnded the only way by which a call gets an output: from a worker
  */
 final class ReadTurn implements Turn {
   /** Allows for the time between a step's confirmation and its commit. */
