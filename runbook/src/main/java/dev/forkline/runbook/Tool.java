@@ -1,6 +1,5 @@
 package dev.forkline.runbook;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
@@ -202,11 +201,6 @@ public final class Tool extends Definition {
   /** Arguments whose values must never rest on a guess. */
   public Set<String> neverGuessArgs() {
     return neverGuess.args();
-  }
-
-  /** Parts of the output that must never be guessed. The empty pointer is all of it. */
-  public List<JsonPointer> neverGuessOutputs() {
-    return neverGuess.outputs();
   }
 
   /** Whether these parts of an output stay clear of all that is marked never_guess. */

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.json.Usage;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.List;
@@ -91,7 +92,8 @@ class CallsTest {
     assertThat(tool.maxBurst()).isEqualTo(1);
     assertThat(tool.affects("metrics")).isFalse();
     assertThat(tool.neverGuessArgs()).containsExactly("user");
-    assertThat(tool.neverGuessOutputs()).map(Object::toString).containsExactly("/items/0/id");
+    assertThat(tool.allowsGuessAt(Usage.whole().under("id").under("0").under("items"))).isFalse();
+    assertThat(tool.allowsGuessAt(Usage.whole().under("id").under("1").under("items"))).isTrue();
   }
 
   @Test
