@@ -29,8 +29,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false,
     abbreviateSynopsis = true,
     subcommands = ToolsCommand.class,
-    description =
-        "Runs a workload on simulated tools, checks every workflow, and reports the waits.")
+    description = "Run a workload on simulated tools, check every workflow, and report the waits.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 

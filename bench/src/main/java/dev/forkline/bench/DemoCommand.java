@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "demo",
     mixinStandardHelpOptions = true,
-    description = "Starts a cluster, and runs incident runbooks with and without guessing.")
+    description = "Start a cluster, and run incident runbooks with and without guessing.")
 public final class DemoCommand implements Callable<Integer> {
   private static final int COORDINATORS = 3;
   private static final int WORKERS = 2;

@@ -55,6 +55,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -68,7 +69,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Runs incident runbooks faster by guessing slow steps' outputs.",
     versionProvider = Forkline.Version.class,
     synopsisSubcommandLabel = "COMMAND",
-    footer = "%nNew here? Try `forkline demo`. Each command has its own --help.",
+    commandListHeading = "",
+    footer = {
+      "%nNew here? Try `forkline demo`. Each command has its own --help.",
+      "For completion in bash and zsh: source <(forkline completion)"
+    },
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Done.",
@@ -79,43 +84,53 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "5:The cluster is unreachable or not ready."
     })
 public final class Forkline {
-  private static final List<Class<?>> COMMANDS =
+  private static final List<Topic> TOPICS =
       List.of(
-          DemoCommand.class,
-          UpCommand.class,
-          DownCommand.class,
-          ValidateCommand.class,
-          TestCommand.class,
-          ExplainCommand.class,
-          ApplyCommand.class,
-          McpToolsCommand.class,
-          RunCommand.class,
-          GetCommand.class,
-          WatchCommand.class,
-          ListCommand.class,
-          ApproveCommand.class,
-          ResolveCommand.class,
-          ResumeCommand.class,
-          CancelCommand.class,
-          StatusCommand.class,
-          StatisticsCommand.class,
-          HoldCommand.class,
-          ReleaseCommand.class,
-          GuessingCommand.class,
-          NamespacesCommand.class,
-          TokenCommand.class,
-          AuditCommand.class,
-          CertsCommand.class,
-          InitCommand.class,
-          NodeCommand.class,
-          MembersCommand.class,
-          RecoverCommand.class,
-          BackupCommand.class,
-          RestoreCommand.class,
-          LabCommand.class,
-          BenchCommand.class,
-          FaultsCommand.class,
-          SimCommand.class);
+          Topic.of("Try it", DemoCommand.class, UpCommand.class, DownCommand.class),
+          Topic.of(
+              "Write runbooks",
+              ValidateCommand.class,
+              TestCommand.class,
+              ExplainCommand.class,
+              ApplyCommand.class,
+              McpToolsCommand.class),
+          Topic.of(
+              "Run workflows",
+              RunCommand.class,
+              GetCommand.class,
+              WatchCommand.class,
+              ListCommand.class,
+              ApproveCommand.class,
+              ResolveCommand.class,
+              ResumeCommand.class,
+              CancelCommand.class),
+          Topic.of(
+              "Watch and steer a cluster",
+              StatusCommand.class,
+              StatisticsCommand.class,
+              HoldCommand.class,
+              ReleaseCommand.class,
+              GuessingCommand.class,
+              NamespacesCommand.class,
+              TokenCommand.class,
+              AuditCommand.class),
+          Topic.of(
+              "Run nodes",
+              CertsCommand.class,
+              InitCommand.class,
+              NodeCommand.class,
+              MembersCommand.class,
+              RecoverCommand.class,
+              BackupCommand.class,
+              RestoreCommand.class),
+          Topic.of(
+              "Test Forkline itself",
+              BenchCommand.class,
+              FaultsCommand.class,
+              SimCommand.class,
+              LabCommand.class));
+  private static final List<Class<?>> COMMANDS =
+      TOPICS.stream().flatMap(topic -> topic.commands().stream()).toList();
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
@@ -130,7 +145,9 @@ public final class Forkline {
   static CommandLine commandLine(String... args) {
     var root = new CommandLine(new Forkline());
     List<Class<?>> named =
-        COMMANDS.stream().filter(type -> args.length > 0 && name(type).equals(args[0])).toList();
+        COMMANDS.stream()
+            .filter(type -> args.length > 0 && Topic.name(type).equals(args[0]))
+            .toList();
     if (named.stream().anyMatch(ClientCommand.class::isAssignableFrom)) {
       Connection.preload();
     }
@@ -145,6 +162,8 @@ public final class Forkline {
           .usageMessage()
           .description("Print completion for bash and zsh: source <(forkline completion)");
       root.addSubcommand(completion);
+      root.getHelpSectionMap()
+          .put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, help -> Topic.list(TOPICS, help));
     }
     offerHelp(root);
     return root.setExpandAtFiles(false) // An input such as @oncall is text, not a file to read.
@@ -167,10 +186,6 @@ public final class Forkline {
               .build());
     }
     command.getSubcommands().values().forEach(Forkline::offerHelp);
-  }
-
-  private static String name(Class<?> command) {
-    return command.getAnnotation(Command.class).name();
   }
 
   private static int misused(ParameterException mistake, String[] args) {

@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     name = "faults",
     sortOptions = false,
     description = {
-      "Runs a cluster under load and faults, and checks every promise.",
+      "Run a cluster under load and faults, and check every promise.",
       "It exits 1 on a violation, or if a run of 5 minutes or more left a rule unexercised. Linux only."
     })
 public final class FaultsCommand implements Callable<Integer> {

@@ -75,6 +75,8 @@ final class Bulk {
     long refused = rows.valueStream().filter(row -> row.has("error")).count();
     if (json) {
       terminal.json(result);
+    } else if (rows.isEmpty()) {
+      terminal.line("No workflow fits.");
     } else {
       terminal.table(rows, "id", "runbook", "status", "step", "attempt", "error");
       terminal.line(

@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "lab",
     description = {
-      "Runs benchmark workloads in virtual time, to compare ways of guessing.",
+      "Run benchmark workloads in virtual time, to compare ways of guessing.",
       "Prints CSV: how many times shorter than serial the wait is, and the calls that took."
     })
 public final class LabCommand implements Runnable {
