@@ -1062,6 +1062,14 @@ components:
           items: {$ref: "#/components/schemas/Step"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         in_doubt: {$ref: "#/components/schemas/Doubt"}
+        retrying:
+          description: While the next step's call has failed and is tried again. A new leader may count afresh.
+          type: object
+          required: [step, attempts, reason]
+          properties:
+            step: {type: string}
+            attempts: {type: integer, description: How many have failed.}
+            reason: {type: string, description: Why the last one did.}
         cancelled:
           description: Set from the cancel on, while a released write may keep the workflow from ending.
           type: object
@@ -1156,7 +1164,7 @@ components:
               confirmed_at_ms: {type: integer}
               queue_ms: {type: integer, description: From its turn until its last attempt was sent.}
               tool_ms: {type: integer}
-              commit_ms: {type: integer, description: From confirmed to durable. Known once the workflow has ended.}
+              commit_ms: {type: integer, description: From confirmed to durable. Known once the workflow has ended; for its last steps only while it is recent.}
               serial_start_at_ms: {type: integer}
               serial_end_at_ms: {type: integer}
               attempts: {type: integer}

@@ -10,7 +10,7 @@ import { decisionButtons, resolveButtons, resumeButton } from "./workflow-action
 
 /** @param {Visit} visit @param {Workflow} workflow @param {PlannedStep} [next] the first step that is not committed @returns {Child} */
 export function situation(visit, workflow, next) {
-  const { status, waiting, in_doubt, cancelled } = workflow;
+  const { status, waiting, in_doubt, retrying, cancelled } = workflow;
   if (in_doubt) return doubt(visit, workflow, in_doubt, next);
   if (waiting) return wait(visit, workflow, waiting);
   if (status === "failed") return failure(visit, workflow);
@@ -21,6 +21,16 @@ export function situation(visit, workflow, next) {
         ? "Its committed writes stay in effect."
         : "It ends once the write that was already released is settled.";
     return callout("plain", `Cancelled by ${cancelled.by}`, p(`${dateAndClock(cancelled.at)}. ${rest}`));
+  }
+  if (retrying) {
+    return callout(
+      "warn",
+      `Step “${retrying.step}” is being tried again`,
+      h("blockquote", { tabIndex: 0 }, retrying.reason),
+      p(
+        `Attempt ${retrying.attempts} failed. Mend the tool or its definition, or the step fails when its retries end.`,
+      ),
+    );
   }
   const tools = link(sectionLink(visit.namespace, "tools"), "tools' queues");
   return (

@@ -60,6 +60,7 @@ interface WorkflowPage {
 }
 interface Workflow extends Summary {
   namespace: string;
+  retrying?: { step: string; attempts: number; reason: string };
   mode: string;
   started_by: string;
   input: Payload;

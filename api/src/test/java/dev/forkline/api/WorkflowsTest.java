@@ -223,6 +223,7 @@ class WorkflowsTest {
     assertThat(second.get("serial_end_at_ms").asLong() - second.get("serial_start_at_ms").asLong())
         .isGreaterThanOrEqualTo(second.get("tool_ms").asLong());
     assertThat(timeline.get("serial_ms").asLong()).isGreaterThan(timeline.get("wait_ms").asLong());
+    assertThat(timeline.get("steps")).allMatch(step -> step.path("commit_ms").asLong(-1) >= 0);
     assertThat(timeline.toString()).contains("discarded").doesNotContain("hunter2");
     Rig.until(() -> team.get("/statistics").expect(200).at("/runbooks/0/completed").asInt() == 1);
     assertThat(team.get("/statistics").expect(200).at("/runbooks/0/saved_ms").asLong())

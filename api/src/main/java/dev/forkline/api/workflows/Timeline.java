@@ -45,14 +45,13 @@ record Timeline(
     Submission submission = found.submission();
     long start = submission.startedAt();
     Phase.Ended ended = found.progress().phase() instanceof Phase.Ended end ? end : null;
-    List<Long> committedAt = ended == null ? List.of() : ended.committedAt();
     var rows = new ArrayList<Row>();
     long saved = 0;
     for (int i = 0; i < found.steps().size(); i++) {
       StepRecord step = found.steps().get(i);
       // A resumed workflow's inherited steps took none of its time.
       if (submission.resumedFrom() == null || step.timing().confirmedAt() >= start) {
-        rows.add(row(step, start, saved, i < committedAt.size() ? committedAt.get(i) : 0));
+        rows.add(row(step, start, saved, committedAt(found, i)));
         saved += Timings.savedMillis(step.timing());
       }
     }
@@ -70,6 +69,15 @@ record Timeline(
         ended == null
             ? null
             : ended.discarded().stream().map(call -> waste(call, found.steps(), start)).toList());
+  }
+
+  /** 0 if it is not known. The steps that an end does not list were committed along with it. */
+  private static long committedAt(Reply.Found found, int step) {
+    if (!(found.progress().phase() instanceof Phase.Ended ended)) {
+      return 0;
+    }
+    List<Long> times = ended.committedAt();
+    return step < times.size() ? times.get(step) : found.remarks().endCommittedAt();
   }
 
   private static Row row(StepRecord step, long start, long savedBefore, long committedAt) {

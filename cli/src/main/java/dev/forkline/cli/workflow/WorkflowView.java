@@ -41,6 +41,11 @@ final class WorkflowView {
       return "attempt %s of %s is in doubt: %s"
           .formatted(text(doubt, "attempt"), text(doubt, "step"), text(doubt, "reason"));
     }
+    JsonNode retrying = state.path("retrying");
+    if (retrying.isObject()) {
+      return "attempt %s of %s failed, and it is tried again: %s"
+          .formatted(text(retrying, "attempts"), text(retrying, "step"), text(retrying, "reason"));
+    }
     JsonNode waiting = state.path("waiting");
     String step = text(waiting, "step");
     return switch (text(waiting, "for")) {

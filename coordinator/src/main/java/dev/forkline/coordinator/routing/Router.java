@@ -80,9 +80,11 @@ public final class Router {
         .askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis)
         .thenApply(
             reply ->
-                reply instanceof Reply.Found(var submission, var progress, var steps, _)
+                reply
+                            instanceof
+                            Reply.Found(var submission, var progress, var steps, _, var remarks)
                         && submission.ticket() == marked.ticket()
-                    ? new Reply.Found(submission, progress, steps, true)
+                    ? new Reply.Found(submission, progress, steps, true, remarks)
                     : reply);
   }
 

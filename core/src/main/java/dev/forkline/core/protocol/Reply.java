@@ -10,8 +10,23 @@ import org.jspecify.annotations.Nullable;
 /** A leader's answer. It is given only after the leader has proved that it still leads. */
 public sealed interface Reply {
   /** A workflow's committed state. {@code steps} starts at the step that was asked for. */
-  record Found(Submission submission, Progress progress, List<StepRecord> steps, boolean created)
+  record Found(
+      Submission submission,
+      Progress progress,
+      List<StepRecord> steps,
+      boolean created,
+      Remarks remarks)
       implements Reply {}
+
+  /**
+   * What only this leader knows of a workflow. It helps a person, and no promise rests on it.
+   *
+   * @param endCommittedAt when its end became durable, or 0
+   */
+  record Remarks(long endCommittedAt, @Nullable Retrying retrying) {}
+
+  /** Why the step after the committed ones is being tried again. Its arguments are real. */
+  record Retrying(String step, int attempts, String reason) {}
 
   /** The workflow has ended and its history has been dropped, but its id is still taken. */
   record Expired(Status status) implements Reply {}

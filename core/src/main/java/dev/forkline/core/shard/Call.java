@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.state.WorkerId;
@@ -36,6 +37,7 @@ final class Call implements Outlook.Call {
   private @Nullable Json output;
   private @Nullable JsonNode view;
   private @Nullable String error;
+  private @Nullable String setback;
   private int tries;
   private int failures;
   private int unsent;
@@ -181,6 +183,7 @@ final class Call implements Outlook.Call {
   private void retry(Attempt failed, String reason, long retryAfterMillis) {
     long now = context.now();
     failures++;
+    setback = reason;
     // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
     boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && open() == 0;
     if (counts && retryUntil == Alarms.NEVER) {
@@ -270,6 +273,12 @@ final class Call implements Outlook.Call {
 
   int tries() {
     return tries;
+  }
+
+  Reply.@Nullable Retrying retrying() {
+    return setback == null || winner != null
+        ? null
+        : new Reply.Retrying(step.id(), failures, setback);
   }
 
   boolean wasGuessed() {

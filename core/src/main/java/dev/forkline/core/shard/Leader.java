@@ -36,7 +36,7 @@ public final class Leader {
       attempts = new Attempts(context);
       writes = new Writes(context);
       keys = new KeyGuard(context);
-      watchers = new Watchers(context, this::progress);
+      watchers = new Watchers(context, this::progress, this::run);
       runs = new Runs(new Services(context, attempts, writes, watchers));
       adoption = new Adoption(context, attempts, runs);
       requests = new Requests(context, runs, writes, watchers);
@@ -77,6 +77,10 @@ public final class Leader {
 
   private @Nullable Progress progress(WorkflowKey key) {
     return runs.progress(key);
+  }
+
+  private @Nullable Run run(WorkflowKey key) {
+    return runs.get(key);
   }
 
   private void onReport(WorkerId worker, FromWorker message) {

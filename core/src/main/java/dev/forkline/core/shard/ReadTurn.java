@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commit rule for reads.
@@ -35,6 +37,7 @@ final class ReadTurn implements Turn {
   private final Entry entry;
   private final Step step;
   private final Demand.Calls demand;
+  private @Nullable Call awaited;
   private int round;
   private long roundAt;
 
@@ -67,6 +70,7 @@ final class ReadTurn implements Turn {
         return failed(call.error(), calls);
       }
       if (call.output() == null) {
+        awaited = call;
         return Verdict.RUNNING;
       }
       outputs.add(call.output());
@@ -76,6 +80,11 @@ final class ReadTurn implements Turn {
       return failed("its outputs are over " + Limits.MAX_FOR_EACH_BYTES + " bytes together", calls);
     }
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  @Override
+  public Reply.@Nullable Retrying retrying() {
+    return awaited == null ? null : awaited.retrying();
   }
 
   private Verdict onOutput(Json output, List<Call> calls) {

@@ -26,7 +26,7 @@ final class Resumption {
 
   static Reply of(Request.Resume resume, Context context, Watchers watchers) {
     Reply state = watchers.read(resume.key(), 0, false);
-    if (!(state instanceof Reply.Found(var from, var progress, var committed, _))) {
+    if (!(state instanceof Reply.Found(var from, var progress, var committed, _, _))) {
       return state;
     }
     if (!(progress.phase() instanceof Phase.Ended ended) || ended.status() != Status.FAILED) {

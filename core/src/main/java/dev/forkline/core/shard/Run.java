@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
@@ -238,6 +239,10 @@ final class Run {
     return progress().stop() == null
         && turn instanceof ApprovalTurn approval
         && approval.decide(decision.step(), decision.approved(), decision.by(), decision.comment());
+  }
+
+  Reply.@Nullable Retrying retrying() {
+    return turn == null ? null : turn.retrying();
   }
 
   @Nullable KeyClaim claim() {

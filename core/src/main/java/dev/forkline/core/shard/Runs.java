@@ -83,6 +83,7 @@ final class Runs {
 
   private void remove(WorkflowKey key) {
     live.remove(key);
+    services.watchers().onEndCommitted(key);
     liveByNamespace.computeIfPresent(key.namespace(), (_, count) -> count > 1 ? count - 1 : null);
   }
 

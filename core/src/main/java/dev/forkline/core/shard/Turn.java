@@ -1,8 +1,10 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work on the one step whose earlier steps are all confirmed. Its demand was evaluated on real
@@ -15,6 +17,11 @@ interface Turn {
   /** Like {@link #poll}, for a workflow that must stop. Only a write can delay that. */
   default Verdict stop() {
     return new Verdict.Abandoned();
+  }
+
+  /** The latest failure of a call that the step still waits for. */
+  default Reply.@Nullable Retrying retrying() {
+    return null;
   }
 
   /** Where a step stands. */

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
@@ -21,12 +22,18 @@ final class Watchers {
 
   private final Context context;
   private final Function<WorkflowKey, @Nullable Progress> latest;
+  private final Function<WorkflowKey, @Nullable Run> live;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
+  private final Endings endings = new Endings();
 
   /** {@code latest} gives the leader's own progress, which may not be committed yet. */
-  Watchers(Context context, Function<WorkflowKey, @Nullable Progress> latest) {
+  Watchers(
+      Context context,
+      Function<WorkflowKey, @Nullable Progress> latest,
+      Function<WorkflowKey, @Nullable Run> live) {
     this.context = context;
     this.latest = latest;
+    this.live = live;
   }
 
   void watch(long id, Request.Get get) {
@@ -113,7 +120,22 @@ final class Watchers {
     Submission submission = context.store.submission(key);
     return submission == null || from + steps.size() < progress.committed()
         ? new Reply.Expired(progress.status())
-        : new Reply.Found(submission, progress, steps, created);
+        : new Reply.Found(
+            submission,
+            progress,
+            steps,
+            created,
+            new Reply.Remarks(endings.committedAt(key), retrying(key, progress)));
+  }
+
+  /** A leader that is ahead of its log keeps quiet, or it would tell of steps not yet committed. */
+  private Reply.@Nullable Retrying retrying(WorkflowKey key, Progress committed) {
+    Run run = committed.status() == Status.RUNNING ? live.apply(key) : null;
+    return run != null && run.prefix().length() == committed.committed() ? run.retrying() : null;
+  }
+
+  void onEndCommitted(WorkflowKey key) {
+    endings.add(key, context.now());
   }
 
   static Reply notFound(WorkflowKey key) {

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Resolution;
@@ -33,6 +34,7 @@ final class WriteTurn implements Turn {
   private final Writes writes;
   private @Nullable Delivery delivery;
   private @Nullable KeyClaim claim;
+  private Reply.@Nullable Retrying retrying;
   private boolean stopping;
 
   WriteTurn(Run run, Entry entry, Demand.Calls demand, Writes writes) {
@@ -46,6 +48,11 @@ final class WriteTurn implements Turn {
   /** The claim that the step waits on, until it is granted. */
   @Nullable KeyClaim claim() {
     return claim;
+  }
+
+  @Override
+  public Reply.@Nullable Retrying retrying() {
+    return retrying;
   }
 
   @Override
@@ -138,6 +145,9 @@ final class WriteTurn implements Turn {
     Json args = delivery.order().args();
     long now = entry.context().now();
     var unsettled = entry.timing(entry.turnAt(), now, state.attempts(), false);
+    if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
+      retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
+    }
     return switch (state.stage()) {
       case Write.Stage.Due _ when delivery.isHeld() ->
           new Verdict.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
@@ -178,6 +188,7 @@ final class WriteTurn implements Turn {
     }
     delivery = null;
     claim = null;
+    retrying = null;
   }
 
   /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Mode;
@@ -56,6 +57,25 @@ class CommitRuleTest {
     assertThat(story.writtenArgs()).containsExactly("{'who':'bob'}");
     assertThat(((Phase.Ended) story.get("a").progress().phase()).discarded()).hasSize(1);
     assertThat(story.census()).isEqualTo(new Census(0, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void answerSaysWhyTheNextStepIsTriedAgainButNeverWhyAGuessIs() {
+    Story story = guessingCart();
+    story.end(story.readsOf("owner").getFirst(), new Outcome.Unknown("503 for cart", 0));
+    assertThat(story.get("a").remarks().retrying()).isNull();
+
+    story.reply("culprit", "{'name':'db'}");
+    assertThat(story.get("a").remarks().retrying()).isNull();
+    story.end(story.readsOf("owner").getLast(), new Outcome.Unknown("503 for db", 0));
+    assertThat(story.get("a").remarks().retrying())
+        .isEqualTo(new Reply.Retrying("owner", 1, "503 for db"));
+
+    story.pass(1000);
+    story.reply("owner", "{'who':'bob'}");
+    assertThat(story.get("a").remarks().retrying()).isNull();
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    assertThat(story.get("a").remarks().retrying()).isEqualTo(new Reply.Retrying("wake", 1, "429"));
   }
 
   @Test
