@@ -7,7 +7,7 @@ RUN mkdir /opt/forkline && tar -xzf "$(bin/release)" -C /opt/forkline --strip-co
 
 FROM eclipse-temurin:25-jre
 COPY --from=build /opt/forkline /opt/forkline
-RUN useradd --system --uid 10001 forkline && install -d -o forkline /var/lib/forkline
+RUN /opt/forkline/bin/forkline --version && useradd --system --uid 10001 forkline && install -d -o forkline /var/lib/forkline
 ENV PATH=/opt/forkline/bin:$PATH
 USER 10001
 VOLUME /var/lib/forkline

@@ -46,5 +46,8 @@ We depart from CEL in two places. An integer and a fraction mix in arithmetic, b
 - `maxRegexProgramSize` is checked after the program is built. `((a{1000}){1000}){1000}` filled the heap, found by trying
   costly expressions. The first fix missed constant patterns, which are compiled with the expression; its test caught that.
 - One integer of more than 64 bits made its whole object unreadable. A test found it. Such integers are now opaque values.
+- `regex.extractAll` with `a*b|a` reads to the end of the text for each match: 5.9 s on 20,000 characters. Charging that worst case
+  up front would refuse ordinary patterns on long logs. The function is now ours, and hands RE2/J a text that counts its reads. Four
+  passes are paid for in advance, and the rest as they happen.
 
 Still slow: a loop whose every turn raises an error took 0.67 s to reach the limit of 100,000 turns.
