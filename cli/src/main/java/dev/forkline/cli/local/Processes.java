@@ -41,7 +41,7 @@ final class Processes {
   static List<Running> nodes() {
     return ProcessHandle.allProcesses()
         .map(process -> new Running(process, process.info()))
-        .filter(running -> running.info().command().orElse("").matches(".*/java( \\(deleted\\))?"))
+        .filter(Running::isJava)
         .toList();
   }
 
@@ -55,6 +55,13 @@ final class Processes {
 
   /** A JVM that may be a node. */
   record Running(ProcessHandle process, ProcessHandle.Info info) {
+    /** The system hides the program of another user's process, but not its command line. */
+    boolean isJava() {
+      return info.command()
+          .map(program -> program.matches(".*/java( \\(deleted\\))?"))
+          .orElseGet(() -> info.commandLine().orElse("").matches("\\S*/java .*"));
+    }
+
     boolean runs(Path config) {
       return info.commandLine().orElse("").contains(" " + NodeJvm.mark(config) + " ");
     }
