@@ -14,11 +14,11 @@ import java.util.UUID;
 public record Founding(String clusterId, List<Contact> coordinators, int shards, int replicas) {
   public static final int DEFAULT_SHARDS = 24;
   public static final int DEFAULT_REPLICAS = 3;
-  public static final int MAX_SHARDS = 512;
 
   public Founding {
-    if (shards < 1 || shards > MAX_SHARDS) {
-      throw new IllegalArgumentException("A cluster has 1 to " + MAX_SHARDS + " shards.");
+    if (shards < 1 || shards > NodeConfig.MAX_SHARDS) {
+      throw new IllegalArgumentException(
+          "A cluster has 1 to " + NodeConfig.MAX_SHARDS + " shards.");
     }
     if (replicas != 1 && replicas != 3 && replicas != 5) {
       throw new IllegalArgumentException("A shard has 1, 3 or 5 replicas.");

@@ -1,6 +1,7 @@
 package dev.forkline.cli.local;
 
 import dev.forkline.coordinator.Founding;
+import dev.forkline.transport.config.NodeConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,7 +46,7 @@ final class Shape {
     within("--workers", workers, 0, 10_000);
     within("--workers-per-process", workersPerProcess, 1, 1_000);
     within("--port", port, 1, 65_536 - 3 * (coordinators == null ? 3 : coordinators));
-    within("--shards", shards, 1, Founding.MAX_SHARDS);
+    within("--shards", shards, 1, NodeConfig.MAX_SHARDS);
     if (replicas != 1 && replicas != 3 && replicas != 5) {
       throw new IllegalArgumentException("--replicas must be 1, 3 or 5.");
     }

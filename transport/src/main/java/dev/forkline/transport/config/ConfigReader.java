@@ -103,7 +103,7 @@ final class ConfigReader {
         address("replication", new Address(listen.host(), listen.port() + 1)),
         address("api", DEFAULT_API),
         path(data),
-        number("shards", 0, 1_024),
+        number("shards", 0, NodeConfig.MAX_SHARDS),
         number("replicas", 0, 5),
         duration("history"),
         size("disk_budget"));

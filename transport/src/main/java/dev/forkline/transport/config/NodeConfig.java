@@ -20,6 +20,7 @@ public record NodeConfig(
     String token,
     @Nullable TlsFiles tls,
     Duties duties) {
+  public static final int MAX_SHARDS = 512;
 
   /** The fields that only one role has. */
   public sealed interface Duties {}
