@@ -56,6 +56,8 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A long poll whose client hung up stayed parked in the leader until its wait ended. | `WorkflowsTest` |
 | A release of a hold, retried late, could lift a later hold. | Writing `CatalogStateTest` |
 | Nested repetitions in a regular expression filled the heap. The first fix missed constant patterns. | Trying costly expressions, then that fix's test |
+| `down` reported success while nodes ran on: it did not see another user's processes, and did not look again after killing. | Running it as `nobody` |
+| A workflow whose tool was unreachable showed only `running`, and the console said that there was nothing to do. | Following the README with no tools running |
 | An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
 | Workflows that shared a key showed the sender's arguments in their doubt, before any step of theirs held those values. They now name the sender only. | `forkline faults` |
 
@@ -71,6 +73,7 @@ So the question was what a reply can make a library do. Each answer got a test t
 | A `for_each` output, or a dry run's report, is one level deeper than the value in it. | A reply of the greatest allowed depth threw in the leader. |
 | RE2/J recurses over a pattern without a bound. | A pattern taken from a reply overflowed the stack. |
 | RE2/J 1.8 walks through a letter's cases with the JDK's tables and its own, which differ on U+1C80 to U+1C88. | `(?i)[\x{80}-\x{ffff}]` never finished compiling. We found the nine by walking every code point. |
+| `regex.extractAll` searches again after each match, and `a*b\|a` reads to the end of the text every time. | 20,000 characters held the thread for 5.9 s. |
 | CEL's `duration()` slows down sharply on a long text. | A text of 1 MB held the thread for over 6 s, where we stopped it. |
 | A batch could end only between events, and one event (a released hold, a failover) can move every write of a shard. A program's tools were not counted. | Five large writes made one batch. Seventeen would pass the log's 64 MiB, which makes each leader resign in turn (reasoned, not run). A batch may now end after any chore; with batches cut at 300 bytes, 6,000 seeds passed. |
 
@@ -86,7 +89,3 @@ A second reading held the code against the source of Ratis, RocksDB, Netty, Vert
 | Definitions and tokens were acknowledged while the metadata had one replica. | The loss of one disk lost them. |
 | A leader's exception halted its node. | One bad workflow in a log, or one bad proposal, would have stopped every coordinator in turn. |
 | Programs were never dropped from a store. | Each version of each runbook stayed for good. |
-
-**Not fixed:** `regex.extractAll` searches again after each match, and a pattern such as `a*b|a` reads to the end of the text
-every time. On 20,000 `a`s that held the thread for 5.9 s (one run, on a busy machine). The tariff charges one pass. Charging
-the worst case would refuse ordinary patterns on long logs, so the fix is a function of our own that counts what it reads.
