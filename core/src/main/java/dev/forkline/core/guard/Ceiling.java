@@ -2,15 +2,17 @@ package dev.forkline.core.guard;
 
 /**
  * How far guesses may fill a tool that has been seen to be full. The only way to learn that it has
- * grown is to go past that point, which delays real calls, so each vain try doubles the wait for
- * the next.
+ * grown is to go past that point, which delays real calls, so each vain try lengthens the wait for the next.
  */
 final class Ceiling {
   /** The share of the found limit that is used. The limit is an estimate, and may be too high. */
   private static final double MARGIN = 0.97;
 
   private static final long FIRST_HOLD_MILLIS = 20_000;
-  private static final long LONGEST_HOLD_MILLIS = 320_000;
+  private static final long LONGEST_HOLD_MILLIS = 900_000;
+
+/** A vain try delays calls for a few times their own length, so a slow tool is tried less often. */
+private static final int HOLD_CALLS = 100;
 
   /** After the hold, the ceiling rises by this share in the time that a queue takes to show. */
   private static final double GROWTH = 0.05;
@@ -28,26 +30,28 @@ final class Ceiling {
   private long holdMillis = FIRST_HOLD_MILLIS;
   private double steps;
   private long pressedAt;
+private long metAt;
 
   /** A limit of 0 is none. */
   Ceiling(double limit, long now) {
     this.limit = limit;
-    fullAt = now;
-  }
+    fullAt = now; metAt = now; }
 
-  void full(double estimate, long now) {
+Ceiling copy() { var copy = new Ceiling(limit, fullAt); copy.holdMillis = holdMillis; copy.metAt = metAt; return copy; }
+
+  void full(double estimate, double callMillis, long now) {
     if (steps > 0) {
       boolean same = Math.abs(estimate / limit - 1) < 0.1;
-      holdMillis = same ? Math.min(2 * holdMillis, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
+      long longer = Math.max(3 * holdMillis, (long) (HOLD_CALLS * (callMillis + 500)));
+holdMillis = same ? Math.min(longer, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
     }
     boolean again = limit > 0 && now - fullAt < SAME_EVENT_MILLIS;
     limit = Math.max(1, again ? 0.7 * limit + 0.3 * estimate : estimate);
-    fullAt = now;
-    steps = 0;
+    fullAt = now; metAt = now; steps = 0;
   }
 
   /** It has turned a guess away. It rises only then, or it would be gone before the next burst. */
-  void pressed(double callMillis, long now) {
+  void pressed(double callMillis, long now) { metAt = now;
     if (limit > 0 && now - fullAt > holdMillis) {
       steps += Math.min(now - pressedAt, 2 * Pacing.BUSY_MILLIS) / (callMillis + 1_000);
       pressedAt = now;
@@ -56,7 +60,7 @@ final class Ceiling {
 
   /** The found limit, or 0. */
   double limit(long now) {
-    if (rise() > OUTGROWN || now - fullAt > FORGET_MILLIS) {
+    if (rise() > OUTGROWN || now - metAt > FORGET_MILLIS) {
       limit = 0;
       steps = 0;
       holdMillis = FIRST_HOLD_MILLIS;
@@ -64,10 +68,7 @@ final class Ceiling {
     return limit;
   }
 
-  /** Goes back to an earlier limit, since the later ones were a false alarm. */
-  void restore(double earlier) {
-    limit = earlier;
-  }
+  
 
   /** Whether the tool surely has room with so many calls open. */
   boolean isRoomy(double open, long now) {

@@ -22,7 +22,9 @@ final class Ledger {
   /** In roots of the limit, which is how far the number of open calls swings by chance. */
   private static final double RESERVE = 0.5;
 
-  final long term;
+  
+
+final long term;
   private final ToolGate local;
   private final Supplier<Serial> serials;
   private final Roll roll;
@@ -52,8 +54,7 @@ final class Ledger {
     buckets.fill(local.quota(), roll.holders(), now);
     if (roll.hear(node, sender, report, now)) {
       buckets.heard(report.tokens());
-      finder.observe(report.signs(), roll.open(), now);
-      refusals.observe(report.signs(), roll.open(), now);
+      finder.observe(report.signs(), roll.open(), roll.guesses(), now); refusals.observe(report.signs(), roll.open(), now);
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;
       }
@@ -94,7 +95,7 @@ final class Ledger {
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
     active.forEach(holder -> needs.add(holder.report.need()));
-    int limit = quota.concurrency() > 0 ? roll.usable(quota) : foundLimit(active, needs, now);
+    int limit = quota.concurrency() > 0 ? roll.usable(quota) : foundLimit(needs, now);
     int free = limit - roll.held();
     // What a silent node holds may all be in use.
     int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
@@ -119,16 +120,12 @@ final class Ledger {
 
   /**
    * The limit on confirmed calls to a tool that declares none. A moment's wait for a guess to end
-   * is better than a 429, but they wait for no more places than guesses have taken.
+   * is better than a 429, but they wait for no more places than guesses have taken, or than a chance burst fills.
    */
-  private int foundLimit(List<Holder> active, List<Need> needs, long now) {
-    int guesses = active.stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum();
-    long limit =
-        guesses == 0
-            ? Quota.UNLIMITED
-            : Math.max(finder.refusalLimit(now), Shares.wanted(needs) - guesses);
-    return (int) Math.min(limit, refusals.limit(now));
-  }
+  private int foundLimit(List<Need> needs, long now) {
+long held = roll.guesses() + (long) finder.burst(now);
+long limit = Math.max(finder.refusalLimit(now), Shares.wanted(needs) - held);
+return (int) Math.min(limit, refusals.limit(now)); }
 
   /** Guesses get what is left after confirmed calls, and a reserve for their chance bursts. */
   private static int[] guessShares(int limit, List<Need> needs) {

@@ -121,7 +121,9 @@ final class Roll {
     return holders.values().stream().mapToInt(holder -> holder.bound).sum();
   }
 
-  int open() {
+  int guesses() { return holders.values().stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum(); }
+
+int open() {
     return holders.values().stream().mapToInt(holder -> holder.report.need().used()).sum();
   }
 }

@@ -20,8 +20,11 @@ final class Suspicion {
   private static final double TRIAL_LOAD = 1.4;
   private static final long PASSED_MILLIS = 3_000;
 
-  /** The found limit from before the tool slowed down. */
-  final double limitBefore;
+  /** What was known of the tool before it slowed down. */
+final Ceiling before;
+
+/** Whether it was slow at a time when no guess can have been the cause. */
+boolean outlastedGuesses;
 
   private Slope slope = new Slope();
   private int spells;
@@ -29,8 +32,7 @@ final class Suspicion {
   private long trialAt;
   private int trialCalls;
 
-  Suspicion(double limitBefore, long now) {
-    this.limitBefore = limitBefore;
+  Suspicion(Ceiling before, long now) { this.before = before;
     trialAt = now + FIRST_TRIAL_MILLIS;
   }
 
