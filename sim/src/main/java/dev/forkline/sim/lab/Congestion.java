@@ -1,5 +1,6 @@
 package dev.forkline.sim.lab;
 
+import dev.forkline.sim.world.Agenda;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 

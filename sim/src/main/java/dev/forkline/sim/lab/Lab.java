@@ -13,6 +13,7 @@ import dev.forkline.core.shard.Event;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.sim.world.Agenda;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -4,6 +4,7 @@ import dev.forkline.core.guard.Exchange;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.guard.Guard;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.sim.world.Agenda;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -15,6 +15,7 @@ import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.MemoryStore;
+import dev.forkline.sim.world.Agenda;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -7,6 +7,7 @@ import dev.forkline.bench.workload.World;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Tool;
+import dev.forkline.sim.world.Agenda;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

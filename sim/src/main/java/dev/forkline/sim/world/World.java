@@ -2,7 +2,6 @@ package dev.forkline.sim.world;
 
 import java.util.EnumSet;
 import java.util.Locale;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,26 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** True time, in milliseconds, and all that is to happen in it. */
 public final class World {
-  public static final long START = 1_000_000_000;
+  public static final long START = Agenda.START;
 
   /** The most by which two coordinators' clocks differ. */
   private static final int MAX_SKEW_MILLIS = 1000;
 
-  private record Task(long at, long number, Runnable action) implements Comparable<Task> {
-    @Override
-    public int compareTo(Task other) {
-      return at != other.at ? Long.compare(at, other.at) : Long.compare(number, other.number);
-    }
-  }
-
-  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
+  private final Agenda agenda = new Agenda();
   private final Set<Race> reached = EnumSet.noneOf(Race.class);
   private final Dice dice;
   private final Mix mix;
   private final long calmAt;
   private final @Nullable Consumer<String> trace;
-  private long now = START;
-  private long scheduled;
 
   public World(long seed, @Nullable Consumer<String> trace) {
     this.trace = trace;
@@ -39,7 +29,7 @@ public final class World {
   }
 
   public long now() {
-    return now;
+    return agenda.now();
   }
 
   public Dice dice() {
@@ -56,7 +46,7 @@ public final class World {
   }
 
   public boolean isCalm() {
-    return now >= calmAt;
+    return now() >= calmAt;
   }
 
   public boolean strikes(Fault fault) {
@@ -69,22 +59,16 @@ public final class World {
 
   /** Tasks that are due together run in the order in which they were added. */
   public void after(long millis, Runnable action) {
-    tasks.add(new Task(now + Math.max(0, millis), scheduled++, action));
+    agenda.after(millis, action);
   }
 
   /** Runs the next task; false if there is none. */
   public boolean step() {
-    Task task = tasks.poll();
-    if (task == null) {
-      return false;
-    }
-    now = task.at();
-    task.action().run();
-    return true;
+    return agenda.step();
   }
 
   public long events() {
-    return scheduled - tasks.size();
+    return agenda.steps();
   }
 
   public void reachedIf(boolean happened, Race race) {
@@ -101,7 +85,7 @@ public final class World {
   public void tell(Object who, Supplier<String> what) {
     if (trace != null) {
       trace.accept(
-          String.format(Locale.ROOT, "%8.3f %-9s %s", (now - START) / 1000.0, who, what.get()));
+          String.format(Locale.ROOT, "%8.3f %-9s %s", (now() - START) / 1000.0, who, what.get()));
     }
   }
 }

@@ -1,12 +1,12 @@
-package dev.forkline.sim.lab;
+package dev.forkline.sim.world;
 
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Virtual time, in milliseconds. Tasks that are due together run in the order they were added. */
-final class Agenda {
+public final class Agenda {
   /** Leaders take a time of 0 to mean "not yet". */
-  static final long START = 1_000_000;
+  public static final long START = 1_000_000_000;
 
   private record Task(long at, long number, Runnable action) {}
 
@@ -15,16 +15,21 @@ final class Agenda {
   private long now = START;
   private long added;
 
-  long now() {
+  public long now() {
     return now;
   }
 
-  void after(long millis, Runnable action) {
+  public void after(long millis, Runnable action) {
     tasks.add(new Task(now + Math.max(0, millis), added++, action));
   }
 
+  /** How many tasks have run. */
+  public long steps() {
+    return added - tasks.size();
+  }
+
   /** Runs the next task; false if there is none. */
-  boolean step() {
+  public boolean step() {
     Task task = tasks.poll();
     if (task == null) {
       return false;
