@@ -2,7 +2,8 @@ package dev.forkline.core.guard;
 
 /**
  * How far guesses may fill a tool that has been seen to be full. The only way to learn that it has
- * grown is to go past that point, which delays real calls, so each vain try lengthens the wait for the next.
+ * grown is to go past that point, which delays real calls, so each vain try lengthens the wait for
+ * the next.
  */
 final class Ceiling {
   /** The share of the found limit that is used. The limit is an estimate, and may be too high. */
@@ -11,8 +12,10 @@ final class Ceiling {
   private static final long FIRST_HOLD_MILLIS = 20_000;
   private static final long LONGEST_HOLD_MILLIS = 900_000;
 
-/** A vain try delays calls for a few times their own length, so a slow tool is tried less often. */
-private static final int HOLD_CALLS = 100;
+  /**
+   * A vain try delays calls for a few times their own length, so a slow tool is tried less often.
+   */
+  private static final int HOLD_CALLS = 100;
 
   /** After the hold, the ceiling rises by this share in the time that a queue takes to show. */
   private static final double GROWTH = 0.05;
@@ -30,28 +33,38 @@ private static final int HOLD_CALLS = 100;
   private long holdMillis = FIRST_HOLD_MILLIS;
   private double steps;
   private long pressedAt;
-private long metAt;
+  private long metAt;
 
   /** A limit of 0 is none. */
   Ceiling(double limit, long now) {
     this.limit = limit;
-    fullAt = now; metAt = now; }
+    fullAt = now;
+    metAt = now;
+  }
 
-Ceiling copy() { var copy = new Ceiling(limit, fullAt); copy.holdMillis = holdMillis; copy.metAt = metAt; return copy; }
+  Ceiling copy() {
+    var copy = new Ceiling(limit, fullAt);
+    copy.holdMillis = holdMillis;
+    copy.metAt = metAt;
+    return copy;
+  }
 
   void full(double estimate, double callMillis, long now) {
     if (steps > 0) {
       boolean same = Math.abs(estimate / limit - 1) < 0.1;
       long longer = Math.max(3 * holdMillis, (long) (HOLD_CALLS * (callMillis + 500)));
-holdMillis = same ? Math.min(longer, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
+      holdMillis = same ? Math.min(longer, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
     }
     boolean again = limit > 0 && now - fullAt < SAME_EVENT_MILLIS;
     limit = Math.max(1, again ? 0.7 * limit + 0.3 * estimate : estimate);
-    fullAt = now; metAt = now; steps = 0;
+    fullAt = now;
+    metAt = now;
+    steps = 0;
   }
 
   /** It has turned a guess away. It rises only then, or it would be gone before the next burst. */
-  void pressed(double callMillis, long now) { metAt = now;
+  void pressed(double callMillis, long now) {
+    metAt = now;
     if (limit > 0 && now - fullAt > holdMillis) {
       steps += Math.min(now - pressedAt, 2 * Pacing.BUSY_MILLIS) / (callMillis + 1_000);
       pressedAt = now;
@@ -67,8 +80,6 @@ holdMillis = same ? Math.min(longer, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
     }
     return limit;
   }
-
-  
 
   /** Whether the tool surely has room with so many calls open. */
   boolean isRoomy(double open, long now) {

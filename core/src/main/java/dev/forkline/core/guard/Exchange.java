@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,11 @@ public final class Exchange {
   private final Guard guard;
   private final Cluster cluster;
   private final Map<ToolId, Ledger> ledgers = new HashMap<>();
+  private final Schedule schedule = new Schedule();
+
+  /** The tools that the next {@link #send} looks at. */
+  private final Set<ToolId> changed = new TreeSet<>();
+
   private long serials;
   private long dueAt;
 
@@ -41,6 +48,7 @@ public final class Exchange {
   /** Takes in a node's mail, which may be this node's own. Call {@link #send} afterwards. */
   public void receive(String from, Mail mail, long now) {
     for (Grant grant : mail.grants()) {
+      changed.add(grant.tool());
       guard.gate(grant.tool(), grant.quota()).obey(grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
@@ -49,6 +57,7 @@ public final class Exchange {
       } else if (!guard.knows(report.tool())) {
         continue; // Or idle nodes would keep a deleted tool alive in each other for ever.
       }
+      changed.add(report.tool());
       Ledger ledger = ledger(guard.gate(report.tool(), report.quota()), guard.seats.sender(), now);
       if (ledger != null) {
         ledger.hear(from, mail.sender(), report, now);
@@ -61,26 +70,33 @@ public final class Exchange {
     // Seats are read first, so that a report counts every call that they claim to have taken over.
     Sender self = guard.seats.sender();
     var mail = new TreeMap<String, Mail>();
-    dueAt = now + Pacing.BUSY_MILLIS;
-    for (ToolGate gate : guard.gates()) {
-      if (now >= gate.reportAt()) {
-        if (!guard.refresh(gate, now)) {
-          ledgers.remove(gate.id);
-          continue;
-        }
-        report(gate, self, mail, now);
-      }
-      dueAt = Math.min(dueAt, gate.reportAt());
-      Ledger ledger = ledger(gate, self, now);
-      if (ledger != null) {
-        if (now >= ledger.dueAt()) {
-          ledger.share(
-              cluster.live(), (node, grant) -> to(node, self, mail).grants().add(grant), now);
-        }
-        dueAt = Math.min(dueAt, ledger.dueAt());
+    guard.takeNews(changed);
+    schedule.takeDue(now, changed);
+    for (ToolId tool : changed) {
+      ToolGate gate = guard.find(tool);
+      if (gate != null) {
+        attend(gate, self, mail, now);
       }
     }
+    changed.clear();
+    dueAt = Math.min(now + Pacing.BUSY_MILLIS, schedule.nextAt());
     return mail;
+  }
+
+  private void attend(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
+    if (now >= gate.reportAt()) {
+      if (!guard.refresh(gate, now)) {
+        ledgers.remove(gate.id);
+        return;
+      }
+      report(gate, self, mail, now);
+    }
+    Ledger ledger = ledger(gate, self, now);
+    if (ledger != null && now >= ledger.dueAt()) {
+      ledger.share(cluster.live(), (node, grant) -> to(node, self, mail).grants().add(grant), now);
+    }
+    schedule.set(
+        gate.id, Math.min(gate.reportAt(), ledger == null ? Long.MAX_VALUE : ledger.dueAt()));
   }
 
   /** When {@link #send} is next due, unless mail or news comes first. */

@@ -4,11 +4,12 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class Guard implements Gate {
   private final Map<ToolId, Long> deletedAndUsedAt = new HashMap<>();
   private final Catalog catalog;
   private final Runnable onNews;
+  private final Queue<ToolId> news = new ConcurrentLinkedQueue<>();
   private final ConcurrentNavigableMap<ToolId, ToolGate> gates = new ConcurrentSkipListMap<>();
 
   /**
@@ -85,9 +87,23 @@ public final class Guard implements Gate {
   /** The gate of a tool. {@code quota} counts only if there is none yet. */
   ToolGate gate(ToolId id, Quota quota) {
     ToolGate gate = gates.get(id);
-    return gate != null
-        ? gate
-        : gates.computeIfAbsent(id, _ -> new ToolGate(id, quota, seats, onNews));
+    if (gate == null) {
+      gate = gates.computeIfAbsent(id, _ -> new ToolGate(id, quota, seats, () -> noteNews(id)));
+      noteNews(id);
+    }
+    return gate;
+  }
+
+  private void noteNews(ToolId id) {
+    news.add(id);
+    onNews.run();
+  }
+
+  /** Moves the tools whose reports may have become due sooner to {@code tools}. */
+  void takeNews(Set<ToolId> tools) {
+    for (ToolId id = news.poll(); id != null; id = news.poll()) {
+      tools.add(id);
+    }
   }
 
   private Guessing guessing(Target target) {
@@ -149,8 +165,8 @@ public final class Guard implements Gate {
     return gates.values().stream().map(gate -> gate.statistics(now)).toList();
   }
 
-  Collection<ToolGate> gates() {
-    return gates.values();
+  @Nullable ToolGate find(ToolId id) {
+    return gates.get(id);
   }
 
   /** Brings a gate up to date with the catalog. Returns false if it is gone, with its tool. */

@@ -22,9 +22,7 @@ final class Ledger {
   /** In roots of the limit, which is how far the number of open calls swings by chance. */
   private static final double RESERVE = 0.5;
 
-  
-
-final long term;
+  final long term;
   private final ToolGate local;
   private final Supplier<Serial> serials;
   private final Roll roll;
@@ -54,7 +52,8 @@ final long term;
     buckets.fill(local.quota(), roll.holders(), now);
     if (roll.hear(node, sender, report, now)) {
       buckets.heard(report.tokens());
-      finder.observe(report.signs(), roll.open(), roll.guesses(), now); refusals.observe(report.signs(), roll.open(), now);
+      finder.observe(report.signs(), roll.open(), roll.guesses(), now);
+      refusals.observe(report.signs(), roll.open(), now);
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;
       }
@@ -120,12 +119,14 @@ final long term;
 
   /**
    * The limit on confirmed calls to a tool that declares none. A moment's wait for a guess to end
-   * is better than a 429, but they wait for no more places than guesses have taken, or than a chance burst fills.
+   * is better than a 429, but they wait for no more places than guesses have taken, or than a
+   * chance burst fills.
    */
   private int foundLimit(List<Need> needs, long now) {
-long held = roll.guesses() + (long) finder.burst(now);
-long limit = Math.max(finder.refusalLimit(now), Shares.wanted(needs) - held);
-return (int) Math.min(limit, refusals.limit(now)); }
+    long held = roll.guesses() + (long) finder.burst(now);
+    long limit = Math.max(finder.refusalLimit(now), Shares.wanted(needs) - held);
+    return (int) Math.min(limit, refusals.limit(now));
+  }
 
   /** Guesses get what is left after confirmed calls, and a reserve for their chance bursts. */
   private static int[] guessShares(int limit, List<Need> needs) {

@@ -13,18 +13,18 @@ final class LimitFinder {
 
   private static final long MEAN_MILLIS = 10_000;
 
-/** Guesses that are a smaller share of the open calls than this make no queue. */
-private static final double FEW_GUESSES = 0.02;
+  /** Guesses that are a smaller share of the open calls than this make no queue. */
+  private static final double FEW_GUESSES = 0.02;
 
-/** A limit this far below the last is believed only if it is found again this soon. */
-private static final double SHRUNK = 0.93;
+  /** A limit this far below the last is believed only if it is found again this soon. */
+  private static final double SHRUNK = 0.93;
 
-private static final long AGAIN_MILLIS = 60_000;
+  private static final long AGAIN_MILLIS = 60_000;
 
-/** A chance burst passes a limit by this share at most, and so waits that share of a call. */
-private static final double BURST = 0.1;
+  /** A chance burst passes a limit by this share at most, and so waits that share of a call. */
+  private static final double BURST = 0.1;
 
-private static final long BURST_MILLIS = 10_000;
+  private static final long BURST_MILLIS = 10_000;
 
   private final Slowdown slowdown = new Slowdown();
   private final Fading answered = new Fading(MEAN_MILLIS);
@@ -32,8 +32,8 @@ private static final long BURST_MILLIS = 10_000;
   private Ceiling ceiling;
   private Baseline baseline;
   private long refusedAt;
-private long guessedAt;
-private long restoredAt;
+  private long guessedAt;
+  private long restoredAt;
   private @Nullable Suspicion suspicion;
 
   LimitFinder(Finding known, long now) {
@@ -42,7 +42,8 @@ private long restoredAt;
   }
 
   /** Takes in one gate's report. {@code open} and {@code guesses} are the whole cluster's. */
-void observe(Signs signs, int open, int guesses, long now) { guessedAt = guesses > FEW_GUESSES * open ? now : guessedAt;
+  void observe(Signs signs, int open, int guesses, long now) {
+    guessedAt = guesses > FEW_GUESSES * open ? now : guessedAt;
     if (suspicion == null && signs.answered() > 0) {
       answered.add(signs.answered(), now);
       answeredMillis.add((double) signs.answeredMillis(), now);
@@ -60,8 +61,10 @@ void observe(Signs signs, int open, int guesses, long now) { guessedAt = guesses
       refusedAt = now;
       // Both counts can include calls that were refused, so the lower is the better.
       int full = Math.min(signs.throttledAt(), open);
-ceiling.full(full, baseline.meanMillis(), now);
-if (suspicion != null) { suspicion.before.full(full, baseline.meanMillis(), now); }
+      ceiling.full(full, baseline.meanMillis(), now);
+      if (suspicion != null) {
+        suspicion.before.full(full, baseline.meanMillis(), now);
+      }
     }
     if (signs.guessesHeld() > 0) {
       ceiling.pressed(baseline.meanMillis(), now);
@@ -69,7 +72,9 @@ if (suspicion != null) { suspicion.before.full(full, baseline.meanMillis(), now)
   }
 
   private void onCalm(Spell spell, long now) {
-    if (suspicion != null && suspicion.hasPassed(baseline.meanMillis(), now)) { conclude(suspicion, now); }
+    if (suspicion != null && suspicion.hasPassed(baseline.meanMillis(), now)) {
+      conclude(suspicion, now);
+    }
     // Near the limit, a queue too short to notice would be learned bit by bit as normal.
     if (suspicion == null && (spell.open() < FEW_CALLS || ceiling.isRoomy(spell.open(), now))) {
       baseline = baseline.plus(spell.count(), spell.sum(), spell.squares());
@@ -77,29 +82,32 @@ if (suspicion != null) { suspicion.before.full(full, baseline.meanMillis(), now)
   }
 
   /**
- * The tool is as fast as usual again. If guesses filled it, the limit stands. But a tool that was
- * slow by itself looked full at whatever load it had, and that says nothing of what it can hold.
- */
-private void conclude(Suspicion passed, long now) {
-boolean shrunk = ceiling.limit(now) < SHRUNK * passed.before.limit(now);
-if (passed.outlastedGuesses || (shrunk && now - restoredAt > AGAIN_MILLIS)) {
- ceiling = passed.before; restoredAt = passed.outlastedGuesses ? restoredAt : now; } else if (now - refusedAt > AGAIN_MILLIS) {
-refusedAt = 0; // The limit now rests on latency, for which no confirmed call is held back.
-}
-suspicion = null;
-}
+   * The tool is as fast as usual again. If guesses filled it, the limit stands. But a tool that was
+   * slow by itself looked full at whatever load it had, and that says nothing of what it can hold.
+   */
+  private void conclude(Suspicion passed, long now) {
+    boolean shrunk = ceiling.limit(now) < SHRUNK * passed.before.limit(now);
+    if (passed.outlastedGuesses || (shrunk && now - restoredAt > AGAIN_MILLIS)) {
+      ceiling = passed.before;
+      restoredAt = passed.outlastedGuesses ? restoredAt : now;
+    } else if (now - refusedAt > AGAIN_MILLIS) {
+      refusedAt = 0; // The limit now rests on latency, for which no confirmed call is held back.
+    }
+    suspicion = null;
+  }
 
-private void onSlow(Spell spell, long now) {
+  private void onSlow(Spell spell, long now) {
     double delay = Math.max(0, baseline.delay(spell.level()));
     if (suspicion == null) {
-      suspicion = new Suspicion(ceiling.copy(), now); }
-suspicion.outlastedGuesses |= now - guessedAt > 3 * baseline.meanMillis() + 2_000;
+      suspicion = new Suspicion(ceiling.copy(), now);
+    }
+    suspicion.outlastedGuesses |= now - guessedAt > 3 * baseline.meanMillis() + 2_000;
     if (suspicion.clears(spell, delay, now)) {
       baseline = baseline.slowerBy(delay);
       ceiling = suspicion.before;
       suspicion = null;
     } else if (!baseline.isYoung() || suspicion.isRepeated()) {
-      
+
       // Calls wait for as large a share of their time as waiting calls are of those that are open.
       ceiling.full(spell.open() / (1 + delay), baseline.meanMillis(), now);
     }
@@ -113,10 +121,13 @@ suspicion.outlastedGuesses |= now - guessedAt > 3 * baseline.meanMillis() + 2_00
   /** How many calls the tool takes before it answers 429. */
   int refusalLimit(long now) {
     Ceiling known = suspicion == null ? ceiling : suspicion.before;
-return refusedAt > 0 ? known.brim(now) : Quota.UNLIMITED; }
+    return refusedAt > 0 ? known.brim(now) : Quota.UNLIMITED;
+  }
 
-/** How many confirmed calls may wait below that limit, since one 429 is seldom the last. */
-int burst(long now) { return now - refusedAt < BURST_MILLIS ? (int) (BURST * ceiling.limit(now)) : 0; }
+  /** How many confirmed calls may wait below that limit, since one 429 is seldom the last. */
+  int burst(long now) {
+    return now - refusedAt < BURST_MILLIS ? (int) (BURST * ceiling.limit(now)) : 0;
+  }
 
   Finding finding(long now) {
     return new Finding((int) Math.round(ceiling.limit(now)), baseline);

@@ -121,9 +121,11 @@ final class Roll {
     return holders.values().stream().mapToInt(holder -> holder.bound).sum();
   }
 
-  int guesses() { return holders.values().stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum(); }
+  int guesses() {
+    return holders.values().stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum();
+  }
 
-int open() {
+  int open() {
     return holders.values().stream().mapToInt(holder -> holder.report.need().used()).sum();
   }
 }

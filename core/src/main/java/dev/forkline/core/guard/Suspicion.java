@@ -21,10 +21,10 @@ final class Suspicion {
   private static final long PASSED_MILLIS = 3_000;
 
   /** What was known of the tool before it slowed down. */
-final Ceiling before;
+  final Ceiling before;
 
-/** Whether it was slow at a time when no guess can have been the cause. */
-boolean outlastedGuesses;
+  /** Whether it was slow at a time when no guess can have been the cause. */
+  boolean outlastedGuesses;
 
   private Slope slope = new Slope();
   private int spells;
@@ -32,7 +32,8 @@ boolean outlastedGuesses;
   private long trialAt;
   private int trialCalls;
 
-  Suspicion(Ceiling before, long now) { this.before = before;
+  Suspicion(Ceiling before, long now) {
+    this.before = before;
     trialAt = now + FIRST_TRIAL_MILLIS;
   }
 
