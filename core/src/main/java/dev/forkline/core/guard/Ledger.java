@@ -123,8 +123,9 @@ final class Ledger {
    * chance burst fills.
    */
   private int foundLimit(List<Need> needs, long now) {
-    long held = roll.guesses() + (long) finder.burst(now);
-    long limit = Math.max(finder.refusalLimit(now), Shares.wanted(needs) - held);
+    int found = finder.refusalLimit(now);
+long held = roll.guesses() + (long) refusals.burst(found, now);
+long limit = Math.max(found, Shares.wanted(needs) - held);
     return (int) Math.min(limit, refusals.limit(now));
   }
 

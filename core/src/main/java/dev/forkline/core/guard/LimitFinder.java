@@ -21,10 +21,7 @@ final class LimitFinder {
 
   private static final long AGAIN_MILLIS = 60_000;
 
-  /** A chance burst passes a limit by this share at most, and so waits that share of a call. */
-  private static final double BURST = 0.1;
-
-  private static final long BURST_MILLIS = 10_000;
+  
 
   private final Slowdown slowdown = new Slowdown();
   private final Fading answered = new Fading(MEAN_MILLIS);
@@ -124,10 +121,7 @@ final class LimitFinder {
     return refusedAt > 0 ? known.brim(now) : Quota.UNLIMITED;
   }
 
-  /** How many confirmed calls may wait below that limit, since one 429 is seldom the last. */
-  int burst(long now) {
-    return now - refusedAt < BURST_MILLIS ? (int) (BURST * ceiling.limit(now)) : 0;
-  }
+  
 
   Finding finding(long now) {
     return new Finding((int) Math.round(ceiling.limit(now)), baseline);

@@ -76,6 +76,50 @@ class FoundLimitTest {
   }
 
   @Test
+  void aSlowSpellThatNoGuessCausedLeavesTheLimitWhereItWas() {
+    long[] median = {1_000};
+    site.queueBeyond(200, () -> site.about(median[0], 0.5));
+    offer(30, 30);
+    offer(60, 110);
+    double before = offer(30, 110);
+int limit = site.statistics().limit();
+
+    median[0] = 1_150;
+    site.run(90_000, 110, site::confirmed);
+    median[0] = 1_000;
+    site.run(10_000, 110, site::confirmed);
+
+    assertThat(site.statistics().limit()).isGreaterThan((int) (0.93 * limit));
+assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
+  }
+
+  @Test
+  void aToolThatHasShrunkIsBelieved() {
+    site.queueBeyond(220, () -> site.about(1_000, 0.5));
+    offer(30, 30);
+    offer(60, 110);
+
+    site.queueBeyond(160, () -> site.about(1_000, 0.5));
+    offer(60, 110);
+
+    for (int second = 0; second < 60; second++) {
+      offer(1, 110);
+      assertThat(site.statistics().limit()).isBetween(130, 180);
+    }
+  }
+
+  @Test
+  void aChanceBurstOfConfirmedCallsWaitsOnceTheFirstHasGotA429() {
+    site.latency = open -> open > 125 ? -1 : site.about(1_000, 0.5);
+
+    site.run(120_000, 100, site::confirmed);
+
+    // Sent at once, about 265 would be refused.
+assertThat(site.refused).isBetween(1, 180);
+    assertThat(site.sent).allMatch(call -> call.waited() < 1_000);
+  }
+
+  @Test
   void after429sGuessesStayBelowWhereTheyBeganUntilTheToolHasGrown() {
     site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
     offer(20, 100);
