@@ -6,13 +6,17 @@ import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.clients.Client;
 import dev.forkline.faults.clients.Inspector;
 import dev.forkline.faults.clients.Load;
+import dev.forkline.faults.clients.NeighbourLoad;
+import dev.forkline.faults.clients.Pledges;
 import dev.forkline.faults.cluster.FaultKind;
 import dev.forkline.faults.cluster.LocalCluster;
 import dev.forkline.faults.cluster.Nemesis;
+import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.record.Retention;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.ToolServer;
@@ -52,19 +56,18 @@ final class FaultRun {
     this.log = log;
   }
 
-  void onOwnCluster(String launcher, int workers, int port, Set<FaultKind> kinds)
+  void onOwnCluster(String launcher, Setup setup, int workers, int port, Set<FaultKind> kinds)
       throws IOException {
     Path backup = plan.directory().resolve("backup.zip");
     var live = new LiveBackup(plan.directory(), namespace, recorder);
     var liveTaken = new CompletableFuture<Boolean>();
     Load load;
-    try (var cluster =
-        new LocalCluster(
-            launcher,
-            plan.directory().resolve("cluster"),
-            kinds.stream().anyMatch(FaultKind::isPartition))) {
+    try (var cluster = new LocalCluster(launcher, plan.directory().resolve("cluster"), setup)) {
       cluster.found(workers, port);
-      try (var api = new Api(cluster::apis, cluster.token(), null)) {
+      if (!setup.history().isZero()) {
+        recorder.add(new Retention(Clock.micros(setup.history())));
+      }
+      try (var api = cluster.connect()) {
         var nemesis = new Nemesis(cluster, api, recorder, log);
         load =
             drive(
@@ -85,9 +88,10 @@ final class FaultRun {
       }
     }
     log.accept("Restoring a backup into a second cluster.");
-    try (var restored = new LocalCluster(launcher, plan.directory().resolve("restored"), false)) {
+    try (var restored =
+        new LocalCluster(launcher, plan.directory().resolve("restored"), Setup.PLAIN)) {
       if (attempt(() -> restored.found(1, port + RESTORED_PORT_OFFSET, "--restore=" + backup))) {
-        try (var api = new Api(restored::apis, restored.token(), null)) {
+        try (var api = restored.connect()) {
           load.readAgain(new Client(api, namespace, recorder), Ask.RESTORED, RESTORED_SAMPLE);
         }
       }
@@ -107,9 +111,9 @@ final class FaultRun {
         var _ =
             new ToolServer(
                 plan.toolHost(), toolPort, new Draws(plan.seed()), new World(), aside, onWrite);
-        var restored = new LocalCluster(launcher, home.resolve("cluster"), false)) {
+        var restored = new LocalCluster(launcher, home.resolve("cluster"), Setup.PLAIN)) {
       if (attempt(() -> restored.found(1, port, "--restore=" + live.file()))) {
-        try (var api = new Api(restored::apis, restored.token(), null)) {
+        try (var api = restored.connect()) {
           Clock.sleep(RESTORED_RUN_MILLIS);
           attempt(() -> live.checkShown(api));
           attempt(() -> live.countHeld(api));
@@ -130,6 +134,8 @@ final class FaultRun {
     var client = new Client(api, namespace, recorder);
     var load = new Load(client, draws, world);
     var inspector = new Inspector(api, recorder);
+    var neighbour = new NeighbourLoad(api, namespace, draws, recorder);
+    var pledges = new Pledges(api, namespace, recorder);
     try (var tools =
             new ToolServer(
                 plan.toolHost(), plan.toolPort(), draws, world, recorder, load::onWrite);
@@ -138,6 +144,7 @@ final class FaultRun {
       var canary = new Canary(tools.url(), recorder);
       background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
+      neighbour.define(tools.url());
       log.accept(
           "Load starts, in namespace %s. Times count from %s."
               .formatted(namespace, Clock.started()));
@@ -148,6 +155,8 @@ final class FaultRun {
       var admin = new Admin(api, namespace, recorder);
       try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
         admin.start(plan.duration(), beside);
+        neighbour.start(plan.rate(), plan.duration(), beside);
+        beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));
         load.run(plan.rate(), plan.duration(), canary);
       }
       injecting.join();
@@ -156,6 +165,7 @@ final class FaultRun {
       load.drain();
       log.accept("Reading every workflow again.");
       load.readAgain(new Client(api, namespace, recorder), Ask.AUDIT, Integer.MAX_VALUE);
+      recorder.expectAnswers(pledges::claim);
       inspector.expectIdle();
     }
     return load;

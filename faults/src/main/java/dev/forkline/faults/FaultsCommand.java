@@ -4,8 +4,9 @@ import dev.forkline.faults.check.Checker;
 import dev.forkline.faults.check.Report;
 import dev.forkline.faults.check.Verdict;
 import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.cluster.Confinement;
 import dev.forkline.faults.cluster.FaultKind;
-import dev.forkline.faults.cluster.Firewall;
+import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Recorder;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -52,8 +54,8 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "How long load and faults last. Default: 300.")
   int seconds = 300;
 
-  @Option(names = "--rate", paramLabel = "N", description = "Workflows a second. Default: 85.")
-  double rate = 85;
+  @Option(names = "--rate", paramLabel = "N", description = "Workflows a second. Default: 110.")
+  double rate = 110;
 
   @Option(
       names = "--seed",
@@ -75,6 +77,29 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "Also cut the network, in a network namespace of the run's own. Needs root and nft.")
   boolean partitions;
+
+  @Option(
+      names = "--clocks",
+      description = "Also give nodes a wrong time of day. Needs libfaketime.")
+  boolean clocks;
+
+  @Option(
+      names = "--disks",
+      description =
+          "Also fill and stall disks, and cut their power. Needs root, loop devices and xfs_io.")
+  boolean disks;
+
+  @Option(names = "--replicas", paramLabel = "N", description = "3 or 5. Default: 3.")
+  int replicas = 3;
+
+  @Option(names = "--tls", description = "Give every node a certificate. No shards are moved then.")
+  boolean tls;
+
+  @Option(
+      names = "--history",
+      paramLabel = "N",
+      description = "Have ended workflows expire after N seconds, at least 60.")
+  int history;
 
   @Option(
       names = "--only",
@@ -124,11 +149,11 @@ public final class FaultsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     validate();
-    if (partitions && !confined) {
+    if ((partitions || disks) && !confined) {
       var again = new ArrayList<>(List.of(launcher(), "faults", "--confined"));
       var words = spec.commandLine().getParseResult().expandedArgs();
       again.addAll(words.subList(words.indexOf("faults") + 1, words.size()));
-      return Firewall.runConfined(again);
+      return Confinement.run(again);
     }
     Path home =
         directory == null
@@ -158,12 +183,14 @@ public final class FaultsCommand implements Callable<Integer> {
         "--seconds and --rate must be above 0, and --workers above 1.");
     require(apis.isEmpty() || token != null, "--api needs --token.");
     require(
-        apis.isEmpty() || (!partitions && only.isEmpty()),
-        "With --api, the faults are yours to inject.");
+        apis.isEmpty() || (setup().equals(Setup.PLAIN) && only.isEmpty()),
+        "With --api, the cluster is yours to build, and the faults to inject.");
     require(
-        partitions || only.stream().noneMatch(FaultKind::isPartition),
-        "That fault needs --partitions.");
-    require(!confined || Firewall.isConfined(), "Use --partitions without --confined.");
+        only.stream().allMatch(this::isPossible),
+        "That fault needs --partitions, --clocks or --disks, or no --tls.");
+    require(!confined || Confinement.holds(), "Leave out --confined.");
+    require(history == 0 || history >= 60, "--history must leave clients 60 s to see an end.");
+    require(replicas == 3 || replicas == 5, "--replicas must be 3 or 5.");
   }
 
   private void run(Path home, Path record) throws IOException {
@@ -172,7 +199,7 @@ public final class FaultsCommand implements Callable<Integer> {
           new FaultRun.Plan(home, seed, rate, Duration.ofSeconds(seconds), toolHost, toolPort);
       var run = new FaultRun(plan, recorder, this::log);
       if (apis.isEmpty()) {
-        run.onOwnCluster(launcher(), workers, port, kinds());
+        run.onOwnCluster(launcher(), setup(), workers, port, kinds());
       } else {
         try (var api = new Api(() -> apis, Objects.requireNonNull(token), ca)) {
           run.onOtherCluster(api);
@@ -183,10 +210,27 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private Set<FaultKind> kinds() {
     return only.isEmpty()
-        ? Stream.of(FaultKind.values())
-            .filter(kind -> partitions || !kind.isPartition())
-            .collect(Collectors.toSet())
+        ? Stream.of(FaultKind.values()).filter(this::isPossible).collect(Collectors.toSet())
         : Set.copyOf(only);
+  }
+
+  private boolean isPossible(FaultKind kind) {
+    // Only `up` adds a coordinator, and it cannot reach a cluster that has TLS.
+    return kind.isPossibleWith(setup().needs()) && !(tls && kind == FaultKind.MOVE_SHARDS);
+  }
+
+  private Setup setup() {
+    var needs = EnumSet.noneOf(FaultKind.Need.class);
+    if (partitions) {
+      needs.add(FaultKind.Need.PARTITIONS);
+    }
+    if (clocks) {
+      needs.add(FaultKind.Need.CLOCKS);
+    }
+    if (disks) {
+      needs.add(FaultKind.Need.DISKS);
+    }
+    return new Setup(replicas, tls, Duration.ofSeconds(history), needs);
   }
 
   private static String launcher() {

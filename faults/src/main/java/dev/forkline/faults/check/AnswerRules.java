@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Promises 3 and 4: answers only ever grow, hold no guess, and outlive the faults. */
-record AnswerRules(History history, Cohort cohort) {
+record AnswerRules(History history, long retention) {
   private static final Pattern GUESSABLE = Pattern.compile(Tool.GUESSABLE + "[\\w-]+");
   private static final Set<Integer> DOCUMENTED = Set.of(0, 200, 201, 404, 409, 429, 503);
 
@@ -45,7 +45,8 @@ record AnswerRules(History history, Cohort cohort) {
     int status = exchange.status();
     history.check(
         Rule.KNOWN_ANSWERS,
-        DOCUMENTED.contains(status) && (exchange.retryAfter() || (status != 429 && status != 503)),
+        (DOCUMENTED.contains(status) || hasExpired(exchange))
+            && (exchange.retryAfter() || (status != 429 && status != 503)),
         exchange);
     if (exchange.definite()
         && accepted.isPresent()
@@ -58,6 +59,25 @@ record AnswerRules(History history, Cohort cohort) {
           "before",
           exchange);
     }
+  }
+
+  /** Whether it is a 410 that was due, and that tells the end which was shown before. */
+  private boolean hasExpired(Exchange exchange) {
+    if (exchange.status() != 410) {
+      return false;
+    }
+    long stillOpen =
+        history.states().stream()
+            .filter(state -> !state.showsEnd())
+            .mapToLong(Exchange::asked)
+            .max()
+            .orElseGet(history::firstAsked);
+    String ending = exchange.body().path("workflow_status").asText();
+    return exchange.answered() - stillOpen >= retention
+        && history
+            .fullest()
+            .filter(end -> end.showsEnd() && end.workflowStatus().equals(ending))
+            .isPresent();
   }
 
   private void checkState(Exchange state, JsonNode steps) {
@@ -145,6 +165,19 @@ record AnswerRules(History history, Cohort cohort) {
   }
 
   private void checkAfterwards() {
+    boolean read = history.asked(Ask.AUDIT).stream().anyMatch(Exchange::definite);
+    history.check(
+        Rule.ALL_ARE_READ,
+        read,
+        "could not read it, which says nothing of its steps:",
+        history.asked(Ask.AUDIT));
+    if (!read) {
+      return;
+    }
+    if (history.asked(Ask.AUDIT).stream().anyMatch(this::hasExpired)) {
+      history.verdict().tally("workflows whose history had expired");
+      return;
+    }
     Optional<Exchange> audit =
         history.asked(Ask.AUDIT).stream().filter(Exchange::succeeded).findFirst();
     history.check(
@@ -164,7 +197,7 @@ record AnswerRules(History history, Cohort cohort) {
     if (!restored.isEmpty() && audit.filter(Exchange::showsEnd).isPresent()) {
       history.check(
           Rule.RESTORE_KEEPS_ALL,
-          restored.getLast().body().equals(audit.get().body()),
+          restored.getLast().body().equals(audit.get().body()) || hasExpired(restored.getLast()),
           restored.getLast());
     }
   }

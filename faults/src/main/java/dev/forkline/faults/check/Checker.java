@@ -1,18 +1,22 @@
 package dev.forkline.faults.check;
 
+import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Entry;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.record.Retention;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 
 /** Checks a whole record, a few cohorts at a time. */
 public final class Checker {
@@ -24,9 +28,19 @@ public final class Checker {
   private final Verdict verdict = new Verdict();
   private final List<Fault> faults = new ArrayList<>();
   private final List<Hold> holds;
+  private final long retention;
+  private final Map<Integer, Edition> editions;
 
   Checker(List<Entry> clusterEntries) {
     holds = Cohort.only(Hold.class, clusterEntries).toList();
+    editions =
+        Cohort.only(Edition.class, clusterEntries)
+            .collect(Collectors.toMap(Edition::number, edition -> edition));
+    retention =
+        Cohort.only(Retention.class, clusterEntries)
+            .mapToLong(Retention::micros)
+            .findAny()
+            .orElse(Long.MAX_VALUE);
     holds.forEach(hold -> verdict.tally("holds"));
     for (Entry entry : clusterEntries) {
       if (entry instanceof Fault fault) {
@@ -72,9 +86,12 @@ public final class Checker {
   void checkCohort(List<Entry> entries) {
     var cohort = new Cohort(entries, verdict);
     for (History history : cohort.histories()) {
-      new AnswerRules(history, cohort).check();
+      new AnswerRules(history, retention).check();
       var run = new SerialRun(history, cohort);
       new StepRules(history, cohort, run).check();
+      new TimeRules(history, run).check();
+      new VersionRule(history, cohort, editions).check();
+      new GuessRules(history, cohort).check();
       new ReadRules(history, run, faults).check();
       new WriteRules(history, cohort, run, faults).check();
       new HoldRules(history, run, holds).check();

@@ -60,6 +60,40 @@ record History(
         .orElse(Long.MAX_VALUE);
   }
 
+  /** When it was first asked for, which is no later than its start. */
+  long firstAsked() {
+    return exchanges.stream().mapToLong(Exchange::asked).min().orElseThrow();
+  }
+
+  /** When an answer first knew it, which is no earlier than its start. */
+  long knownAt() {
+    return exchanges.stream()
+        .filter(Exchange::succeeded)
+        .mapToLong(Exchange::answered)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether it ended as one whose deadline had passed. No step of its own has failed then. */
+  boolean missedDeadline() {
+    return !runbook().deadline().isZero()
+        && fullest()
+            .filter(
+                end ->
+                    end.workflowStatus().equals("failed")
+                        && end.body().path("error").asText().contains("deadline"))
+            .isPresent();
+  }
+
+  /** Of a revised runbook: that of its first step or, with none committed, of its last call. */
+  Optional<Integer> edition() {
+    return Stream.concat(
+            steps().findValues("args").stream(), calls.reversed().stream().map(Call::args))
+        .filter(args -> args.has("edition"))
+        .findFirst()
+        .map(args -> args.path("edition").asInt());
+  }
+
   void check(Rule rule, boolean held, Object... evidence) {
     verdict.check(
         rule,

@@ -101,7 +101,10 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
 
   // What later steps use of a read is the same in every reply, so this holds across failovers.
   private void checkSent(Turn turn, Tool tool, Call call) {
-    boolean real = turn.arguments().contains(call.args());
+    boolean real =
+        turn.arguments().stream()
+            .map(VersionRule::withoutEdition)
+            .anyMatch(VersionRule.withoutEdition(call.args())::equals);
     if (!call.speculative()) {
       history.check(
           Rule.GUESS_IS_MARKED, real, "the serial run sends", turn.arguments(), "and not", call);

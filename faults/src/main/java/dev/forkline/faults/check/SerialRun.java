@@ -2,6 +2,7 @@ package dev.forkline.faults.check;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Clock;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ final class SerialRun {
   private final Cohort cohort;
   private final List<Turn> turns = new ArrayList<>();
   private final int inherited;
+  private final int edition;
 
   SerialRun(History history, Cohort cohort) {
     this.history = history;
@@ -33,9 +36,13 @@ final class SerialRun {
         WorkflowIds.isResumed(history.id())
             ? cohort
                 .history(WorkflowIds.original(history.id()))
-                .map(parent -> Math.max(0, parent.steps().size() - 1))
+                .map(
+                    parent ->
+                        Math.max(0, parent.steps().size() - (parent.missedDeadline() ? 0 : 1)))
                 .orElse(0)
             : 0;
+    // A resumed workflow keeps the version too, which shows in the steps that it inherits.
+    this.edition = history.edition().orElse(0);
     JsonNode entries = history.steps();
     var outputs = new HashMap<String, JsonNode>();
     long came = 0;
@@ -75,39 +82,33 @@ final class SerialRun {
 
   private Turn take(Step step, JsonNode entry, Map<String, JsonNode> outputs, long came) {
     return switch (step) {
-      case Step.Wait wait ->
-          new Turn(
-              turns.size(),
-              step,
-              entry,
-              List.of(),
-              List.of(),
-              came,
-              came + Clock.micros(wait.duration()));
-      case Step.Approval _ ->
-          new Turn(
-              turns.size(),
-              step,
-              entry,
-              List.of(),
-              List.of(),
-              came,
-              history.asked(Ask.APPROVE).stream()
-                  .filter(Exchange::mayHaveActed)
-                  .mapToLong(Exchange::asked)
-                  .min()
-                  .orElse(came));
+      case Step.Wait wait -> withoutCalls(step, entry, came, came + Clock.micros(wait.duration()));
+      case Step.Approval _ -> withoutCalls(step, entry, came, firstApproval().orElse(came));
       case ToolStep call -> {
         JsonNode source = outputs.getOrDefault(call.source(), NullNode.instance);
         List<JsonNode> arguments =
             call.runs(source)
                 ? call.arguments(history.submission().path("input"), source)
                 : List.of();
+        if (history.runbook().isRevised()) {
+          arguments.forEach(args -> ((ObjectNode) args).put("edition", edition));
+        }
         List<Call> used = used(call, entry);
         yield new Turn(
             turns.size(), step, entry, arguments, used, came, finished(call, entry, used));
       }
     };
+  }
+
+  private Turn withoutCalls(Step step, JsonNode entry, long came, long finished) {
+    return new Turn(turns.size(), step, entry, List.of(), List.of(), came, finished);
+  }
+
+  private OptionalLong firstApproval() {
+    return history.asked(Ask.APPROVE).stream()
+        .filter(Exchange::mayHaveActed)
+        .mapToLong(Exchange::asked)
+        .min();
   }
 
   private List<Call> used(ToolStep step, JsonNode entry) {

@@ -32,6 +32,8 @@ record StepRules(History history, Cohort cohort, SerialRun run) {
         turn.entry());
     switch (turn.step()) {
       case Step.Wait _ -> history.check(Rule.SERIAL_STEPS, turn.is("completed"), turn.entry());
+      case Step.Approval approval when turn.timedOut(approval) ->
+          history.verdict().tally("approvals timed out");
       case Step.Approval _ -> {
         var decisions = history.asked(turn.is("completed") ? Ask.APPROVE : Ask.REFUSE);
         long shown = history.shownAt(turn.index());
@@ -116,7 +118,7 @@ record StepRules(History history, Cohort cohort, SerialRun run) {
                   && end.body()
                       .path("output")
                       .equals(Json.object().set("last", last.entry().get("output")));
-          case "failed" -> last.endsWorkflow();
+          case "failed" -> history.missedDeadline() ? !last.committed() : last.endsWorkflow();
           default -> history.asked(Ask.CANCEL).stream().anyMatch(Exchange::mayHaveActed);
         };
     history.check(Rule.RIGHT_END, right && end.steps().size() <= run.turns().size(), end);

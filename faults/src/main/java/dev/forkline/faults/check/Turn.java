@@ -31,6 +31,12 @@ record Turn(
     return !entry.isMissingNode();
   }
 
+  boolean timedOut(Step.Approval approval) {
+    return !approval.timeout().isZero()
+        && is("failed")
+        && entry.path("error").asText().contains("in time");
+  }
+
   boolean endsWorkflow() {
     return is("failed")
         && !(step instanceof ToolStep call

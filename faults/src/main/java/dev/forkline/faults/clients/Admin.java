@@ -1,36 +1,42 @@
 package dev.forkline.faults.clients;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Tool;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
-/** Beside the load and across every fault, holds writes and floods the tool that has a rate. */
+/** Beside the load and across every fault, holds writes, revises a runbook, and floods a tool. */
 public record Admin(Api api, String namespace, Recorder recorder) {
   // They take turns, so that a release left in a paused node is long gone by its tool's next hold.
   private static final List<Tool> HELD = List.of(Tool.RESTART, Tool.TICKET, Tool.NOTE, Tool.PAGE);
   private static final long HOLD_MILLIS = 4000;
   private static final long GAP_MILLIS = 8000;
+  private static final long EDITION_MILLIS = 2000;
   private static final int FLOODERS = 8;
 
   public void start(Duration duration, Executor threads) {
     long end = Clock.now() + Clock.micros(duration);
-    threads.execute(() -> reportFailure(() -> hold(end)));
+    threads.execute(() -> recorder.expectAnswers(() -> hold(end)));
+    threads.execute(() -> recorder.expectAnswers(() -> revise(end)));
     IntStream.range(0, FLOODERS)
-        .forEach(flooder -> threads.execute(() -> reportFailure(() -> flood(flooder, end))));
+        .forEach(
+            flooder -> threads.execute(() -> recorder.expectAnswers(() -> flood(flooder, end))));
   }
 
   /** A hold that got no answer may have taken effect after its release. */
   public void releaseAll() {
-    reportFailure(() -> HELD.forEach(this::release));
+    recorder.expectAnswers(() -> HELD.forEach(this::release));
   }
 
   private void hold(long end) {
@@ -58,20 +64,21 @@ public record Admin(Api api, String namespace, Recorder recorder) {
       String path = "/v1/namespaces/%s/workflows/flood-%d-%d".formatted(namespace, flooder, round);
       var submission = Json.object().put("runbook", Flood.NAME);
       submission.putObject("input");
-      api.insist("PUT", path, submission);
-      boolean completed =
-          Clock.await(
-              Duration.ofMinutes(5),
-              () -> api.insist("GET", path + "?wait=3s", NullNode.instance).has("output"));
-      recorder.probe(Rule.ALL_FINISH, completed, path);
+      recorder.probe(Rule.ALL_FINISH, api.runToEnd(path, submission).has("output"), path);
     }
   }
 
-  private void reportFailure(Runnable requests) {
-    try {
-      requests.run();
-    } catch (IllegalStateException e) {
-      recorder.probe(Rule.KNOWN_ANSWERS, false, String.valueOf(e.getMessage()));
+  private void revise(long end) {
+    String path = "/v1/namespaces/%s/runbooks/%s".formatted(namespace, Runbook.HURRY.name());
+    for (int number = 1; Clock.now() < end; number++) {
+      JsonNode document = Runbook.HURRY.document(number);
+      long asked = Clock.now();
+      boolean doubled = api.send(api.anyNode(), "PUT", path, document).status() / 100 != 2;
+      if (doubled) {
+        api.insist("PUT", path, document);
+      }
+      recorder.add(new Edition(number, asked, Clock.now(), doubled));
+      Clock.sleep(EDITION_MILLIS);
     }
   }
 }

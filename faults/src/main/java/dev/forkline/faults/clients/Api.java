@@ -86,18 +86,36 @@ public final class Api implements AutoCloseable {
 
   /** Asks one node after another until the request succeeds, which it must. */
   public JsonNode insist(String method, String path, JsonNode body) {
+    Answer answer = settle(method, path, body);
+    if (answer.status() / 100 != 2) {
+      throw new IllegalStateException(
+          "%s %s got %d %s".formatted(method, path, answer.status(), answer.text()));
+    }
+    return answer.json();
+  }
+
+  /** Asks one node after another until one accepts or refuses, or for a few minutes. */
+  Answer settle(String method, String path, JsonNode body) {
     long deadline = Clock.now() + Clock.micros(Duration.ofMinutes(3));
     while (true) {
       Answer answer = send(anyNode(), method, path, body);
-      if (answer.status() / 100 == 2) {
-        return answer.json();
-      }
-      if (Clock.now() > deadline || (answer.status() / 100 == 4 && answer.status() != 429)) {
-        throw new IllegalStateException(
-            "%s %s got %d %s".formatted(method, path, answer.status(), answer.text()));
+      int kind = answer.status() / 100;
+      if (kind == 2 || (kind == 4 && answer.status() != 429) || Clock.now() > deadline) {
+        return answer;
       }
       Clock.sleep(200);
     }
+  }
+
+  /** Submits a workflow that needs nobody's help. Returns its state once it ends, or in 5 min. */
+  JsonNode runToEnd(String path, JsonNode submission) {
+    JsonNode state = insist("PUT", path, submission);
+    long deadline = Clock.now() + Clock.micros(Duration.ofMinutes(5));
+    while (!state.has("ended_at") && Clock.now() < deadline) {
+      Clock.sleep(state.path("status").asText().equals("running") ? 0 : 100);
+      state = insist("GET", path + "?wait=3s", NullNode.instance);
+    }
+    return state;
   }
 
   /** Hands over a stream's lines until it closes, breaks or has lasted a few seconds. */

@@ -9,6 +9,7 @@ import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Pledge;
 import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Tool;
 import java.util.Locale;
@@ -35,8 +36,10 @@ public final class Client {
     }
     api.insist("PUT", namespace + "/tools/" + Flood.NAME, Flood.tool(toolServer));
     api.insist("PUT", namespace + "/runbooks/" + Flood.NAME, Flood.runbook());
+    api.insist("PUT", namespace + "/tools/" + Pledge.NAME, Pledge.tool(toolServer));
+    api.insist("PUT", namespace + "/runbooks/" + Pledge.NAME, Pledge.runbook());
     for (Runbook runbook : Runbook.ALL) {
-      api.insist("PUT", namespace + "/runbooks/" + runbook.name(), runbook.document());
+      api.insist("PUT", namespace + "/runbooks/" + runbook.name(), runbook.document(0));
     }
   }
 

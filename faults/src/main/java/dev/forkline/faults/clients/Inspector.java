@@ -15,10 +15,16 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Looks at what a cluster says of itself: its metrics and its logs. */
+/**
+ * Looks at what a cluster says of itself: its metrics and its logs. No tool puts a guessable value
+ * in a real error, so none has any business there.
+ */
 public final class Inspector {
   private static final Pattern IN_HAND =
       Pattern.compile("forkline_(live_workflows|open_calls|open_writes|watchers)\\b.*");
+
+  /** A leader that breaks an invariant says this and resigns, so no answer need show it. */
+  private static final String BUG = "met a bug";
 
   private final Api api;
   private final Recorder recorder;
@@ -32,25 +38,23 @@ public final class Inspector {
     String node = api.anyNode();
     Api.Answer metrics = api.get(node, "/metrics");
     if (metrics.status() == 200) {
-      scan(node + "/metrics", metrics.text().lines());
+      scan(Rule.NO_GUESS_IN_LOGS, Tool.GUESSABLE, node + "/metrics", metrics.text().lines());
     }
   }
 
   public void scanLogs(Path directory) throws IOException {
     try (var logs = Files.list(directory)) {
       for (Path log : logs.toList()) {
-        try (var lines = Files.lines(log, StandardCharsets.ISO_8859_1)) {
-          scan(log.toString(), lines);
-        }
+        List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
+        scan(Rule.NO_GUESS_IN_LOGS, Tool.GUESSABLE, log.toString(), lines.stream());
+        scan(Rule.NO_BUG_IN_LOGS, BUG, log.toString(), lines.stream());
       }
     }
   }
 
-  // No tool puts a guessable value in a real error, so none has any business in these places.
-  private void scan(String where, Stream<String> lines) {
-    Optional<String> leak = lines.filter(line -> line.contains(Tool.GUESSABLE)).findFirst();
-    recorder.probe(
-        Rule.NO_GUESS_IN_LOGS, leak.isEmpty(), where + leak.map(line -> ": " + line).orElse(""));
+  private void scan(Rule rule, String unwanted, String where, Stream<String> lines) {
+    Optional<String> found = lines.filter(line -> line.contains(unwanted)).findFirst();
+    recorder.probe(rule, found.isEmpty(), where + found.map(line -> ": " + line).orElse(""));
   }
 
   public void expectIdle() {

@@ -106,6 +106,9 @@ final class Operator {
       resolve(id, state.path("in_doubt"));
       Client.backOff(idle + 1);
     } else if (waiting.path("for").asText().equals("approval")) {
+      if (waiting.has("until") && chance(40)) {
+        Clock.sleep(random.nextLong(500, 2000)); // Races the time-out, and the deadline.
+      }
       client.ask(
           id,
           chance(5) ? Ask.REFUSE : Ask.APPROVE,

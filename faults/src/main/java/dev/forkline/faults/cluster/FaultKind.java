@@ -1,6 +1,7 @@
 package dev.forkline.faults.cluster;
 
 import java.util.EnumSet;
+import java.util.Set;
 
 /** The faults that a run draws from. */
 public enum FaultKind {
@@ -22,16 +23,42 @@ public enum FaultKind {
   PAUSE_WORKER,
   STOP_WORKER,
   ISOLATE_WORKER,
-  GUESSING_OFF;
+  GUESSING_OFF,
+  /** Starts a node with a wrong time of day, makes that jump, and leaves it wrong. */
+  COORDINATOR_CLOCK,
+  WORKER_CLOCK,
+  FULL_DISK,
+  SLOW_DISK,
+  /** Every coordinator dies, and loses what it had not synced. */
+  POWER_CUT;
 
-  public boolean isPartition() {
-    return EnumSet.of(ISOLATE_COORDINATOR, ONE_WAY_PARTITION, FLAPPING_PARTITION, ISOLATE_WORKER)
-        .contains(this);
+  /** What some faults need of the machine, each named as the option that grants it. */
+  public enum Need {
+    PARTITIONS,
+    CLOCKS,
+    DISKS
+  }
+
+  public boolean isPossibleWith(Set<Need> granted) {
+    return switch (this) {
+      case ISOLATE_COORDINATOR, ONE_WAY_PARTITION, FLAPPING_PARTITION, ISOLATE_WORKER ->
+          granted.contains(Need.PARTITIONS);
+      case COORDINATOR_CLOCK, WORKER_CLOCK -> granted.contains(Need.CLOCKS);
+      case FULL_DISK, SLOW_DISK, POWER_CUT -> granted.contains(Need.DISKS);
+      default -> true;
+    };
   }
 
   /** Whether it leaves the replicas alone, and so may overlap with a fault that does not. */
   boolean sparesReplicas() {
-    return EnumSet.of(KILL_WORKER, PAUSE_WORKER, STOP_WORKER, ISOLATE_WORKER, GUESSING_OFF)
+    return EnumSet.of(
+            KILL_WORKER, PAUSE_WORKER, STOP_WORKER, ISOLATE_WORKER, GUESSING_OFF, WORKER_CLOCK)
+        .contains(this);
+  }
+
+  /** Whether, of five replicas, it strikes two. */
+  boolean strikesAMinority() {
+    return EnumSet.of(KILL_COORDINATOR, PAUSE_COORDINATOR, WIPE_DISK, FORGETFUL_MAJORITY)
         .contains(this);
   }
 

@@ -1,13 +1,8 @@
 package dev.forkline.faults.cluster;
 
 import dev.forkline.faults.record.Clock;
-import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -15,7 +10,7 @@ import java.util.stream.Collectors;
  * Drops packets between nodes with nftables, inside a network namespace of the run's own. Clients
  * and tools stay reachable, so a node that is cut off is still asked, and can still send a write.
  */
-public final class Firewall {
+final class Firewall {
   /** Which of a node's connections go silent. */
   enum Cut {
     DIALLED,
@@ -29,26 +24,6 @@ public final class Firewall {
 
   Firewall(LocalCluster cluster) {
     this.cluster = cluster;
-  }
-
-  /** Runs a command in a new network namespace, which ends with it, and returns its exit code. */
-  public static int runConfined(List<String> command) throws IOException {
-    var confined =
-        new ArrayList<>(
-            List.of("unshare", "--net", "sh", "-c", "ip link set lo up && exec \"$@\"", "sh"));
-    confined.addAll(command);
-    Process run = new ProcessBuilder(confined).inheritIO().start();
-    Runtime.getRuntime().addShutdownHook(new Thread(run::destroy));
-    return run.onExit().join().exitValue();
-  }
-
-  /**
-   * Whether this process has a network that its parent has not, so that no rule can reach others.
-   */
-  public static boolean isConfined() throws IOException {
-    long parent = ProcessHandle.current().parent().orElseThrow().pid();
-    return !Files.readSymbolicLink(Path.of("/proc/self/ns/net"))
-        .equals(Files.readSymbolicLink(Path.of("/proc/" + parent + "/ns/net")));
   }
 
   /** Cuts a node off for a time, which counts from the first packet that the kernel drops. */

@@ -9,19 +9,28 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Does one fault, and undoes it. */
 final class Injector {
-  private static final String SPARE = "c" + LocalCluster.FOUNDERS;
+  /** Seconds by which a clock is wrong. A certificate is valid from a day before it is made. */
+  private static final List<Long> CLOCK_ERRORS =
+      List.of(2L, -2L, 45L, -45L, 900L, -900L, 2_600_000L, -80_000L);
+
+  /** What a full disk has left: nothing, or just over the least that a replica wants. */
+  private static final List<Long> SPARE_BYTES = List.of(0L, 17L << 20);
+
   private static final Duration MOVE_LIMIT = Duration.ofMinutes(4);
 
   private final LocalCluster cluster;
   private final Api api;
   private final Firewall firewall;
   private final Random random;
+  private final String spareId;
   private final Runnable awaitReady;
 
   Injector(LocalCluster cluster, Api api, Random random, Runnable awaitReady) {
@@ -29,30 +38,32 @@ final class Injector {
     this.api = api;
     this.firewall = new Firewall(cluster);
     this.random = random;
+    this.spareId = "c" + cluster.setup().replicas();
     this.awaitReady = awaitReady;
   }
 
   /** Returns the node that it struck, with any details. */
   String inject(FaultKind kind) {
     Node node = victim(kind);
+    List<Node> struck = kind.strikesAMinority() ? minorityFrom(node) : List.of(node);
     long millis = random.nextLong(500, 7000);
     switch (kind) {
       case KILL_WORKER -> restart(node, node::kill, millis);
       case KILL_COORDINATOR -> {
-        node.kill();
+        struck.forEach(Node::kill);
         if (!Disks.hasCopy(node)) {
           Disks.keepCopy(node); // For a later roll-back, perhaps across snapshots and moves.
         }
         Clock.sleep(millis);
-        node.start();
+        struck.forEach(Node::start);
       }
       case STOP_COORDINATOR, STOP_WORKER -> restart(node, node::terminate, millis / 3);
       case PAUSE_COORDINATOR, PAUSE_WORKER -> {
-        node.pause();
+        struck.forEach(Node::pause);
         Clock.sleep(millis);
-        node.resume();
+        struck.forEach(Node::resume);
       }
-      case WIPE_DISK -> withDisk(node, Disks::wipe);
+      case WIPE_DISK -> struck.forEach(each -> withDisk(each, Disks::wipe));
       case ROLL_BACK_DISK -> {
         ensureCopy(node);
         withDisk(node, Disks::rollBack);
@@ -63,10 +74,10 @@ final class Injector {
         node.start();
         return node.id() + " " + damage;
       }
-      case FORGETFUL_MAJORITY -> forget(node);
+      case FORGETFUL_MAJORITY -> forget(struck);
       case KILL_ALL -> {
         cluster.killAll();
-        cluster.up();
+        cluster.startAll();
         return "all";
       }
       case MOVE_SHARDS -> {
@@ -90,14 +101,38 @@ final class Injector {
         api.insist("PUT", "/v1/cluster/guessing", Json.object().put("enabled", true));
         return "all";
       }
+      case COORDINATOR_CLOCK, WORKER_CLOCK -> {
+        return node.id() + " off by " + misleadClock(node, millis) + " s";
+      }
+      case FULL_DISK -> volumeOf(node).fill(anyOf(SPARE_BYTES), 3000 + millis);
+      case SLOW_DISK -> {
+        return node.id() + " " + slowDown(volumeOf(node), millis);
+      }
+      case POWER_CUT -> {
+        cutPower();
+        return "all";
+      }
     }
-    return node.id();
+    return struck.stream().map(Node::id).collect(Collectors.joining(" "));
+  }
+
+  private List<Node> minorityFrom(Node first) {
+    var ring = new ArrayList<>(cluster.coordinators());
+    Collections.rotate(ring, -ring.indexOf(first));
+    return ring.subList(0, cluster.setup().minority());
+  }
+
+  private <T> T anyOf(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
   }
 
   private Node victim(FaultKind kind) {
     List<Node> nodes = kind.sparesReplicas() ? cluster.workers() : cluster.coordinators();
+    if (kind == FaultKind.FULL_DISK || kind == FaultKind.SLOW_DISK) {
+      return anyOf(nodes.stream().filter(cluster.volumes()::containsKey).toList());
+    }
     // Damage can lie unread for long. On several nodes, it could add up to a majority.
-    return kind == FaultKind.CORRUPT_DISK ? nodes.get(1) : nodes.get(random.nextInt(nodes.size()));
+    return kind == FaultKind.CORRUPT_DISK ? nodes.get(1) : anyOf(nodes);
   }
 
   private static void restart(Node node, Runnable end, long downMillis) {
@@ -120,20 +155,64 @@ final class Injector {
     }
   }
 
-  private void forget(Node forgetful) {
-    ensureCopy(forgetful);
+  private void forget(List<Node> forgetful) {
+    forgetful.forEach(this::ensureCopy);
     var others = new ArrayList<>(cluster.coordinators());
-    others.remove(forgetful);
+    others.removeAll(forgetful);
     Collections.shuffle(others, random);
-    Node lagging = others.get(0);
-    Node knowing = others.get(1);
-    lagging.pause();
+    List<Node> lagging = others.subList(0, forgetful.size());
+    Node knowing = others.get(forgetful.size());
+    lagging.forEach(Node::pause);
     Clock.sleep(4000);
     knowing.pause();
-    withDisk(forgetful, Disks::rollBack);
-    lagging.resume();
+    forgetful.forEach(node -> withDisk(node, Disks::rollBack));
+    lagging.forEach(Node::resume);
     Clock.sleep(8000);
     knowing.resume();
+  }
+
+  /** Returns how wrong the clock was at the start, and after the jump. */
+  private List<Long> misleadClock(Node node, long millis) {
+    if (node.isCoordinator()) {
+      // Only a minority of wrong clocks can be outvoted after a restart of all.
+      cluster.coordinators().forEach(other -> other.clock().mend());
+    }
+    List<Long> errors = List.of(anyOf(CLOCK_ERRORS), anyOf(CLOCK_ERRORS));
+    node.terminate();
+    node.clock().setOffBy(errors.getFirst());
+    node.start();
+    awaitReady.run();
+    Clock.sleep(4000);
+    if (!node.obeysItsClock()) {
+      throw new IllegalStateException(node.id() + " runs without libfaketime. Is it installed?");
+    }
+    node.clock().setOffBy(errors.getLast());
+    Clock.sleep(1000 + millis);
+    return errors;
+  }
+
+  private Volume volumeOf(Node node) {
+    return Objects.requireNonNull(cluster.volumes().get(node));
+  }
+
+  private String slowDown(Volume volume, long millis) {
+    if (random.nextBoolean()) {
+      volume.stall(3 * millis); // Either side of the time after which a leader gives up.
+      return "hung";
+    }
+    for (long left = millis; left > 0; left -= 300) {
+      volume.stall(random.nextLong(100, 700));
+    }
+    return "stuttered";
+  }
+
+  private void cutPower() {
+    List<Node> coordinators = cluster.coordinators();
+    coordinators.forEach(Node::strike);
+    cluster.volumes().values().forEach(Volume::cutPower);
+    coordinators.forEach(Node::kill);
+    cluster.volumes().values().forEach(Volume::restorePower);
+    coordinators.forEach(Node::start);
   }
 
   private void cut(Node node, Firewall.Cut cut, long millis) {
@@ -146,22 +225,22 @@ final class Injector {
   }
 
   private String moveShards() {
-    Optional<Node> spare = cluster.find(SPARE);
-    String path = "/v1/cluster/coordinators/" + SPARE;
+    Optional<Node> spare = cluster.find(spareId);
+    String path = "/v1/cluster/coordinators/" + spareId;
     if (spare.isPresent() && cluster.members().contains(spare.get())) {
       api.insist("DELETE", path, NullNode.instance);
       awaitMoves(false);
       cluster.retire(spare.get());
-      return SPARE + " removed";
+      return spareId + " removed";
     }
     if (spare.isPresent()) {
       api.insist("PUT", path, NullNode.instance);
       cluster.recall(spare.get());
     } else {
-      cluster.up("--coordinators=" + (LocalCluster.FOUNDERS + 1));
+      cluster.up("--coordinators=" + (cluster.setup().replicas() + 1));
     }
     awaitMoves(true);
-    return SPARE + " added";
+    return spareId + " added";
   }
 
   private void awaitMoves(boolean spareHasReplicas) {
@@ -175,7 +254,7 @@ final class Injector {
                   && spareHasReplicas
                       == status.findValues("replicas").stream()
                           .flatMap(JsonNode::valueStream)
-                          .anyMatch(id -> id.asText().equals(SPARE));
+                          .anyMatch(id -> id.asText().equals(spareId));
             });
     if (!settled) {
       throw new IllegalStateException("Shards were still moving after " + MOVE_LIMIT);

@@ -1,12 +1,16 @@
 package dev.forkline.faults.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.faults.clients.Api;
 import dev.forkline.faults.record.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -16,46 +20,125 @@ import java.util.stream.Stream;
 
 /** A cluster that this run started with {@code forkline up}. */
 public final class LocalCluster implements AutoCloseable {
-  static final int FOUNDERS = 3;
+
   private static final long FIRST_GROUP = 61_000;
 
   private final String launcher;
   private final Path directory;
-  private final boolean partitionable;
+  private final Setup setup;
+  private final Map<Node, Volume> volumes = new HashMap<>();
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Set<String> retired = ConcurrentHashMap.newKeySet();
   private final Thread cleanup = new Thread(this::killAll);
   private String token = "";
 
-  public LocalCluster(String launcher, Path directory, boolean partitionable) {
+  public LocalCluster(String launcher, Path directory, Setup setup) {
     this.launcher = launcher;
     this.directory = directory;
-    this.partitionable = partitionable;
+    this.setup = setup;
     Runtime.getRuntime().addShutdownHook(cleanup);
   }
 
   public void found(int workers, int port, String... options) {
     up(
         Stream.concat(
-                Stream.of("--coordinators=" + FOUNDERS, "--workers=" + workers, "--port=" + port),
+                Stream.of(
+                    "--coordinators=" + setup.replicas(),
+                    "--replicas=" + setup.replicas(),
+                    "--workers=" + workers,
+                    "--port=" + port),
                 Stream.of(options))
             .toArray(String[]::new));
+    boolean disks = setup.needs().contains(FaultKind.Need.DISKS);
+    if (disks || setup.tls() || !setup.history().isZero()) {
+      killAll();
+      if (!setup.history().isZero()) {
+        coordinators()
+            .forEach(node -> configure(node, "history", setup.history().toSeconds() + "s"));
+      }
+      if (disks) {
+        coordinators().forEach(this::moveToVolume);
+      }
+      if (setup.tls()) {
+        nodes.forEach(this::certify);
+      }
+      startAll();
+    }
   }
 
-  public String token() {
-    return token;
+  private void moveToVolume(Node node) {
+    var volume = new Volume(directory.resolve("disks").resolve(node.id()));
+    Shell.run("mv", node.data().toString(), volume.data().toString());
+    Shell.run("sync", "--file-system", volume.data().toString());
+    configure(node, "data", volume.data().toString());
+    node.describe("data", volume.data().toString());
+    volumes.put(node, volume);
+  }
+
+  private void certify(Node node) {
+    Shell.run(launcher, "certs", "--out=" + directory.resolve("config"), node.id(), "127.0.0.1");
+    configure(node, "tls", "{ca: ca.pem, cert: %1$s.pem, key: %1$s.key}".formatted(node.id()));
+    if (node.isCoordinator()) {
+      node.describe("api", node.api().replace("http:", "https:"));
+    }
+  }
+
+  private void configure(Node node, String field, String value) {
+    Path config = directory.resolve("config").resolve(node.id() + ".yaml");
+    try {
+      var lines = new ArrayList<>(Files.readAllLines(config));
+      lines.removeIf(line -> line.startsWith(field + ":"));
+      lines.add(field + ": " + value);
+      Files.write(config, lines);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Starts a cluster that is down. {@code up} cannot, with TLS. */
+  void startAll() {
+    if (setup.tls()) {
+      members().forEach(Node::start);
+    } else {
+      up();
+    }
+  }
+
+  public Api connect() throws IOException {
+    return new Api(this::apis, token, setup.tls() ? ca() : null);
+  }
+
+  private Path ca() {
+    return directory.resolve("config").resolve("ca.pem");
+  }
+
+  Setup setup() {
+    return setup;
+  }
+
+  /** The founders have one each, if the run has faults of disks. */
+  Map<Node, Volume> volumes() {
+    return volumes;
   }
 
   public Path logs() {
     return directory.resolve("logs");
   }
 
-  public List<String> apis() {
+  private List<String> apis() {
     return coordinators().stream().map(Node::api).toList();
   }
 
   public void backUp(Path file) {
-    Shell.run(launcher, "backup", "--dir=" + directory, file.toString());
+    var command = new ArrayList<>(List.of(launcher, "backup", file.toString()));
+    command.addAll(
+        setup.tls()
+            ? List.of(
+                "--address=" + String.join(",", apis()),
+                "--ca=" + ca(),
+                "--token-file=" + ca().resolveSibling("token"))
+            : List.of("--dir=" + directory));
+    Shell.run(command.toArray(String[]::new));
   }
 
   void up(String... options) {
@@ -88,7 +171,7 @@ public final class LocalCluster implements AutoCloseable {
             .orElseGet(
                 () -> {
                   var group =
-                      partitionable
+                      setup.needs().contains(FaultKind.Need.PARTITIONS)
                           ? OptionalLong.of(FIRST_GROUP + nodes.size())
                           : OptionalLong.empty();
                   nodes.add(new Node(description, logs(), group));

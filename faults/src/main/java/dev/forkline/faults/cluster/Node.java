@@ -1,6 +1,7 @@
 package dev.forkline.faults.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Clock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +17,8 @@ import java.util.OptionalLong;
 final class Node {
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(90);
 
-  private final JsonNode description;
+  private final ObjectNode description;
+  private final WallClock clock;
   private final Path log;
   private final OptionalLong group;
   private volatile Optional<ProcessHandle> process = Optional.empty();
@@ -24,7 +26,8 @@ final class Node {
 
   /** {@code group} is a Unix group to start it in, by which a firewall can tell its packets. */
   Node(JsonNode description, Path logs, OptionalLong group) {
-    this.description = description;
+    this.description = description.deepCopy();
+    this.clock = new WallClock(logs.resolveSibling(description.path("id").asText() + ".clock"));
     this.log = logs.resolve(description.path("id").asText() + ".log");
     this.group = group;
   }
@@ -43,6 +46,15 @@ final class Node {
 
   Path data() {
     return Path.of(description.path("data").asText());
+  }
+
+  WallClock clock() {
+    return clock;
+  }
+
+  /** Notes a new {@code api} or {@code data}, after a change to its config. */
+  void describe(String field, String value) {
+    description.put(field, value);
   }
 
   long group() {
@@ -65,10 +77,12 @@ final class Node {
     var command = new ArrayList<String>();
     group.ifPresent(gid -> command.addAll(List.of("setpriv", "--clear-groups", "--regid=" + gid)));
     description.path("command").forEach(word -> command.add(word.asText()));
+    var builder = new ProcessBuilder(command);
+    builder.environment().putAll(clock.environment());
     try {
       process =
           Optional.of(
-              new ProcessBuilder(command)
+              builder
                   .redirectErrorStream(true)
                   .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                   .start()
@@ -105,6 +119,11 @@ final class Node {
     signal("CONT");
   }
 
+  /** Whether the process has libfaketime loaded. The loader only warns if it cannot find it. */
+  boolean obeysItsClock() {
+    return proc("maps").contains("libfaketime");
+  }
+
   /** A zombie is dead, but only once its last thread has let go of the files and ports. */
   boolean isRunning() {
     String status = status();
@@ -124,11 +143,15 @@ final class Node {
   }
 
   private String status() {
+    return proc("status");
+  }
+
+  private String proc(String file) {
     Optional<ProcessHandle> alive = process.filter(ProcessHandle::isAlive);
     try {
       return alive.isEmpty()
           ? ""
-          : Files.readString(Path.of("/proc/" + alive.get().pid() + "/status"));
+          : Files.readString(Path.of("/proc/" + alive.get().pid() + "/" + file));
     } catch (IOException gone) {
       return "";
     }

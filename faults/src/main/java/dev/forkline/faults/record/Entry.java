@@ -7,10 +7,13 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
 @JsonSubTypes({
   @JsonSubTypes.Type(Call.class),
+  @JsonSubTypes.Type(Edition.class),
   @JsonSubTypes.Type(Exchange.class),
   @JsonSubTypes.Type(Fault.class),
   @JsonSubTypes.Type(Hold.class),
   @JsonSubTypes.Type(Metered.class),
-  @JsonSubTypes.Type(Probe.class)
+  @JsonSubTypes.Type(Probe.class),
+  @JsonSubTypes.Type(Retention.class)
 })
-public sealed interface Entry permits Call, Exchange, Fault, Hold, Metered, Probe {}
+public sealed interface Entry
+    permits Call, Edition, Exchange, Fault, Hold, Metered, Probe, Retention {}

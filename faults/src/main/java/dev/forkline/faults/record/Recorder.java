@@ -43,7 +43,7 @@ public final class Recorder implements AutoCloseable {
         switch (entry) {
           case Call call -> fileOf(call.workflow());
           case Exchange exchange -> fileOf(exchange.workflow());
-          case Fault _, Hold _, Metered _, Probe _ -> CLUSTER_FILE;
+          case Edition _, Fault _, Hold _, Metered _, Probe _, Retention _ -> CLUSTER_FILE;
         };
     try {
       buffer(file, Json.MAPPER.writeValueAsBytes(entry));
@@ -54,6 +54,15 @@ public final class Recorder implements AutoCloseable {
 
   public void probe(Rule rule, boolean held, String detail) {
     add(new Probe(rule, Clock.now(), held, detail));
+  }
+
+  /** Makes requests that must succeed. One that does not is a finding, and ends the rest. */
+  public void expectAnswers(Runnable requests) {
+    try {
+      requests.run();
+    } catch (IllegalStateException e) {
+      probe(Rule.KNOWN_ANSWERS, false, String.valueOf(e.getMessage()));
+    }
   }
 
   public static List<Entry> read(Path file) {

@@ -15,6 +15,12 @@ public enum Rule {
   GUESS_IS_MARKED("1", "A call without Forkline-Speculative has the real arguments"),
   GUESS_IS_ALLOWED("1", "Only plain reads in speculative mode rest on a guess"),
   APPROVAL_IS_REAL("1", "An approval passes only after a person gave it"),
+  DECISION_IS_KEPT("1", "An approval or refusal that got 200 is the step's outcome"),
+  APPROVAL_TIMES_OUT("1", "An approval times out no sooner, and passes no later, than is due"),
+  DEADLINE_IS_KEPT("1", "A deadline fails no workflow early, and no step starts after it"),
+  VERSION_IS_KEPT("1", "A workflow runs the version that was current at its submission"),
+  NEVER_GUESSED("1", "A value marked never_guess reaches a tool only once it is real"),
+  NAMESPACES_ARE_APART("1", "No guess or shared reply crosses a namespace"),
   RESUME_KEEPS_STEPS("1", "A resumed workflow keeps the earlier steps, and repeats none"),
   WRITE_IS_REAL("2", "A write has the serial run's arguments, and is sent in its turn"),
   WRITE_AFTER_COMMIT("2", "Once a write has arrived, every earlier step is shown"),
@@ -24,9 +30,11 @@ public enum Rule {
   EFFECT_IS_SHOWN("2", "A write that took effect is committed, and has not failed"),
   SHARED_KEY_HOLDS("2", "A shared key has one effect in its window"),
   SHARED_KEY_EXPIRES("2", "A shared key does not outlast its window"),
+  SHARED_KEY_LASTS("2", "A key with a long window still holds after all the faults"),
   CANCEL_STOPS_WRITES("2", "No write is released after a cancel is answered"),
   HOLD_STOPS_WRITES("2", "No write is released while its tool is held"),
   NOTICE_IS_REAL("2", "A notice names a real failure, and has one key"),
+  DOUBT_NOTICE_IS_REAL("2", "A doubt's notice names a write whose turn had come, once a doubt"),
   RESTORE_HOLDS_WRITES("2", "A restored cluster sends no write"),
   RESOLVE_IS_FENCED("2", "A resolve of another attempt gets 409"),
   DOUBT_HAS_CAUSE("2", "A doubt comes from a tool or a lost worker"),
@@ -35,6 +43,7 @@ public enum Rule {
   SUBMISSION_SURVIVES("3", "An accepted workflow is never unknown"),
   STEPS_SURVIVE("3", "After the faults, every step ever shown is there"),
   SUBMIT_ONCE("3", "One 201 for an id, 200 for a repeat, 409 for a conflict"),
+  ID_STAYS_TAKEN("3", "After all the faults, an old id starts no second workflow"),
   RESTORE_KEEPS_ALL("3", "A cluster made from a backup gives the same answers"),
   RESTORE_KEEPS_SHOWN("3", "A backup under load has all that was shown before it"),
   PREFIX_GROWS("4", "An answer has no fewer steps than any before it, on any node"),
@@ -47,10 +56,13 @@ public enum Rule {
   CONCURRENCY_LIMIT("5", "A tool never has more than max_concurrency calls open"),
   RATE_LIMIT("5", "A tool's calls never get far ahead of max_rate"),
   NOTICE_IS_SENT("-", "A failed workflow sends its notice"),
+  DOUBT_NOTICE_IS_SENT("-", "A write in doubt sends its notice"),
   RETRY_AFTER("-", "A write's retry waits for Retry-After"),
   WAIT_IS_KEPT("-", "A waiting read does not return early with no news"),
   KNOWN_ANSWERS("-", "Only documented statuses, and Retry-After with 429 and 503"),
+  ALL_ARE_READ("-", "After the faults, every workflow can be read"),
   NODES_STAY_UP("-", "No node exits unless it is told to"),
+  NO_BUG_IN_LOGS("-", "No node logs that it met a bug"),
   NODES_RECOVER("-", "After each fault, the cluster becomes ready by itself");
 
   private final String promise;
@@ -79,6 +91,7 @@ public enum Rule {
             RESTORE_HOLDS_WRITES,
             RETRY_AFTER,
             NODES_STAY_UP,
+            NO_BUG_IN_LOGS,
             NODES_RECOVER)
         .contains(this);
   }

@@ -5,8 +5,11 @@ import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Draws;
 import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Neighbour;
+import dev.forkline.faults.workload.Pledge;
 import dev.forkline.faults.workload.Tool;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -19,6 +22,8 @@ import java.util.function.Consumer;
 
 /** Serves every tool, and records each call when it is over. */
 public final class ToolServer implements AutoCloseable {
+  private static final long NEIGHBOUR_MILLIS = 150;
+
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final Map<Tool, Integer> open = new EnumMap<>(Tool.class);
   private final Behaviour behaviour;
@@ -60,11 +65,25 @@ public final class ToolServer implements AutoCloseable {
       request.response().end();
       return;
     }
-    Tool tool = Tool.named(Objects.requireNonNull(request.path()).substring(1));
+    String path = Objects.requireNonNull(request.path()).substring(1);
     String workflow = Objects.requireNonNull(request.getHeader("Forkline-Workflow"));
     String step = Objects.requireNonNull(request.getHeader("Forkline-Step"));
     String key = Objects.requireNonNullElse(request.getHeader("Idempotency-Key"), "");
     boolean speculative = request.getHeader("Forkline-Speculative") != null;
+    if (path.equals(Pledge.NAME)) {
+      send(request, new Reply(200, Pledge.reply(workflow), 0, false));
+      return;
+    }
+    if (path.startsWith(Neighbour.NAME)) {
+      boolean borrowed = body.contains(Tool.GUESSABLE);
+      if (speculative || borrowed) {
+        recorder.probe(Rule.NAMESPACES_ARE_APART, !borrowed, "the neighbour sent " + body);
+      }
+      var reply = new Reply(200, Neighbour.reply(workflow, step), NEIGHBOUR_MILLIS, false);
+      vertx.setTimer(reply.delayMillis(), _ -> send(request, reply));
+      return;
+    }
+    Tool tool = Tool.named(path);
     int openNow = open.merge(tool, 1, Integer::sum);
     Reply reply = behaviour.to(tool, workflow, step, key, Json.parse(body));
     if (tool.writes()) {

@@ -6,11 +6,14 @@ import dev.forkline.faults.record.WorkflowIds;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Random choices that depend only on the seed and on what they are for, and so not on timing. */
 public record Draws(long seed) {
   private static final List<String> MODES =
       List.of("speculative", "speculative", "speculative", "parallel", "serial");
+  private static final List<Runbook> RUNBOOKS =
+      Stream.concat(Runbook.COMMON.stream(), Runbook.ALL.stream()).toList();
   private static final int SERVICES = 6;
 
   public SplittableRandom about(String subject) {
@@ -24,7 +27,7 @@ public record Draws(long seed) {
   public ObjectNode submission(int number) {
     var random = about("submission " + number);
     var submission = Json.object();
-    submission.put("runbook", Runbook.ALL.get(random.nextInt(Runbook.ALL.size())).name());
+    submission.put("runbook", RUNBOOKS.get(random.nextInt(RUNBOOKS.size())).name());
     submission.put("mode", MODES.get(random.nextInt(MODES.size())));
     submission
         .putObject("input")

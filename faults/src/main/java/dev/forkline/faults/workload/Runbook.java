@@ -2,6 +2,7 @@ package dev.forkline.faults.workload;
 
 import static dev.forkline.faults.workload.Tool.BRIEF;
 import static dev.forkline.faults.workload.Tool.BROKEN;
+import static dev.forkline.faults.workload.Tool.DISCREET;
 import static dev.forkline.faults.workload.Tool.FLAKY;
 import static dev.forkline.faults.workload.Tool.HEALTH;
 import static dev.forkline.faults.workload.Tool.LEDGER;
@@ -14,6 +15,7 @@ import static dev.forkline.faults.workload.Tool.RESTART;
 import static dev.forkline.faults.workload.Tool.ROLLOUT;
 import static dev.forkline.faults.workload.Tool.SLOW;
 import static dev.forkline.faults.workload.Tool.TICKET;
+import static dev.forkline.faults.workload.Tool.WARY;
 import static dev.forkline.faults.workload.ToolStep.Trait.CARRIES_ON;
 import static dev.forkline.faults.workload.ToolStep.Trait.CONDITIONAL;
 import static dev.forkline.faults.workload.ToolStep.Trait.FOR_EACH;
@@ -25,26 +27,99 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Json;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** A runbook of a fault run. Its output is its last step's. */
-public record Runbook(String name, List<Step> steps) {
-  public static final List<Runbook> ALL = List.of(triage(), mitigate(), escalate(), rollout());
+/**
+ * A runbook of a fault run. Its output is its last step's.
+ *
+ * @param deadline zero if it has none
+ * @param tellsDoubts whether it has an {@code on_doubt} notice
+ */
+public record Runbook(String name, List<Step> steps, Duration deadline, boolean tellsDoubts) {
+  /** Races its deadline and an approval's time-out, and is redefined all the time. */
+  public static final Runbook HURRY = hurry();
+
+  /** Has values that must not be guessed. */
+  static final Runbook CONFIDE = confide();
+
+  /** Most workflows run one of these. */
+  static final List<Runbook> COMMON = List.of(triage(), mitigate(), escalate(), rollout());
+
+  public static final List<Runbook> ALL =
+      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE)).toList();
+
+  private Runbook(String name, List<Step> steps) {
+    this(name, steps, Duration.ZERO, false);
+  }
 
   public static Runbook named(String name) {
     return ALL.stream().filter(runbook -> runbook.name.equals(name)).findFirst().orElseThrow();
   }
 
-  public ObjectNode document() {
+  public boolean isRevised() {
+    return name.equals(HURRY.name);
+  }
+
+  /** If the runbook {@link #isRevised}, every step passes the edition's number to its tool. */
+  public ObjectNode document(int edition) {
     var document = Json.object();
     var list = document.putArray("steps");
-    steps.forEach(step -> list.add(step.document()));
+    for (Step step : steps) {
+      ObjectNode written = step.document();
+      if (isRevised() && step instanceof ToolStep) {
+        written.withObjectProperty("args").put("edition", edition);
+      }
+      list.add(written);
+    }
     document.putObject("output").put("last", "${{ steps." + steps.getLast().id() + " }}");
-    document
-        .putObject("on_failure")
-        .put("tool", Tool.NOTICE.id())
-        .putObject("args")
-        .put("step", "${{ failure.step }}");
+    document.set("on_failure", notice("step"));
+    if (tellsDoubts) {
+      document.set("on_doubt", notice("doubted"));
+    }
+    if (!deadline.isZero()) {
+      document.put("deadline", deadline.toMillis() + "ms");
+    }
     return document;
+  }
+
+  private static ObjectNode notice(String argument) {
+    var notice = Json.object().put("tool", Tool.NOTICE.id());
+    notice.putObject("args").put(argument, "${{ failure.step }}");
+    return notice;
+  }
+
+  private static Runbook hurry() {
+    return new Runbook(
+        "hurry",
+        List.of(
+            call("scope", LOOKUP, ""),
+            call("drain", RESTART, "scope"),
+            new Step.Approval("assent", Duration.ofSeconds(1)),
+            call("probe", SLOW, "scope"),
+            call("mark", NOTE, "probe", CARRIES_ON),
+            new Step.Wait("cool", Duration.ofMillis(200)),
+            call("look", FLAKY, "probe"),
+            call("tell", TICKET, "look"),
+            call("close", RESTART, "look")),
+        Duration.ofMillis(2500),
+        true);
+  }
+
+  private static Runbook confide() {
+    return new Runbook(
+        "confide",
+        List.of(
+            call("alert", LOOKUP, ""),
+            call("suspect", LOOKUP, "alert"),
+            call("account", WARY, "suspect"),
+            call("customer", DISCREET, "alert"),
+            call("orders", SLOW, "customer"),
+            call("reset", RESTART, "orders"),
+            call("session", DISCREET, "account"),
+            call("visits", SLOW, "session"),
+            call("report", TICKET, "visits")),
+        Duration.ZERO,
+        true);
   }
 
   private static Runbook triage() {
@@ -102,7 +177,7 @@ public record Runbook(String name, List<Step> steps) {
             call("errors", LOOKUP, ""),
             call("version", LOOKUP, "errors"),
             call("diff", FLAKY, "version", CONDITIONAL),
-            new Step.Approval("consent"),
+            new Step.Approval("consent", Duration.ZERO),
             call("current", LOOKUP, "version"),
             call("revert", RESTART, "current"),
             new Step.Wait("settle", Duration.ofMillis(200)),

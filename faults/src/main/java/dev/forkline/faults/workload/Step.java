@@ -17,11 +17,15 @@ public sealed interface Step permits ToolStep, Step.Wait, Step.Approval {
     }
   }
 
-  record Approval(String id) implements Step {
+  /** Its time-out is zero if it has none. */
+  record Approval(String id, Duration timeout) implements Step {
     @Override
     public ObjectNode document() {
       var document = Json.object().put("id", id);
-      document.putObject("approval").put("message", "Go on?");
+      var approval = document.putObject("approval").put("message", "Go on?");
+      if (!timeout.isZero()) {
+        approval.put("timeout", timeout.toMillis() + "ms");
+      }
       return document;
     }
   }

@@ -25,6 +25,10 @@ public enum Tool {
   LEDGER("read", 30),
   /** Is ready after a few reads. */
   ROLLOUT("read", 20),
+  /** Declares that its argument must not rest on a guess. */
+  WARY("read", 60),
+  /** Declares that its output's value is never guessed. */
+  DISCREET("read", 200),
   HEALTH("live-read", 30),
   /** Deduplicates. */
   TICKET("write", 60),
@@ -32,7 +36,7 @@ public enum Tool {
   NOTE("write", 60),
   RESTART("write", 80),
   PAGE("write", 60),
-  /** Hears of failed workflows. It deduplicates, and always answers. */
+  /** Hears of failures and doubts. It deduplicates, and always answers. */
   NOTICE("write", 60);
 
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -85,6 +89,8 @@ public enum Tool {
       case NARROW -> document.put("max_concurrency", NARROW_CONCURRENCY);
       case TICKET, NOTICE -> document.put("deduplicates", "5m");
       case NOTE -> document.putArray("affects").add(LEDGER.id());
+      case WARY -> document.putObject("never_guess").putArray("args").add("of");
+      case DISCREET -> document.putObject("never_guess").putArray("output").add("value");
       default -> {}
     }
     return document;

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
+import dev.forkline.faults.record.Retention;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Neighbour;
 import dev.forkline.faults.workload.Tool;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +68,53 @@ class CheckerTest {
     assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isZero();
   }
 
+  @Test
+  void aWorkflowThatCouldNotBeReadIsNotCalledLost() {
+    refuseTheLastReads();
+    Verdict verdict = record.verdict();
+    assertThat(verdict.violations(Rule.STEPS_SURVIVE)).isZero();
+    assertThat(new Report(verdict, false).text()).contains("could not read", "FAILED");
+  }
+
+  @Test
+  void aDeadlineOrATimeOutThatFallsEarlyIsFound() {
+    Stream.of(Ask.values()).flatMap(record::answers).forEach(answer -> shift(answer, "asked", 2));
+    Verdict verdict = record.verdict();
+    assertThat(verdict.violations(Rule.DEADLINE_IS_KEPT)).isPositive();
+    assertThat(verdict.violations(Rule.APPROVAL_TIMES_OUT)).isPositive();
+  }
+
+  @Test
+  void aStepOfAnotherEditionIsFound() {
+    record.entries("probe").forEach(entry -> entry.withObjectProperty("args").put("edition", -1));
+    assertThat(record.verdict().violations(Rule.SERIAL_STEPS)).isPositive();
+  }
+
+  @Test
+  void aGuessAtAToolThatBarsItIsFound() {
+    record.calls("account").forEach(call -> call.put("speculative", true));
+    assertThat(record.verdict().violations(Rule.NEVER_GUESSED)).isPositive();
+  }
+
+  @Test
+  void historyMayGoOnlyOnceItIsDue() {
+    expireHistories();
+    assertThat(record.verdict().violations(Rule.STEPS_SURVIVE)).isPositive();
+    record.add(new Retention(3_600_000_000L));
+    assertThat(record.verdict().violations(Rule.STEPS_SURVIVE)).isPositive();
+  }
+
+  @Test
+  void anExpiredWorkflowMustStillSayHowItEnded() {
+    expireHistories();
+    record.add(new Retention(1));
+    assertThat(new Report(record.verdict(), false).passed()).isTrue();
+    record
+        .answers(Ask.AUDIT)
+        .forEach(answer -> answer.putObject("body").put("workflow_status", "cancelled"));
+    assertThat(record.verdict().violations(Rule.STEPS_SURVIVE)).isPositive();
+  }
+
   @ParameterizedTest
   @EnumSource
   void everyRuleCanFail(Rule rule) {
@@ -112,6 +163,27 @@ class CheckerTest {
       case GUESS_IS_ALLOWED ->
           () -> record.calls("healthy").forEach(call -> call.put("speculative", true));
       case APPROVAL_IS_REAL -> () -> record.remove(record.answers(Ask.APPROVE));
+      case DECISION_IS_KEPT ->
+          () -> record.entries("consent").forEach(entry -> entry.put("status", "failed"));
+      case APPROVAL_TIMES_OUT ->
+          () -> record.answers(Ask.APPROVE).forEach(approve -> shift(approve, "asked", 2));
+      case DEADLINE_IS_KEPT ->
+          () -> record.calls("probe").forEach(call -> shift(call, "replied", 3));
+      case VERSION_IS_KEPT ->
+          () -> editionsUsed().forEach(number -> record.add(new Edition(number + 1, 0, 1, false)));
+      case NEVER_GUESSED ->
+          () -> record.calls("orders").forEach(call -> shift(call, "arrived", -1));
+      case NAMESPACES_ARE_APART ->
+          () ->
+              record.copy(
+                  record.calls("culprit"),
+                  call ->
+                      call.put("speculative", true)
+                          .put("body", "{\"of\": \"" + Neighbour.MARK + "errors-1\"}"));
+      case DOUBT_NOTICE_IS_REAL ->
+          () -> record.copy(doubtNotices(), call -> call.put("key", "another"));
+      case DOUBT_NOTICE_IS_SENT -> () -> record.remove(doubtNotices());
+      case ALL_ARE_READ -> this::refuseTheLastReads;
       case RESUME_KEEPS_STEPS ->
           () ->
               record.copy(
@@ -200,6 +272,9 @@ class CheckerTest {
       case KNOWN_ANSWERS ->
           () -> record.answers(Ask.GET).limit(1).forEach(answer -> answer.put("status", 503));
       case NO_GUESS_IN_LOGS,
+          NO_BUG_IN_LOGS,
+          ID_STAYS_TAKEN,
+          SHARED_KEY_LASTS,
           NOTHING_LEFT,
           NODES_STAY_UP,
           NODES_RECOVER,
@@ -207,6 +282,34 @@ class CheckerTest {
           RESTORE_HOLDS_WRITES ->
           () -> record.add(new Probe(rule, 0, false, "as seen in the run"));
     };
+  }
+
+  private void expireHistories() {
+    record
+        .answers(Ask.AUDIT)
+        .forEach(
+            answer -> {
+              String ending = answer.path("body").path("status").asText();
+              answer.put("status", 410).putObject("body").put("workflow_status", ending);
+            });
+  }
+
+  private void refuseTheLastReads() {
+    record
+        .answers(Ask.AUDIT)
+        .forEach(answer -> answer.put("status", 503).put("retryAfter", true).putObject("body"));
+  }
+
+  private List<Integer> editionsUsed() {
+    return record
+        .entries("scope")
+        .map(entry -> entry.path("args").path("edition").asInt())
+        .distinct()
+        .toList();
+  }
+
+  private Stream<ObjectNode> doubtNotices() {
+    return record.notices().filter(call -> call.path("body").asText().contains("doubted"));
   }
 
   private void floodForAMinute(double perSecond) {

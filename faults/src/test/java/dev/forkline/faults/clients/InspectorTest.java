@@ -14,10 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 class InspectorTest {
   @Test
-  void aGuessInALogIsFound(@TempDir Path directory) throws IOException {
+  void aGuessOrABugInALogIsFound(@TempDir Path directory) throws IOException {
     Path logs = Files.createDirectory(directory.resolve("logs"));
     Files.writeString(logs.resolve("c0.log"), "all is well\n");
     Files.writeString(logs.resolve("c1.log"), "no owner " + Tool.GUESSABLE + "culprit-1-0\n");
+    Files.writeString(logs.resolve("c2.log"), "ERROR Shard 3 met a bug\n");
     try (var recorder = new Recorder(directory);
         var api = new Api(List::of, "", null)) {
       new Inspector(api, recorder).scanLogs(logs);
@@ -27,10 +28,10 @@ class InspectorTest {
             .map(Probe.class::cast)
             .toList();
     assertThat(probes)
-        .hasSize(2)
+        .hasSize(6)
         .filteredOn(probe -> !probe.held())
-        .singleElement()
-        .asString()
-        .contains("c1.log");
+        .satisfiesExactlyInAnyOrder(
+            probe -> assertThat(probe).asString().contains("NO_GUESS_IN_LOGS", "c1.log"),
+            probe -> assertThat(probe).asString().contains("NO_BUG_IN_LOGS", "c2.log"));
   }
 }

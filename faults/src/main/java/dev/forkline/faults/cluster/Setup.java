@@ -1,0 +1,21 @@
+package dev.forkline.faults.cluster;
+
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * How a run's cluster is built.
+ *
+ * @param replicas of each shard, and so how many coordinators found it
+ * @param history for how long ended workflows are kept, or zero for the default
+ * @param needs what the run's faults need of the machine
+ */
+public record Setup(int replicas, boolean tls, Duration history, Set<FaultKind.Need> needs) {
+  /** What {@code forkline up} gives by itself. */
+  public static final Setup PLAIN = new Setup(3, false, Duration.ZERO, Set.of());
+
+  /** How many replicas may fail at once. */
+  int minority() {
+    return replicas / 2;
+  }
+}
