@@ -106,7 +106,8 @@ final class Sender extends LogAppenderBase {
     } catch (RaftLogIOException | CorruptSnapshotException ours) {
       throw ours;
     } catch (IOException e) {
-      if (!complained && isRunning()) {
+      // A newcomer is still opening its files. If it never answers, the change of members fails.
+      if (!complained && isRunning() && !getLeaderState().isFollowerBootstrapping(getFollower())) {
         LOGGER.warn("{} gets no answer: {}", getFollower().getName(), e.getMessage());
         complained = true;
       }
