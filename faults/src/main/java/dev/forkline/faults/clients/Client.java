@@ -13,10 +13,17 @@ import dev.forkline.faults.workload.Pledge;
 import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Tool;
 import java.util.Locale;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Makes requests about workflows, each at a random node, and records them. */
 public final class Client {
+  /**
+   * Each holds a socket. Past this, requests queue here, so that the run never runs out of files.
+   */
+  private static final int MAX_OPEN_REQUESTS = 3000;
+
+  private final Semaphore sockets = new Semaphore(MAX_OPEN_REQUESTS, true);
   private final Api api;
   private final String namespace;
   private final Recorder recorder;
@@ -58,8 +65,14 @@ public final class Client {
 
   Exchange ask(String id, Ask ask, ObjectNode request) {
     String node = api.anyNode();
+    sockets.acquireUninterruptibly();
     long asked = Clock.now();
-    Api.Answer answer = send(node, id, ask, request);
+    Api.Answer answer;
+    try {
+      answer = send(node, id, ask, request);
+    } finally {
+      sockets.release();
+    }
     var exchange =
         new Exchange(
             id,
@@ -90,8 +103,13 @@ public final class Client {
     int last = 0;
     for (int tries = 1; !stopped; tries++) {
       String node = api.anyNode();
+      sockets.acquireUninterruptibly();
       var events = new EventReader(id, node, last, recorder);
-      api.stream(node, pathOf(id) + "/events", last, events);
+      try {
+        api.stream(node, pathOf(id) + "/events", last, events);
+      } finally {
+        sockets.release();
+      }
       if (events.sawEnd()) {
         return;
       }

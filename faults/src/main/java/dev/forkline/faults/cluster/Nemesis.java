@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Deals seeded faults from two shuffled decks at once. Faults of replicas come one at a time, each
@@ -41,23 +42,29 @@ public final class Nemesis {
   /** Returns once the time is over and the last fault has healed. */
   public void run(Set<FaultKind> kinds, long seed, Duration duration) {
     long end = Clock.now() + Clock.micros(duration);
+    var byLane =
+        kinds.stream().sorted().collect(Collectors.partitioningBy(FaultKind::sparesReplicas));
     try (var lanes = Executors.newFixedThreadPool(2)) {
       lanes.execute(
           () ->
-              deal(
-                  kinds.stream().filter(kind -> !kind.sparesReplicas()).sorted().toList(),
-                  new Random(seed),
-                  3000,
-                  end));
+              reportFailure(
+                  () -> deal(byLane.getOrDefault(false, List.of()), new Random(seed), 3000, end)));
       lanes.execute(
           () ->
-              deal(
-                  kinds.stream().filter(FaultKind::sparesReplicas).sorted().toList(),
-                  new Random(~seed),
-                  10_000,
-                  end));
+              reportFailure(
+                  () ->
+                      deal(byLane.getOrDefault(true, List.of()), new Random(~seed), 10_000, end)));
     }
     reviveTheDead(cluster.members(), "the last fault");
+  }
+
+  /** A run whose faults stopped early must not pass. */
+  private void reportFailure(Runnable lane) {
+    try {
+      lane.run();
+    } catch (RuntimeException e) {
+      report(Rule.NODES_RECOVER, "No more faults could be dealt: " + e);
+    }
   }
 
   private void deal(List<FaultKind> kinds, Random random, long meanGapMillis, long end) {
