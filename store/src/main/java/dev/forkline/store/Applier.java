@@ -134,18 +134,18 @@ final class Applier {
     for (Fact.Advanced last : advanced.values()) {
       if (last.progress().status().isEnded()) {
         tables.live.remove(last.key());
-        tables.unstored.remove(last.key());
+      } else if (tables.live.get(last.key()) instanceof Live known) {
+        known.advance(last);
       } else {
-        tables.live.put(last.key(), last);
-        tables.unstored.add(last.key());
+        tables.live.put(last.key(), new Live(last, false));
       }
     }
   }
 
   private Key slot(WorkflowKey key, int slot) {
-    Fact.Advanced last = tables.live.get(key);
-    invariant(last != null || started.containsKey(key), "only a live workflow changes", key);
-    long startedAt = last != null ? last.startedAt() : requireNonNull(started.get(key)).startedAt();
+    Live live = tables.live.get(key);
+    invariant(live != null || started.containsKey(key), "only a live workflow changes", key);
+    long startedAt = live != null ? live.startedAt() : requireNonNull(started.get(key)).startedAt();
     return Keys.history(key, startedAt).and(slot);
   }
 }

@@ -110,7 +110,7 @@ public final class ShardStore implements Store, AutoCloseable {
 
   /** A row for each live workflow of every namespace, in no order. It reads no disk. */
   public List<Summary> liveRows() {
-    return read(open -> open.live.values().stream().map(Summary::of).toList());
+    return read(open -> open.liveRows().toList());
   }
 
   /** The size of the files in use. */

@@ -1,6 +1,5 @@
 package dev.forkline.store;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.state.Fact;
@@ -13,12 +12,11 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -36,10 +34,7 @@ final class Tables {
    * The last progress of each live workflow, changed after the database. It changes with every
    * step, so it is stored only with each snapshot: nothing later survives a restart anyway.
    */
-  final Map<WorkflowKey, Fact.Advanced> live = new ConcurrentHashMap<>();
-
-  /** The live workflows that have advanced since the last snapshot. Only the writer uses it. */
-  final Set<WorkflowKey> unstored = new HashSet<>();
+  final Map<WorkflowKey, Live> live = new ConcurrentHashMap<>();
 
   /** Held by whoever changes anything. It is fair, so that a long expiry lets batches through. */
   final ReentrantLock writer = new ReentrantLock(true);
@@ -54,19 +49,21 @@ final class Tables {
     this.database = database;
     marks = requireNonNullElse(database.get(Keys.MARKS, Marks.class), new Marks(0, 0, 0));
     for (Fact.Advanced last : database.all(Keys.ALL_LIVE, Fact.Advanced.class)) {
-      live.put(last.key(), last);
+      live.put(last.key(), new Live(last, true));
     }
   }
 
   void checkpoint(Path directory) throws RocksDBException {
     writer.lock();
     try (Database.Change change = database.change()) {
-      for (WorkflowKey key : unstored) {
-        change.put(Keys.live(key), requireNonNull(live.get(key)));
+      for (var each : live.entrySet()) {
+        if (!each.getValue().stored) {
+          change.put(Keys.live(each.getKey()), each.getValue().last());
+        }
       }
       change.put(Keys.MARKS, marks);
       change.commit();
-      unstored.clear();
+      live.values().forEach(each -> each.stored = true);
       database.checkpoint(directory);
     } finally {
       writer.unlock();
@@ -74,9 +71,9 @@ final class Tables {
   }
 
   @Nullable Progress progress(WorkflowKey key) throws RocksDBException {
-    Fact.Advanced last = live.get(key);
-    if (last != null) {
-      return last.progress();
+    Live running = live.get(key);
+    if (running != null) {
+      return running.last().progress();
     }
     Ending ending = database.get(Keys.id(key), Ending.class);
     if (ending == null) {
@@ -109,9 +106,13 @@ final class Tables {
     return open != null ? open : database.get(Keys.appliedKey(id), SharedKey.class);
   }
 
+  Stream<Summary> liveRows() {
+    return live.values().stream().map(Live::last).map(Summary::of);
+  }
+
   List<Summary> list(Query query) throws RocksDBException {
     // Live rows are read first, so a workflow that ends meanwhile is seen twice rather than never.
-    List<Summary> running = live.values().stream().map(Summary::of).filter(query::matches).toList();
+    List<Summary> running = liveRows().filter(query::matches).toList();
     var pages = new ArrayList<List<Summary>>();
     for (Status status : Status.values()) {
       if (status.isEnded() && query.wants(status) && !query.needsPerson()) {
@@ -137,9 +138,9 @@ final class Tables {
   }
 
   private @Nullable Key history(WorkflowKey key) throws RocksDBException {
-    Fact.Advanced last = live.get(key);
-    if (last != null) {
-      return Keys.history(key, last.startedAt());
+    Live running = live.get(key);
+    if (running != null) {
+      return Keys.history(key, running.startedAt());
     }
     Ending ending = database.get(Keys.id(key), Ending.class);
     return ending == null ? null : Keys.history(key, ending.startedAt());

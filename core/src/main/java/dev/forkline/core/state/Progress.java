@@ -54,6 +54,11 @@ public record Progress(
    */
   public record Stop(@Nullable String by, long at) {}
 
+  /** The same, with another count of committed steps. */
+  public Progress withCommitted(int steps) {
+    return new Progress(request, steps, phase, items, stop, numbering);
+  }
+
   /** The size of its JSON values. */
   public long bytes() {
     long bytes = phase instanceof Phase.Ended end && end.output() != null ? end.output().size() : 0;

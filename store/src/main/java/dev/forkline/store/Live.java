@@ -1,0 +1,40 @@
+package dev.forkline.store;
+
+import dev.forkline.core.state.Fact;
+
+/**
+ * A live workflow's last progress.
+ *
+ * <p>Most steps change nothing but their count, so only that is kept. A fact that was kept until
+ * the next step would be copied by the collector, on every replica.
+ */
+final class Live {
+  private Fact.Advanced kept;
+  private int committed;
+
+  /** Whether the last snapshot has it as it is. Only the writer uses this. */
+  boolean stored;
+
+  Live(Fact.Advanced first, boolean stored) {
+    this.kept = first;
+    this.committed = first.progress().committed();
+    this.stored = stored;
+  }
+
+  synchronized void advance(Fact.Advanced next) {
+    committed = next.progress().committed();
+    if (!next.equals(last())) {
+      kept = next;
+    }
+    stored = false;
+  }
+
+  synchronized Fact.Advanced last() {
+    return new Fact.Advanced(
+        kept.key(), kept.runbook(), kept.startedAt(), kept.progress().withCommitted(committed));
+  }
+
+  synchronized long startedAt() {
+    return kept.startedAt();
+  }
+}
