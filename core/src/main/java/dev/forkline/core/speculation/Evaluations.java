@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
@@ -17,21 +18,25 @@ import org.jspecify.annotations.Nullable;
 final class Evaluations {
   private final Step step;
   private final List<Value> values = new ArrayList<>(0);
-  private final Map<Facet, Value> real = new HashMap<>(2);
-  private final Map<List<Value>, Optional<Boolean>> skips = new HashMap<>(2);
-  private final Map<List<Value>, Optional<Prospect>> calls = new HashMap<>(4);
-  private final List<Prospect> prospects = new ArrayList<>(2);
+  private final List<Prospect> prospects = new ArrayList<>(0);
+
+  // Most steps of a live workflow are long past or far ahead, so these are made when first used.
+  private @Nullable Map<Facet, Value> real;
+  private @Nullable Map<List<Value>, Optional<Boolean>> skips;
+  private @Nullable Map<List<Value>, Optional<Prospect>> calls;
+  private @Nullable Prospect whenSkipped;
 
   /** The step as it would be called on a path that no fork has foreseen. */
   final Prospect unforeseen;
 
-  /** The step as it is when skipped. */
-  final Prospect skipped;
-
   Evaluations(Step step) {
     this.step = step;
     unforeseen = new Prospect(step, null);
-    skipped = Prospect.skipped(step);
+  }
+
+  Prospect whenSkipped() {
+    whenSkipped = requireNonNullElseGet(whenSkipped, () -> Prospect.skipped(step));
+    return whenSkipped;
   }
 
   /** The value that one of this step's views has for a facet. */
@@ -50,12 +55,14 @@ final class Evaluations {
 
   /** The value of this step's sure view, which {@code scope} holds. */
   Value realValue(Facet facet, Scope scope) {
+    real = made(real);
     return real.computeIfAbsent(
         facet, _ -> value(facet, requireNonNull(scope.view(facet.step)), scope));
   }
 
   /** Whether these values make its condition false; null if they make it fail. */
   @Nullable Boolean skipped(List<Value> read, Scope scope) {
+    skips = made(skips);
     return skips
         .computeIfAbsent(read, _ -> Optional.ofNullable(step.skipped(assume(read, scope))))
         .orElse(null);
@@ -63,6 +70,7 @@ final class Evaluations {
 
   /** The calls that these values lead to; null if none. Paths that rejoin get the same object. */
   @Nullable Prospect prospect(List<Value> read, Scope scope) {
+    calls = made(calls);
     return calls
         .computeIfAbsent(
             read,
@@ -109,10 +117,14 @@ final class Evaluations {
     }
     prospects.clear();
     values.clear();
-    unforeseen.chances.clear();
-    calls.clear();
-    skips.clear();
+    unforeseen.forgetChances();
+    calls = null;
+    skips = null;
     return new Ledger.Bill(ran ? Math.max(1, used.size()) : 0, refuted, hedges);
+  }
+
+  private static <K, V> Map<K, V> made(@Nullable Map<K, V> map) {
+    return map != null ? map : new HashMap<>(2);
   }
 
   private static Scope assume(List<Value> values, Scope real) {

@@ -149,7 +149,10 @@ final class ForkTree {
       follow(new Fork(evaluations.unforeseen, Premises.unforeseen(unforeseen)), facet, paths);
     }
     if (level.skipped != null) {
-      add(paths, guesser.chances(evaluations.skipped, facet).getFirst().value(), level.skipped);
+      add(
+          paths,
+          guesser.chances(evaluations.whenSkipped(), facet).getFirst().value(),
+          level.skipped);
     }
     List<Path> likeliest = likeliest(paths);
     likeliest.replaceAll(

@@ -62,11 +62,11 @@ final class Guesser {
 
   /** What a facet may turn out to be, if its step is called like this: real, or else guessed. */
   List<Chance> chances(Prospect prospect, Facet facet) {
-    Chances known = prospect.chances.get(facet);
+    Chances known = prospect.chances(facet);
     if (known == null || known.goodFor() < lessons) {
       JsonNode view = prospect.view();
       known = view == null ? guess(prospect, facet) : settle(view, facet);
-      prospect.chances.put(facet, known);
+      prospect.remember(known);
     }
     return known.list();
   }
@@ -78,7 +78,7 @@ final class Guesser {
 
   private Chances settle(JsonNode view, Facet facet) {
     Value value = evaluations(facet.step).value(facet, view, real.scope());
-    return new Chances(List.of(new Chance(value, 1)), Integer.MAX_VALUE);
+    return new Chances(facet, List.of(new Chance(value, 1)), Integer.MAX_VALUE);
   }
 
   private Chances guess(Prospect prospect, Facet facet) {
@@ -91,7 +91,8 @@ final class Guesser {
       Value value = evaluations(facet.step).value(facet, guess.example(), real.scope());
       chances.add(new Chance(value, Math.clamp(guess.odds(), 0, 0.99)));
     }
-    return new Chances(chances, forecast.provisional() ? lessons : Integer.MAX_VALUE);
+    return new Chances(
+        facet, List.copyOf(chances), forecast.provisional() ? lessons : Integer.MAX_VALUE);
   }
 
   /** Teaches a step's sure output, once. {@code args} is null if the step's are not followed. */

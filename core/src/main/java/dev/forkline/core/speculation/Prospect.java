@@ -9,9 +9,7 @@ import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One set of arguments that a step may be called with, and what is known of the output. */
@@ -20,16 +18,18 @@ final class Prospect {
   record Chance(Value value, double odds) {}
 
   /** A facet's values. They are asked for again once more than {@code goodFor} steps are sure. */
-  record Chances(List<Chance> list, int goodFor) {}
+  record Chances(Facet facet, List<Chance> list, int goodFor) {}
 
   final Step step;
 
   /** Null stands for any arguments that no fork has foreseen. */
   final Demand.@Nullable Calls demand;
 
-  final Map<Facet, Chances> chances = new HashMap<>(2);
   boolean hedged;
   private @Nullable JsonNode view;
+
+  /** One for each facet, so seldom more than one. A map would be most of a workflow's memory. */
+  private List<Chances> chances = List.of();
 
   /** Most prospects never get a call, and are not looked up again. */
   private boolean mayBeCalled = true;
@@ -60,8 +60,28 @@ final class Prospect {
     JsonNode failure = step.continuesOnError() ? NullNode.getInstance() : MissingNode.getInstance();
     view = result.failed() ? failure : result.view();
     if (view != null) {
-      chances.clear();
+      forgetChances();
     }
+  }
+
+  @Nullable Chances chances(Facet facet) {
+    for (Chances known : chances) {
+      if (known.facet().equals(facet)) {
+        return known;
+      }
+    }
+    return null;
+  }
+
+  void remember(Chances latest) {
+    var all = new ArrayList<>(chances);
+    all.removeIf(known -> known.facet().equals(latest.facet()));
+    all.add(latest);
+    chances = List.copyOf(all);
+  }
+
+  void forgetChances() {
+    chances = List.of();
   }
 
   void expectCalls() {
