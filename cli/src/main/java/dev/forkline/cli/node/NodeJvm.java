@@ -23,8 +23,8 @@ public final class NodeJvm {
           "-XX:+ExplicitGCInvokesConcurrent", // Admission asks for one when the heap looks full.
           // Left to itself, G1 lets garbage fill the heap to where admission stops guessing.
           "-XX:-G1UseAdaptiveIHOP",
-          // A workflow's data outlives any number of young collections, so it is copied only twice.
-          "-XX:MaxTenuringThreshold=1",
+          // What outlives one young collection belongs to a call, and would outlive the next too.
+          "-XX:MaxTenuringThreshold=0",
           // A larger heap makes that no cheaper, and G1 would grow it to the limit in the attempt.
           "-XX:GCTimeRatio=4",
           "-XX:+UseCompactObjectHeaders",
