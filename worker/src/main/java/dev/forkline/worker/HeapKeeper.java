@@ -10,6 +10,7 @@ import java.time.Duration;
 final class HeapKeeper implements Runnable {
   private static final long SLACK_BYTES = 8L << 20;
   private static final int GROWTH = 3;
+  private static final int HEAP_PER_YOUNG = 3;
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   /** A busy worker's collections are long, and each holds up all its calls. So they are rare. */
@@ -27,13 +28,21 @@ final class HeapKeeper implements Runnable {
         Duration pause = Duration.ofNanos(System.nanoTime() - began);
         long limit = GROWTH * usedBytes() + SLACK_BYTES;
         long rest = Math.max(1, pause.multipliedBy(REST_PER_PAUSE).dividedBy(PERIOD));
-        for (int i = 0; i < MAX_PERIODS && (i < rest || usedBytes() < limit); i++) {
+        for (int i = 0; i < MAX_PERIODS && (i < rest || oldBytes() < limit); i++) {
           Thread.sleep(PERIOD);
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * At least this much is in the old generation. If young garbage counted too, a busy worker would
+   * be collected in vain, and would lose the large young generation in which its calls die.
+   */
+  private static long oldBytes() {
+    return usedBytes() - Runtime.getRuntime().totalMemory() / HEAP_PER_YOUNG;
   }
 
   private static long usedBytes() {

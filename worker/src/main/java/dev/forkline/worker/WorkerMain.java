@@ -23,6 +23,7 @@ public final class WorkerMain {
           "-Xms8m",
           "-Xmx1g",
           "-XX:+UseSerialGC",
+          "-XX:SurvivorRatio=4", // Room for the open calls, so that they are not promoted.
           "-XX:+UseCompactObjectHeaders",
           "-XX:ActiveProcessorCount=1",
           "-XX:-UsePerfData",
