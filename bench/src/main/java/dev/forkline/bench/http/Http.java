@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
@@ -61,14 +62,16 @@ public final class Http implements AutoCloseable {
     if (authority != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
-    watching = builder(options).withConnectHandler(this::closeWhenSilent).build();
-    patient = builder(options).build();
+    watching = builder(options, this::closeWhenSilent).build();
+    patient = builder(options, _ -> {}).build();
   }
 
-  private HttpClientBuilder builder(HttpClientOptions options) {
+  private HttpClientBuilder builder(HttpClientOptions options, Handler<HttpConnection> setUp) {
     return vertx
         .httpClientBuilder()
         .with(options)
+        // Each request hears of a failure by itself, so the connection need not log it.
+        .withConnectHandler(connection -> setUp.handle(connection.exceptionHandler(_ -> {})))
         .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(EVENT_LOOPS));
   }
 
