@@ -132,9 +132,10 @@ final class Applier {
     change.commit();
     tables.marks = new Marks(tables.marks.ids(), tables.marks.history(), nextEnding);
     for (Fact.Advanced last : advanced.values()) {
+      Live known = tables.live.get(last.key());
       if (last.progress().status().isEnded()) {
         tables.live.remove(last.key());
-      } else if (tables.live.get(last.key()) instanceof Live known) {
+      } else if (known != null) {
         known.advance(last);
       } else {
         tables.live.put(last.key(), new Live(last, false));

@@ -64,6 +64,26 @@ class ShardStoreTest extends StoreFixture {
   }
 
   @Test
+  void showsEachChangeOfALiveWorkflowAndKeepsItAcrossARestart() throws Exception {
+    var model = new MemoryStore();
+    var workflow = Facts.of("w", 1);
+    var life =
+        List.of(
+            workflow.start(),
+            workflow.step(0, Json.NULL),
+            workflow.enter(1, new Phase.Sleeping("nap", 1, 99)),
+            workflow.step(1, Json.NULL),
+            workflow.step(2, Json.NULL));
+    for (Batch batch : life) {
+      model.apply(batch);
+      store.apply(batch);
+      assertThat(store.progress(workflow.key())).isEqualTo(model.progress(workflow.key()));
+      store.restore(snapshot("s" + life.indexOf(batch)));
+      assertThat(store.progress(workflow.key())).isEqualTo(model.progress(workflow.key()));
+    }
+  }
+
+  @Test
   void keepsOnlyTheLastAllowancesAcrossARestart() throws Exception {
     assertThat(store.allowances()).isEmpty();
     var calls = List.of(new Allowance.Calls("default", Json.parse("{}"), 3));
