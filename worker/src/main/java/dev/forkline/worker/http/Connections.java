@@ -38,6 +38,11 @@ final class Connections {
     this.clock = clock;
   }
 
+  boolean hasIdle(Origin origin) {
+    Deque<Parked> parked = idle.get(origin);
+    return parked != null && !parked.isEmpty();
+  }
+
   Connection forRead(Origin origin) {
     Deque<Parked> parked = idle.get(origin);
     while (parked != null && !parked.isEmpty()) {

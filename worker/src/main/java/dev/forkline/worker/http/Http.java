@@ -10,16 +10,26 @@ public final class Http {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Connections connections;
+  private final Trickle dialling;
 
   public Http(Bootstrap bootstrap, EventLoop loop, LongSupplier clock) {
     this.loop = loop;
     this.clock = clock;
+    this.dialling = new Trickle(loop);
     this.connections = new Connections(bootstrap.clone(loop), loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
   public void send(Order order, Consumer<Ending> listener) {
-    onLoop(() -> new Exchange(order, listener, connections, loop, clock).start());
+    Runnable start = () -> new Exchange(order, listener, connections, loop, clock).start();
+    onLoop(
+        () -> {
+          if (order.write() || connections.hasIdle(order.origin())) {
+            start.run();
+          } else {
+            dialling.execute(start); // By its turn, another read may have left it a connection.
+          }
+        });
   }
 
   /** Keeps an unused connection ready for the next few seconds. */

@@ -1,0 +1,30 @@
+package dev.forkline.worker.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TrickleTest {
+  @Test
+  void burstRunsInOrderAndLeavesTheLoopFreeInBetween() {
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    var trickle = new Trickle(channel.eventLoop());
+    var burst = IntStream.range(0, 3 * Trickle.AT_A_STRETCH).boxed().toList();
+    var done = new ArrayList<Integer>();
+
+    burst.forEach(number -> trickle.execute(() -> done.add(number)));
+
+    for (int stretches = 1; stretches <= 3; stretches++) {
+      assertThat(done).isEqualTo(burst.subList(0, stretches * Trickle.AT_A_STRETCH));
+      channel.advanceTimeBy(1, MILLISECONDS);
+      channel.runScheduledPendingTasks();
+    }
+    trickle.execute(done::clear);
+    assertThat(done).as("a lone task does not wait").isEmpty();
+  }
+}
