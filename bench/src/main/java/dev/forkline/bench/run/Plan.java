@@ -29,8 +29,11 @@ public record Plan(
   /** With guessing, calls and idle connections come to about this many per serial workflow. */
   private static final double SOCKETS_PER_WORKFLOW = 1.6;
 
-  /** Leaves room below a limit of 20,000 open files. */
-  private static final int SOCKETS_PER_PROCESS = 14_000;
+  /**
+   * From 14,000 connections to one address, Linux searches long for each new port. This leaves room
+   * for a cluster that is catching up.
+   */
+  private static final int SOCKETS_PER_PROCESS = 10_000;
 
   /** Workflows in a second of workload time. */
   public double rate() {

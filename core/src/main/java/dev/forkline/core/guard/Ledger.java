@@ -124,8 +124,8 @@ final class Ledger {
    */
   private int foundLimit(List<Need> needs, long now) {
     int found = finder.refusalLimit(now);
-long held = roll.guesses() + (long) refusals.burst(found, now);
-long limit = Math.max(found, Shares.wanted(needs) - held);
+    long held = roll.guesses() + (long) refusals.burst(found, now);
+    long limit = Math.max(found, Shares.wanted(needs) - held);
     return (int) Math.min(limit, refusals.limit(now));
   }
 

@@ -21,8 +21,6 @@ final class LimitFinder {
 
   private static final long AGAIN_MILLIS = 60_000;
 
-  
-
   private final Slowdown slowdown = new Slowdown();
   private final Fading answered = new Fading(MEAN_MILLIS);
   private final Fading answeredMillis = new Fading(MEAN_MILLIS);
@@ -120,8 +118,6 @@ final class LimitFinder {
     Ceiling known = suspicion == null ? ceiling : suspicion.before;
     return refusedAt > 0 ? known.brim(now) : Quota.UNLIMITED;
   }
-
-  
 
   Finding finding(long now) {
     return new Finding((int) Math.round(ceiling.limit(now)), baseline);

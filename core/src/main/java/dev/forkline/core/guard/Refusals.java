@@ -21,11 +21,11 @@ final class Refusals {
   private static final long MEMORY_MILLIS = 3_000;
 
   /** A chance burst passes a limit by this share at most, and so waits that share of a call. */
-private static final double BURST = 0.1;
+  private static final double BURST = 0.1;
 
-private static final long BURST_MILLIS = 10_000;
+  private static final long BURST_MILLIS = 10_000;
 
-private final Fading throttled = new Fading(MEMORY_MILLIS);
+  private final Fading throttled = new Fading(MEMORY_MILLIS);
   private final Fading answered = new Fading(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
@@ -44,12 +44,12 @@ private final Fading throttled = new Fading(MEMORY_MILLIS);
   }
 
   /** How many calls may wait below a found limit, since a burst's first 429 is seldom its last. */
-int burst(int found, long now) {
-boolean rare = throttled.get(now) < BURST * answered.get(now);
-return rare && now - throttledAt < BURST_MILLIS ? (int) (BURST * found) : 0;
-}
+  int burst(int found, long now) {
+    boolean rare = throttled.get(now) < BURST * answered.get(now);
+    return rare && now - throttledAt < BURST_MILLIS ? (int) (BURST * found) : 0;
+  }
 
-/** It is lifted as soon as the 429s have stopped. */
+  /** It is lifted as soon as the 429s have stopped. */
   int limit(long now) {
     if (now - throttledAt > MEMORY_MILLIS) {
       limit = 0;

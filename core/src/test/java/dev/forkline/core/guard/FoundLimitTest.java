@@ -82,7 +82,7 @@ class FoundLimitTest {
     offer(30, 30);
     offer(60, 110);
     double before = offer(30, 110);
-int limit = site.statistics().limit();
+    int limit = site.statistics().limit();
 
     median[0] = 1_150;
     site.run(90_000, 110, site::confirmed);
@@ -90,7 +90,7 @@ int limit = site.statistics().limit();
     site.run(10_000, 110, site::confirmed);
 
     assertThat(site.statistics().limit()).isGreaterThan((int) (0.93 * limit));
-assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
+    assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
   }
 
   @Test
@@ -115,7 +115,7 @@ assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
     site.run(120_000, 100, site::confirmed);
 
     // Sent at once, about 265 would be refused.
-assertThat(site.refused).isBetween(1, 180);
+    assertThat(site.refused).isBetween(1, 180);
     assertThat(site.sent).allMatch(call -> call.waited() < 1_000);
   }
 
