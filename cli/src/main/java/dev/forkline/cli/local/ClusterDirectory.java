@@ -119,6 +119,11 @@ final class ClusterDirectory implements AutoCloseable {
         .map(
             file -> {
               NodeConfig config = NodeConfig.read(file);
+              if (config.tls() != null) {
+                throw new IllegalArgumentException(
+                    file
+                        + " has tls, which `up` does not speak. Remove it, or use `forkline node`.");
+              }
               return new LocalNode(file, config, logs.resolve(config.id() + ".log"));
             })
         .toList();
