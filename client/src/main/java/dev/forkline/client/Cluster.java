@@ -28,6 +28,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -52,6 +53,7 @@ public final class Cluster implements AutoCloseable {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
   private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(10);
+  private static final long LOOK_EVERY_MILLIS = 150;
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
@@ -66,6 +68,7 @@ public final class Cluster implements AutoCloseable {
   private final String token;
   private final Duration patience;
   private final HttpClient http;
+  private final Health health;
   private final AtomicInteger preferred = new AtomicInteger();
 
   /**
@@ -92,6 +95,7 @@ public final class Cluster implements AutoCloseable {
       builder.sslContext(trustingNobody());
     }
     this.http = builder.build();
+    health = new Health(http, nodes.stream().map(node -> address(node, "/healthz")).toList());
   }
 
   /** The client would read all of the JDK's authorities even for plain HTTP, which is slow. */
@@ -188,8 +192,7 @@ public final class Cluster implements AutoCloseable {
     JsonNode body = request.body();
     var answer =
         http.sendAsync(
-            HttpRequest.newBuilder(
-                    URI.create(node.toString().replaceAll("/+$", "") + request.target()))
+            HttpRequest.newBuilder(address(node, request.target()))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .method(
@@ -203,8 +206,7 @@ public final class Cluster implements AutoCloseable {
                     ? saveTo(file)
                     : BodySubscribers.ofByteArray());
     try {
-      // The JDK's own time-out ends with the headers, and a node may stall after them.
-      return answer.get(ANSWER_TIME.plus(request.held()).toMillis(), TimeUnit.MILLISECONDS);
+      return await(answer, node, request, request.repeatable() && file == null);
     } catch (TimeoutException e) {
       throw unknownOutcome(request, node + ": no answer in time", e);
     } catch (ExecutionException e) {
@@ -218,6 +220,26 @@ public final class Cluster implements AutoCloseable {
     } finally {
       answer.cancel(true);
     }
+  }
+
+  /** The JDK's own time-out ends with the headers, and a node may stall after them. */
+  private <T> T await(Future<T> answer, URI node, Request request, boolean mayMove)
+      throws ExecutionException, InterruptedException, TimeoutException {
+    long deadline = System.nanoTime() + ANSWER_TIME.plus(request.held()).toNanos();
+    while (true) {
+      try {
+        return answer.get(LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        boolean stalled = mayMove && nodes.size() > 1 && health.hasStalled(nodes.indexOf(node));
+        if (stalled || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static URI address(URI node, String target) {
+    return URI.create(node.toString().replaceAll("/+$", "") + target);
   }
 
   private static BodySubscriber<byte[]> saveTo(Path file) {

@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * is safe to repeat: an id, a step or an attempt names what it is to change.
  */
 public final class Workflows {
-  /** Short, because a paused node looks like a quiet workflow until the poll is overdue. */
+  /** Short, because a connection that died silently looks like a quiet workflow until then. */
   private static final Duration POLL = Duration.ofSeconds(10);
 
   private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");

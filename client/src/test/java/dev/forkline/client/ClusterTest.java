@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ClusterTest {
   /** Not a status: the node reads the request, and hangs up. */
@@ -41,6 +43,19 @@ class ClusterTest {
     String path = " /v1/namespaces/ops/workflows/inc-1";
     assertThat(seen)
         .containsExactly("a PUT" + path, "b PUT" + path, "c PUT" + path, "c GET" + path);
+  }
+
+  @Test
+  @Timeout(60)
+  void longPollLeavesAPausedNodeWithoutWaitingItsTimeOut() throws Exception {
+    // Like a paused process, it has its connections accepted for it, and reads nothing.
+    try (var paused = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var cluster =
+            cluster(URI.create("http://127.0.0.1:" + paused.getLocalPort()), node("b", 200))) {
+      Request poll = Request.to("cluster").heldFor(Duration.ofHours(1));
+
+      assertThat(cluster.send(poll).path("detail").asText()).isEqualTo("from b");
+    }
   }
 
   @Test
@@ -105,6 +120,13 @@ class ClusterTest {
                   .getResponseBody()
                   .write(("{\"detail\":\"from " + name + "\"}").getBytes(UTF_8));
             }
+          }
+        });
+    server.createContext(
+        "/healthz",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, -1);
           }
         });
     server.start();
