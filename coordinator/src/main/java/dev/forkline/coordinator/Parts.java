@@ -13,6 +13,7 @@ import dev.forkline.coordinator.membership.Bystanders;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
+import dev.forkline.coordinator.membership.Succession;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
@@ -202,6 +203,7 @@ final class Parts {
   private void schedule(Pulse pulse) {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
+    pulse.every(Pulse.MILLIS, new Succession(host, mesh)::check);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
 
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
@@ -249,6 +251,7 @@ final class Parts {
     if (copy != null) {
       copy.topology().coordinators().values().forEach(other -> addresses.add(other.linkAddress()));
       mesh.belongTo(copy.topology().clusterId());
+      mesh.countOn(copy.topology().coordinators().keySet());
       shards.workers().advertise(copy.version(), List.copyOf(addresses));
     }
     config.coordinators().forEach(seed -> addresses.add(seed.toString()));

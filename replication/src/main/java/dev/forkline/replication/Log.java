@@ -24,6 +24,12 @@ public interface Log {
 
   GroupStatus status();
 
+  /**
+   * Stands for election now, if this replica follows {@code leader} and a majority has not heard
+   * from it for an election time-out. A wrong suspicion does no harm.
+   */
+  void standAgainst(String leader);
+
   /** Hands leadership to a member that has caught up. Only the leader can. */
   CompletableFuture<Void> transferLeadership(String nodeId);
 

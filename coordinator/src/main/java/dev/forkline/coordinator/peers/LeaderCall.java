@@ -6,6 +6,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Topology;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ final class LeaderCall<A> {
 
   private final Directory directory;
   private final int group;
+  private final BooleanSupplier cutOff;
   private final Function<String, CompletableFuture<A>> ask;
   private final long patienceMillis;
   private final CompletableFuture<A> result = new CompletableFuture<>();
@@ -30,10 +32,12 @@ final class LeaderCall<A> {
   LeaderCall(
       Directory directory,
       int group,
+      BooleanSupplier cutOff,
       Function<String, CompletableFuture<A>> ask,
       long patienceMillis) {
     this.directory = directory;
     this.group = group;
+    this.cutOff = cutOff;
     this.ask = ask;
     this.patienceMillis = patienceMillis;
   }
@@ -63,6 +67,10 @@ final class LeaderCall<A> {
     triedAt = now;
     Directory.Claim claim = directory.leader(group);
     if (now - troubledSince > patienceMillis) {
+      result.completeExceptionally(new UnavailableException(describe()));
+    } else if (claim == null && cutOff.getAsBoolean()) {
+      // If there is a leader, this node will not hear of it. The client is better off elsewhere.
+      trouble = "This coordinator reaches too few of the others.";
       result.completeExceptionally(new UnavailableException(describe()));
     } else if (claim == null) {
       retryLater(last + 1, "It has no leader.");

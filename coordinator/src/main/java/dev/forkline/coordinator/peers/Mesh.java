@@ -10,6 +10,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ public final class Mesh implements Peers, Link.Handler {
   private long beats;
   private volatile @Nullable String cluster;
   private volatile boolean fit;
+  private volatile Set<String> members = Set.of();
 
   public Mesh(Contact self, Network network, ClusterClock clock) {
     this.self = self;
@@ -97,6 +99,26 @@ public final class Mesh implements Peers, Link.Handler {
             neighbour.abandonQuestions();
           }
         });
+  }
+
+  /** For how many pulses each coordinator has sent no beat, of those within these bounds. */
+  public Map<String, Integer> quietPulses(int least, int most) {
+    var quiet = new HashMap<String, Integer>();
+    neighbours.forEach((id, neighbour) -> quiet.put(id, neighbour.silentPulses()));
+    quiet.values().removeIf(pulses -> pulses < least || pulses > most);
+    return quiet;
+  }
+
+  /** Takes the cluster's members, so that this node can tell when it has lost most of them. */
+  public void countOn(Set<String> ids) {
+    members = Set.copyOf(ids);
+  }
+
+  private boolean hasLostMajority() {
+    Set<String> all = members;
+    long lost =
+        all.stream().map(neighbours::get).filter(n -> n != null && n.beat() == null).count();
+    return 2 * lost > all.size();
   }
 
   /** The live coordinators, as they describe themselves. */
@@ -188,7 +210,11 @@ public final class Mesh implements Peers, Link.Handler {
       long waitMillis,
       long patienceMillis) {
     return new LeaderCall<A>(
-            directory, group, leader -> ask(leader, question, content.get()), patienceMillis)
+            directory,
+            group,
+            () -> group != Topology.METADATA && hasLostMajority(),
+            leader -> ask(leader, question, content.get()),
+            patienceMillis)
         .start(waitMillis);
   }
 

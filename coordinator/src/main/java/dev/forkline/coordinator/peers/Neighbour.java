@@ -58,11 +58,17 @@ final class Neighbour {
   synchronized boolean fallsSilent() {
     Frame.Beat last = beat;
     fitPulses = last != null && last.fit() ? fitPulses + 1 : 0;
-    if (last == null || ++silentPulses < SILENT_PULSES) {
+    silentPulses = Math.min(silentPulses, Integer.MAX_VALUE - 1) + 1;
+    if (last == null || silentPulses < SILENT_PULSES) {
       return false;
     }
     beat = null;
     return true;
+  }
+
+  /** Since its last beat, whether or not its links have closed. */
+  synchronized int silentPulses() {
+    return silentPulses;
   }
 
   synchronized boolean hasBeenFit(long millis) {

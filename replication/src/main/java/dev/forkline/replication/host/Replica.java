@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class Replica implements Log {
   private final Driver driver;
   private final Supervisor supervisor;
   private final AtomicInteger handingOver = new AtomicInteger();
+  private final AtomicBoolean standing = new AtomicBoolean();
   private volatile @Nullable Pending pending;
 
   Replica(HostConfig config, GroupDir dir, Network network, Function<Log, Machine> machines) {
@@ -173,6 +175,14 @@ final class Replica implements Log {
   @Override
   public CompletableFuture<Void> transferLeadership(String nodeId) {
     return inBackground(() -> handOver(supervisor.running().engine(), nodeId));
+  }
+
+  @Override
+  public void standAgainst(String leader) {
+    if (standing.compareAndSet(false, true)) {
+      inBackground(() -> EarlyElection.against(leader, self, supervisor.running()))
+          .whenComplete((_, _) -> standing.set(false));
+    }
   }
 
   /** Each group draws its successor, so that no node gets them all. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -40,6 +41,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One run of Ratis over one replica's files. Each has its own server, so it can fail alone. */
@@ -188,6 +190,32 @@ public final class Engine implements AutoCloseable {
 
   public boolean onTakeOver(StartLeaderElectionRequestProto request) throws IOException {
     return server.startLeaderElection(request).getServerReply().getSuccess();
+  }
+
+  /** Asks whether a member would vote for this replica, which binds neither. */
+  public RequestVoteRequestProto preVote(String voter) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(header(server.getId().toString(), voter))
+        .setPreVote(true)
+        .setCandidateTerm(term())
+        .setCandidateLastEntry(Protos.termIndex(last()).toProto())
+        .build();
+  }
+
+  /** What a leader would send to hand over to this replica. It is void once the term has moved. */
+  public StartLeaderElectionRequestProto orderToStand(String leader) {
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setServerRequest(header(leader, server.getId().toString()))
+        .setLeaderLastEntry(Protos.termIndex(last()).toProto())
+        .build();
+  }
+
+  private RaftRpcRequestProto header(String from, String to) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFromUtf8(from))
+        .setReplyId(ByteString.copyFromUtf8(to))
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
+        .build();
   }
 
   /** Completes with the entry's index once it has been applied here. */

@@ -1,0 +1,69 @@
+package dev.forkline.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.wire.Message;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class EarlyElectionTest extends ClusterStory {
+  private final AtomicInteger earlyPreVotes = new AtomicInteger();
+  private final Set<String> timedOut = ConcurrentHashMap.newKeySet();
+  private final Set<String> stoodEarly = ConcurrentHashMap.newKeySet();
+
+  @Test
+  void aFollowerThatAMajorityBacksStandsWithoutWaitingForItsTimer() throws Exception {
+    foundWithVotersThatSay(true);
+
+    cluster.await(
+        "an early election",
+        () -> {
+          timedOut.clear();
+          return suspectTheLeader() && !stoodEarly.isEmpty();
+        });
+
+    cluster.commit("after");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aFollowerThatNobodyBacksLeavesItsLeaderAlone() throws Exception {
+    foundWithVotersThatSay(false);
+
+    cluster.await("several refusals", () -> suspectTheLeader() && earlyPreVotes.get() >= 6);
+
+    assertThat(stoodEarly).isEmpty();
+  }
+
+  private void foundWithVotersThatSay(boolean granted) throws Exception {
+    cluster.electionMillis = 500;
+    cluster.found("a", "b", "c");
+    cluster.commit("before");
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.isRealVote()) {
+            if (!timedOut.contains(call.from()) && earlyPreVotes.get() > 0) {
+              stoodEarly.add(call.from());
+            }
+          } else if (call.request() instanceof Message.Vote) {
+            if (Thread.currentThread().getName().equals("replica-task")) {
+              earlyPreVotes.incrementAndGet();
+              return new Message.Ballot(granted, 0, 0);
+            }
+            timedOut.add(call.from()); // A busy machine may cause a real election.
+          }
+          return delivery.deliver();
+        });
+  }
+
+  private boolean suspectTheLeader() throws Exception {
+    List<String> leaders = cluster.leaders();
+    for (String leader : leaders) {
+      cluster.ledger(leader.equals("b") ? "c" : "b").log.standAgainst(leader);
+    }
+    return !leaders.isEmpty();
+  }
+}
