@@ -214,7 +214,10 @@ final class Parts {
         Gauges.EVERY_MILLIS,
         () ->
             doorman.update(
-                gauges.read(Math.max(shards.lagMillis(), shards.workers().fullMillis()))));
+                gauges.read(
+                    Math.max(
+                        Math.max(shards.lagMillis(), shards.commitDelayMillis()),
+                        shards.workers().fullMillis()))));
   }
 
   private boolean isFitToLead() {

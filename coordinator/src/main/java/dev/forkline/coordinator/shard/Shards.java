@@ -37,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final ScheduledExecutorService threads =
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private volatile long lagMillis;
+  private volatile long commitDelayMillis;
 
   /** The services are made from the pool of workers, which reports to these shards. */
   public Shards(Stores stores, Function<WorkerPool, Services> services) {
@@ -75,8 +77,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** Called a few times a second. */
   public void survey() {
-    long[] lags = terms().mapToLong(Term::survey).sorted().toArray();
-    lagMillis = lags.length == 0 ? 0 : lags[lags.length / 2];
+    lagMillis = median(Term::survey);
+    commitDelayMillis = median(Term::takeCommitDelayMillis);
     if (canLead()) {
       replicas.values().stream()
           .filter(ShardReplica::awaitsNode)
@@ -87,6 +89,16 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   /** How long events wait for a leader: the median, so that one slow event is no overload. */
   public long lagMillis() {
     return lagMillis;
+  }
+
+  /** How much longer than their quickest the leaders' commits take, as a median too. */
+  public long commitDelayMillis() {
+    return commitDelayMillis;
+  }
+
+  /** In all the shards that this node leads, at the last survey. */
+  public int liveWorkflows() {
+    return replicas.keySet().stream().mapToInt(this::liveWorkflows).sum();
   }
 
   /** In a shard that this node leads, at the last survey. */
@@ -209,6 +221,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private @Nullable Term term(int shard) {
     ShardReplica replica = replicas.get(shard);
     return replica == null ? null : replica.term();
+  }
+
+  private long median(ToLongFunction<Term> measure) {
+    long[] all = terms().mapToLong(measure).sorted().toArray();
+    return all.length == 0 ? 0 : all[all.length / 2];
   }
 
   private Stream<Term> terms() {

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
@@ -48,6 +49,7 @@ final class Term {
   private final IntSupplier leadersHere;
   private final Loop loop;
   private final Pace pace = new Pace();
+  private final CommitTime commitTime = new CommitTime();
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
   private final List<CompletableFuture<ShardStore>> awaitingRound = new ArrayList<>();
@@ -143,6 +145,10 @@ final class Term {
     return loop.probeLagMillis();
   }
 
+  long takeCommitDelayMillis() {
+    return commitTime.takeExcessMillis(ClusterClock.monotonicMillis());
+  }
+
   /** Waits for the present turn, after which the leader touches nothing. Askers try again. */
   synchronized void end() {
     over = true;
@@ -222,12 +228,14 @@ final class Term {
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);
+    commitTime.began(ClusterClock.monotonicMillis());
     log.append(seat.term(), entry)
         .whenComplete((_, failure) -> loop.execute(() -> appended(failure, waiting)));
   }
 
   private void appended(@Nullable Throwable failure, List<CompletableFuture<ShardStore>> waiting) {
     inFlight = null;
+    commitTime.ended(ClusterClock.monotonicMillis());
     if (failure == null) {
       handle(new Event.Committed());
       waiting.forEach(confirmed -> confirmed.complete(store));
