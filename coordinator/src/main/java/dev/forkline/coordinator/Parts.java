@@ -2,6 +2,7 @@ package dev.forkline.coordinator;
 
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.admission.Gauges;
+import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.backup.Checkpoints;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
@@ -210,14 +211,12 @@ final class Parts {
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
-    pulse.every(
-        Gauges.EVERY_MILLIS,
-        () ->
-            doorman.update(
-                gauges.read(
-                    Math.max(
-                        Math.max(shards.lagMillis(), shards.commitDelayMillis()),
-                        shards.workers().fullMillis()))));
+    pulse.every(Gauges.EVERY_MILLIS, () -> doorman.update(load(gauges)));
+  }
+
+  private Load load(Gauges gauges) {
+    long lagMillis = Math.max(shards.lagMillis(), shards.workers().fullMillis());
+    return gauges.read(lagMillis, shards.commitDelayMillis(), shards.liveWorkflows());
   }
 
   private boolean isFitToLead() {

@@ -16,22 +16,31 @@ public final class Doorman implements Admission {
   private static final int FEW_WORKFLOWS = 8;
 
   private static final long ACTIVE_MILLIS = 10_000;
+  private static final long STRAIN_MILLIS = 100;
+  private static final long OVERLOAD_MILLIS = 200;
 
   private final LongSupplier clock;
   private final Map<String, Long> lastSubmissions = new ConcurrentHashMap<>();
-  private final Ceiling ceiling = new Ceiling();
+  private final Delays delays = new Delays();
+  private final Throttle throttle;
   private volatile @Nullable String unsafe;
-  private volatile Load load = new Load(0, 0, Long.MAX_VALUE);
+  private volatile Load load = Load.NONE;
+  private volatile boolean strained;
 
   public Doorman(LongSupplier clock) {
     this.clock = clock;
+    throttle = new Throttle(clock.getAsLong());
   }
 
+  /** Takes the next reading. One thread calls it. */
   public void update(Load next) {
+    long now = clock.getAsLong();
     load = next;
-    ceiling.read(next.level());
-    long since = clock.getAsLong() - ACTIVE_MILLIS;
-    lastSubmissions.values().removeIf(at -> at < since);
+    delays.add(next.delayMillis());
+    boolean overloaded = !next.isLight() && delays.least() > OVERLOAD_MILLIS;
+    throttle.read(overloaded || next.lacksRoomForTheBiggest(), delays.median(), now);
+    strained = throttle.isHolding() || next.lacksRoomToGuess() || delays.least() > STRAIN_MILLIS;
+    lastSubmissions.values().removeIf(at -> at < now - ACTIVE_MILLIS);
   }
 
   /** Refuses all workflows and pauses all writes for this reason, until it is given null. */
@@ -49,24 +58,20 @@ public final class Doorman implements Admission {
     if (closed != null) {
       return closed;
     }
-    lastSubmissions.put(namespace, clock.getAsLong());
-    Load now = load;
-    int limit = ceiling.at(live);
+    long now = clock.getAsLong();
+    lastSubmissions.put(namespace, now);
+    Load last = load;
     // Namespaces that have stopped submitting do not shield one that goes on.
     boolean big =
         liveInNamespace >= FEW_WORKFLOWS
-            && (long) liveInNamespace * (lastSubmissions.size() + 1) > Math.min(live, limit);
-    return switch (now.level()) {
-      case CALM, STOP_GUESSING -> big && live >= limit ? now.cause() : null;
-      case REFUSE_THE_BIGGEST -> big ? now.cause() : null;
-      case REFUSE_ALL -> now.cause();
-    };
+            && (long) liveInNamespace * (lastSubmissions.size() + 1) > live;
+    boolean noRoom = big ? last.lacksRoomForTheBiggest() : last.lacksRoomForAny();
+    return noRoom || !throttle.admits(namespace, !last.isLight(), now) ? last.cause() : null;
   }
 
   /** Why some new workflows are refused now, or null. */
   public @Nullable String refusing() {
-    Load now = load;
-    return now.level().refuses() ? now.cause() : null;
+    return throttle.isHolding() ? load.cause() : null;
   }
 
   /**
@@ -98,9 +103,7 @@ public final class Doorman implements Admission {
       @Override
       public Guessing guessing(String namespace, String runbook, String tool) {
         Guessing set = catalog.guessing(namespace, runbook, tool);
-        return load.level() == Load.Level.CALM
-            ? set
-            : new Guessing(false, set.budget(), set.unlimited());
+        return strained ? new Guessing(false, set.budget(), set.unlimited()) : set;
       }
     };
   }

@@ -5,23 +5,16 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.List;
 
 /** Measures the node's {@link Load}. */
 public final class Gauges {
   public static final long EVERY_MILLIS = 200;
 
-  /** A queue that empties once in this many readings is a burst or a pause, and no overload. */
-  private static final int READINGS = 4;
-
   private static final long COLLECT_EVERY_MILLIS = 15_000;
   private static final double COLLECT_ABOVE = 0.65;
 
   private final Path data;
-  private final Deque<Long> lags = new ArrayDeque<>(Collections.nCopies(READINGS, 0L));
 
   /** Of the heap's pools, only those for long-lived objects support a usage threshold. */
   private final List<MemoryPoolMXBean> oldPools =
@@ -35,10 +28,10 @@ public final class Gauges {
     this.data = data;
   }
 
-  public Load read(long lagMillis) {
-    lags.removeFirst();
-    lags.add(lagMillis);
-    return new Load(heap(), Collections.min(lags), data.toFile().getUsableSpace());
+  /** Adds the heap and the disk to what the leaders say of themselves. */
+  public Load read(long lagMillis, long commitDelayMillis, int liveWorkflows) {
+    return new Load(
+        heap(), data.toFile().getUsableSpace(), lagMillis, commitDelayMillis, liveWorkflows);
   }
 
   private double heap() {

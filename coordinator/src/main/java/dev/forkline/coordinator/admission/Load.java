@@ -1,41 +1,46 @@
 package dev.forkline.coordinator.admission;
 
 /**
- * How full the node is.
+ * One reading of how full the node is.
  *
  * @param heap the share of the heap that collections could not free
- * @param lagMillis how long events have been waiting for leaders, or calls for workers, at the
- *     least, for a while
+ * @param lagMillis how long events are waiting for leaders, or calls for workers
+ * @param commitDelayMillis how much longer commits take than the disks and the network need
+ * @param liveWorkflows in the shards that the node leads
  */
-public record Load(double heap, long lagMillis, long diskFreeBytes) {
-  /** What the node does about it. Each level includes those before it. */
-  enum Level {
-    CALM,
-    STOP_GUESSING,
-    REFUSE_THE_BIGGEST,
-    REFUSE_ALL;
-
-    boolean refuses() {
-      return compareTo(REFUSE_THE_BIGGEST) >= 0;
-    }
-  }
+public record Load(
+    double heap, long diskFreeBytes, long lagMillis, long commitDelayMillis, int liveWorkflows) {
+  static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0);
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;
+  private static final int LIGHT_WORKFLOWS = 250;
 
-  Level level() {
-    if (heap > 0.85 || lagMillis > 2_000 || diskFreeBytes < DISK_RESERVE_BYTES) {
-      return Level.REFUSE_ALL;
-    } else if (heap > 0.75 || lagMillis > 200) {
-      return Level.REFUSE_THE_BIGGEST;
-    }
-    return heap > 0.7 || lagMillis > 100 ? Level.STOP_GUESSING : Level.CALM;
+  /** With so little work, a delay comes from the machine, and refusing would not shorten it. */
+  boolean isLight() {
+    return liveWorkflows < LIGHT_WORKFLOWS;
+  }
+
+  long delayMillis() {
+    return isLight() ? lagMillis : Math.max(lagMillis, commitDelayMillis);
+  }
+
+  boolean lacksRoomToGuess() {
+    return heap > 0.7 || lacksRoomForAny();
+  }
+
+  boolean lacksRoomForTheBiggest() {
+    return heap > 0.75 || lacksRoomForAny();
+  }
+
+  boolean lacksRoomForAny() {
+    return heap > 0.85 || diskFreeBytes < DISK_RESERVE_BYTES;
   }
 
   String cause() {
     if (diskFreeBytes < DISK_RESERVE_BYTES) {
       return "The coordinator's disk is nearly full.";
     }
-    return heap > 0.75
+    return lacksRoomForTheBiggest()
         ? "The coordinator's memory is nearly full."
         : "The coordinator is overloaded.";
   }

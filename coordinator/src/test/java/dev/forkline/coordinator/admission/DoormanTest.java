@@ -5,35 +5,72 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.port.Catalog;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DoormanTest {
   private static final long DISK = 1L << 40;
 
-  private final Doorman doorman = new Doorman(() -> 0);
+  private long now;
+  private final Doorman doorman = new Doorman(() -> now);
+  private final Catalog catalog = doorman.guarding(new LocalCatalog(), () -> true);
 
   @Test
   void guessingStopsBeforeAnythingIsRefused() {
-    Catalog catalog = doorman.guarding(new LocalCatalog(), () -> true);
-    assertThat(catalog.guessing("default", "runbook", "tool").enabled()).isTrue();
+    assertThat(guesses()).isTrue();
 
-    doorman.update(new Load(0.1, 150, DISK));
+    forASecond(new Load(0.1, DISK, 150, 0, 5_000));
 
-    assertThat(catalog.guessing("default", "runbook", "tool").enabled()).isFalse();
-    assertThat(doorman.refusal("default", 5_000, 5_000)).isNull();
+    assertThat(guesses()).isFalse();
+    assertThat(admitted("default", 1_000)).isEqualTo(1_000);
   }
 
   @Test
-  void aStormIsRefusedWhileItsNeighbourIsServed() {
-    doorman.update(new Load(0.8, 0, DISK));
+  void slowCommitsRefuseAStormButNotItsNeighbour() {
+    forASecond(new Load(0.1, DISK, 0, 500, 5_000));
+
+    assertThat(admitted("storm", 1_000)).isLessThan(50);
+    assertThat(admitted("calm", 5)).isEqualTo(5);
+    assertThat(doorman.refusing()).contains("overloaded");
+    assertThat(guesses()).isFalse();
+  }
+
+  @Test
+  void lightTrafficIsTakenHoweverSlowTheMachineIs() {
+    forASecond(new Load(0.1, DISK, 5_000, 5_000, 200));
+
+    assertThat(admitted("default", 1_000)).isEqualTo(1_000);
+    assertThat(doorman.refusing()).isNull();
+  }
+
+  @Test
+  void aQuietNodeWithAnUnevenDiskGoesOnGuessing() {
+    forASecond(new Load(0.1, DISK, 0, 5_000, 200));
+
+    assertThat(guesses()).isTrue();
+  }
+
+  @Test
+  void onePauseIsNoOverload() {
+    for (int i = 0; i < 4; i++) {
+      read(new Load(0.1, DISK, 900, 900, 5_000));
+    }
+
+    assertThat(admitted("default", 1_000)).isEqualTo(1_000);
+    assertThat(guesses()).isTrue();
+  }
+
+  @Test
+  void aFullHeapRefusesTheNamespaceThatFillsIt() {
+    read(new Load(0.8, DISK, 0, 0, 5_000));
 
     assertThat(doorman.refusal("storm", 4_900, 5_000)).contains("memory");
     assertThat(doorman.refusal("calm", 100, 5_000)).isNull();
   }
 
   @Test
-  void equalStormsAreAllRefused() {
-    doorman.update(new Load(0.1, 500, DISK));
+  void namespacesThatFillTheHeapEquallyAreAllRefused() {
+    read(new Load(0.8, DISK, 0, 0, 4_000));
     List<String> storms = List.of("a", "b", "c", "d");
     storms.forEach(storm -> doorman.refusal(storm, 1_000, 4_000));
 
@@ -41,27 +78,32 @@ class DoormanTest {
   }
 
   @Test
-  void afterAnOverloadTheWaitingCrowdComesInGradually() {
-    doorman.refusal("storm", 1_000, 1_000);
-    doorman.update(new Load(0.1, 500, DISK));
-    doorman.update(new Load(0.1, 0, DISK));
-
-    assertThat(doorman.refusal("storm", 900, 900)).isNull();
-    assertThat(doorman.refusal("storm", 1_100, 1_100)).contains("overloaded");
-    assertThat(doorman.refusal("calm", 10, 1_100)).isNull();
-
-    for (int reading = 0; reading < 20; reading++) {
-      doorman.update(new Load(0.1, 0, DISK));
-    }
-    assertThat(doorman.refusal("storm", 5_000, 5_000)).isNull();
-  }
-
-  @Test
   void aFullDiskRefusesEveryoneUntilThereIsRoom() {
-    doorman.update(new Load(0.1, 0, 1 << 20));
+    read(new Load(0.1, 1 << 20, 0, 0, 0));
     assertThat(doorman.refusal("calm", 0, 0)).contains("disk");
 
-    doorman.update(new Load(0.1, 0, DISK));
+    read(new Load(0.1, DISK, 0, 0, 0));
     assertThat(doorman.refusal("calm", 0, 0)).isNull();
+  }
+
+  private boolean guesses() {
+    return catalog.guessing("default", "runbook", "tool").enabled();
+  }
+
+  private long admitted(String namespace, int offered) {
+    return IntStream.range(0, offered)
+        .filter(_ -> doorman.refusal(namespace, 100, 500) == null)
+        .count();
+  }
+
+  private void forASecond(Load load) {
+    for (int i = 0; i < 5; i++) {
+      read(load);
+    }
+  }
+
+  private void read(Load load) {
+    now += Gauges.EVERY_MILLIS;
+    doorman.update(load);
   }
 }
