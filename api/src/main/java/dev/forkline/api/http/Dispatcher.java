@@ -2,6 +2,7 @@ package dev.forkline.api.http;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.coordinator.clock.ClusterClock;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -18,6 +19,7 @@ final class Dispatcher {
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
   private final Parking parking;
+  private final Comebacks comebacks = new Comebacks(ClusterClock::monotonicMillis);
   private final BodyReader bodies;
   private final Server.Listener listener;
 
@@ -37,7 +39,7 @@ final class Dispatcher {
 
   void dispatch(Route route, RoutingContext routing) {
     HttpServerRequest request = routing.request();
-    var responder = new Responder(request, parking, patience.idle());
+    var responder = new Responder(request, parking, comebacks, patience.idle());
     var answered = new CompletableFuture<Boolean>();
     CompletableFuture<Answer> answer;
     try {

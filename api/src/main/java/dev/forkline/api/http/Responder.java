@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,12 +28,14 @@ final class Responder {
   private final HttpServerResponse response;
   private final ConnectionWatch watch;
   private final Parking parking;
+  private final Comebacks comebacks;
   private final Duration idle;
   private volatile @Nullable CompletableFuture<?> wait;
   private volatile boolean gone;
   private boolean ended;
 
-  Responder(HttpServerRequest request, Parking parking, Duration idle) {
+  Responder(HttpServerRequest request, Parking parking, Comebacks comebacks, Duration idle) {
+    this.comebacks = comebacks;
     this.parking = parking;
     this.idle = idle;
     response = request.response();
@@ -98,7 +101,7 @@ final class Responder {
           if (response.headWritten()) {
             endStream(failure == null);
           } else if (failure != null) {
-            refuse(response, failure);
+            refuse(response, failure, comebacks::nextSeconds);
           } else {
             write(requireNonNull(answer));
           }
@@ -129,6 +132,11 @@ final class Responder {
   }
 
   static void refuse(HttpServerResponse response, Throwable failure) {
+    refuse(response, failure, () -> 1);
+  }
+
+  private static void refuse(
+      HttpServerResponse response, Throwable failure, LongSupplier busySeconds) {
     ProblemException problem = ProblemException.behind(failure);
     if (problem == null) {
       LOG.error("A request met a bug. The node goes on; please report this.", failure);
@@ -136,7 +144,9 @@ final class Responder {
     }
     switch (problem.status()) {
       case 401 -> response.putHeader("www-authenticate", "Bearer");
-      case 429, 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
+      case 429 ->
+          response.putHeader(HttpHeaders.RETRY_AFTER, Long.toString(busySeconds.getAsLong()));
+      case 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
       default -> {}
     }
     end(response, problem.status(), "application/problem+json", problem.document());
