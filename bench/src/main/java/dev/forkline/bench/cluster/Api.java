@@ -75,15 +75,25 @@ public final class Api {
     for (int i = 0; i < nodes.size(); i++) {
       int node = (first + i) % nodes.size();
       long until = avoidedUntil.get(node);
-      long now = Micros.now();
-      // A node that failed gets one request at a time, since each may wait long for a connection.
-      if (until == 0
-          || (until < now
-              && avoidedUntil.compareAndSet(node, until, now + Micros.of(AVOID_SECONDS)))) {
+      if (until == 0) {
         return node;
+      }
+      long now = Micros.now();
+      if (until < now && avoidedUntil.compareAndSet(node, until, now + Micros.of(AVOID_SECONDS))) {
+        Thread.startVirtualThread(() -> probe(node));
       }
     }
     return first;
+  }
+
+  /** No workflow's request is spent on this, since it may wait long for a connection. */
+  private void probe(int node) {
+    try {
+      http.send(HttpMethod.GET, nodes.get(node) + "/healthz", Map.of(), null);
+      avoidedUntil.set(node, 0);
+    } catch (IOException stillAway) {
+      avoidedUntil.set(node, Micros.now() + Micros.of(AVOID_SECONDS));
+    }
   }
 
   private static double retryAfter(Http.Answer answer) {
