@@ -37,7 +37,9 @@ public final class Doorman implements Admission {
     long now = clock.getAsLong();
     load = next;
     delays.add(next.delayMillis());
-    boolean overloaded = !next.isLight() && delays.least() > OVERLOAD_MILLIS;
+    // Each second of waiting to be sure lets in seconds' worth of a surge.
+    boolean surge = delays.median() > STRAIN_MILLIS && throttle.isSurging();
+    boolean overloaded = !next.isLight() && (surge || delays.least() > OVERLOAD_MILLIS);
     throttle.read(overloaded || next.lacksRoomForTheBiggest(), delays.median(), now);
     strained = throttle.isHolding() || next.lacksRoomToGuess() || delays.least() > STRAIN_MILLIS;
     lastSubmissions.values().removeIf(at -> at < now - ACTIVE_MILLIS);

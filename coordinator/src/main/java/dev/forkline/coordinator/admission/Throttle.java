@@ -18,8 +18,14 @@ final class Throttle {
   /** With no delay, the factor is one plus this. */
   private static final double GAIN = 0.5;
 
-  /** Seconds, since a workflow's cost comes over all its steps and not when it is let in. */
-  private static final double MEMORY_MILLIS = 5_000;
+  /** The short average follows a rise in capacity. */
+  private static final double SHORT_MILLIS = 5_000;
+
+  /** The long one remembers the capacity while a backlog drains, and nearly nothing is let in. */
+  private static final double LONG_MILLIS = 20_000;
+
+  /** The short average is this many times the long one in a surge. */
+  private static final double SURGE = 1.75;
 
   /** For all namespaces together. */
   private static final double LEAST_PER_SECOND = 20;
@@ -29,7 +35,8 @@ final class Throttle {
   private static final double FORGOTTEN_PER_SECOND = 0.01;
 
   private static final class Share {
-    double perSecond;
+    double shortPerSecond;
+    double longPerSecond;
 
     /** Workflows let in that the allowed rate has not yet paid for. */
     double owed;
@@ -50,6 +57,14 @@ final class Throttle {
     return holding;
   }
 
+  /** Whether workflows come much faster than they did, so that a delay is about to get worse. */
+  synchronized boolean isSurging() {
+    return shares.values().stream()
+            .mapToDouble(s -> s.shortPerSecond - SURGE * s.longPerSecond)
+            .sum()
+        > 0;
+  }
+
   /** Counts a workflow in, unless it is {@code refusable} and over its namespace's rate. */
   synchronized boolean admits(String namespace, boolean refusable, long now) {
     Share share = shares.computeIfAbsent(namespace, _ -> new Share());
@@ -58,7 +73,8 @@ final class Throttle {
       return false;
     }
     share.owed++;
-    share.perSecond += 1000 / MEMORY_MILLIS;
+    share.shortPerSecond += 1000 / SHORT_MILLIS;
+    share.longPerSecond += 1000 / LONG_MILLIS;
     return true;
   }
 
@@ -68,14 +84,19 @@ final class Throttle {
     neededAt = overloaded ? now : neededAt;
     holding = overloaded || (holding && now - neededAt < QUIET_MILLIS_TO_OPEN);
 
-    double busiest = shares.values().stream().mapToDouble(s -> s.perSecond).max().orElse(0);
+    double busiest =
+        shares.values().stream()
+            .mapToDouble(s -> Math.max(s.shortPerSecond, s.longPerSecond))
+            .max()
+            .orElse(0);
     double least = LEAST_PER_SECOND / Math.max(1, shares.size());
     double allowed = Math.max(least, busiest * (1 + GAIN * (1 - delayMillis / TARGET_MILLIS)));
     burst = Math.max(Math.max(1, least), allowed * BURST_SECONDS);
     for (Share share : shares.values()) {
-      share.perSecond *= Math.exp(-elapsed / MEMORY_MILLIS);
+      share.shortPerSecond *= Math.exp(-elapsed / SHORT_MILLIS);
+      share.longPerSecond *= Math.exp(-elapsed / LONG_MILLIS);
       share.owed = Math.max(0, Math.min(share.owed, burst) - allowed * elapsed / 1000);
     }
-    shares.values().removeIf(share -> share.perSecond < FORGOTTEN_PER_SECOND);
+    shares.values().removeIf(share -> share.longPerSecond < FORGOTTEN_PER_SECOND);
   }
 }

@@ -36,6 +36,19 @@ class DoormanTest {
   }
 
   @Test
+  void aSurgeIsHeldAtADelayThatSteadyTrafficIsAllowed() {
+    for (int second = 0; second < 60; second++) {
+      assertThat(admitted("default", 100)).isEqualTo(100);
+      forASecond(new Load(0.1, DISK, 0, second < 50 ? 0 : 150, 5_000));
+    }
+
+    admitted("default", 2_000);
+    read(new Load(0.1, DISK, 0, 150, 5_000));
+
+    assertThat(admitted("default", 2_000)).isLessThan(200);
+  }
+
+  @Test
   void lightTrafficIsTakenHoweverSlowTheMachineIs() {
     forASecond(new Load(0.1, DISK, 5_000, 5_000, 200));
 

@@ -58,6 +58,16 @@ class ThrottleTest {
     assertThat(throttle.isHolding()).isFalse();
   }
 
+  @Test
+  void theRateIsRememberedWhileABacklogDrains() {
+    offer(60, Map.of("storm", 600));
+    live += 3_000;
+    offer(15, Map.of("storm", 600));
+
+    offer(10, Map.of("storm", 600));
+    assertThat(admitted.get("storm")).isGreaterThan(120 * 10);
+  }
+
   private void offer(int seconds, Map<String, Integer> perSecond) {
     admitted.clear();
     worstDelayMillis = 0;
