@@ -202,7 +202,7 @@ final class Term {
             node.gate(),
             node.planner(),
             this::post);
-    leader = new Leader(seat, store, surroundings, tick());
+    leader = Leader.askingFirst(seat, store, surroundings, tick(), this::perform);
     takeCensus();
   }
 

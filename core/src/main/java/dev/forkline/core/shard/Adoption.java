@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -33,14 +34,21 @@ final class Adoption {
 
   private final Alarms.Alarm patience;
 
-  Adoption(Context context, Attempts attempts, Runs runs) {
+  /** Sends the first questions, which need nothing from the store. Returns who was asked. */
+  static List<WorkerId> askAll(Context context) {
+    List<WorkerId> workers = context.node.workers().all();
+    workers.forEach(worker -> sendQuestion(context, worker));
+    return workers;
+  }
+
+  Adoption(Context context, Attempts attempts, Runs runs, List<WorkerId> asked) {
     this.context = context;
     this.attempts = attempts;
     this.runs = runs;
     askUntil = context.now() + ASK_FOR_MILLIS;
     patience = context.alarms.make(this::finish);
 
-    context.node.workers().all().forEach(this::ask);
+    asked.forEach(this::await);
     inherits = runs.count() > 0;
     attempts.setAdopting(inherits && !awaited.isEmpty());
   }
@@ -72,9 +80,17 @@ final class Adoption {
   }
 
   private void ask(WorkerId worker) {
+    await(worker);
+    sendQuestion(context, worker);
+  }
+
+  private void await(WorkerId worker) {
     firstAskedAt.putIfAbsent(worker, context.now());
     unanswered.add(worker);
     awaited.add(worker);
+  }
+
+  private static void sendQuestion(Context context, WorkerId worker) {
     context.send(worker, new ToWorker.Adopt(context.seat.shard(), context.seat.term()));
   }
 

@@ -8,6 +8,7 @@ import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +32,30 @@ public final class Leader {
 
   /** Takes over a shard. The store must hold the whole log of every earlier term. */
   public Leader(Seat seat, Store store, Surroundings node, long now) {
-    context = new Context(seat, store, node, now);
+    this(new Context(seat, store, node, now), _ -> {});
+  }
+
+  /**
+   * Like the constructor, but the questions for the workers go to {@code atOnce} before the shard
+   * is loaded, so that they answer meanwhile.
+   */
+  public static Leader askingFirst(
+      Seat seat, Store store, Surroundings node, long now, Consumer<Effect> atOnce) {
+    return new Leader(
+        new Context(seat, store, node, now), context -> context.takeEffects().forEach(atOnce));
+  }
+
+  private Leader(Context context, Consumer<Context> beforeLoading) {
+    this.context = context;
+    List<WorkerId> asked = Adoption.askAll(context);
+    beforeLoading.accept(context);
     try {
       attempts = new Attempts(context);
       writes = new Writes(context);
       keys = new KeyGuard(context);
       watchers = new Watchers(context, this::progress, this::run);
       runs = new Runs(new Services(context, attempts, writes, watchers));
-      adoption = new Adoption(context, attempts, runs);
+      adoption = new Adoption(context, attempts, runs, asked);
       requests = new Requests(context, runs, writes, watchers);
       context.runChores();
     } catch (RuntimeException | StackOverflowError e) {
