@@ -12,11 +12,11 @@ import java.util.Map;
  * refused clients do not all come in at the first calm moment.
  */
 final class Throttle {
-  /** The factor is one at this delay. */
-  private static final double TARGET_MILLIS = 100;
+  /** The factor is one at this delay. A lower one costs capacity, as batches get small. */
+  private static final double TARGET_MILLIS = 150;
 
   /** With no delay, the factor is one plus this. */
-  private static final double GAIN = 0.5;
+  private static final double GAIN = 0.75;
 
   /** The short average follows a rise in capacity. */
   private static final double SHORT_MILLIS = 5_000;

@@ -25,7 +25,7 @@ class ThrottleTest {
     offer(60, Map.of("storm", 600));
 
     assertThat(admitted.get("storm")).isBetween(190 * 60, 205 * 60);
-    assertThat(worstDelayMillis).isLessThan(150);
+    assertThat(worstDelayMillis).isLessThan(200);
   }
 
   @Test
@@ -44,7 +44,7 @@ class ThrottleTest {
     offer(60, storms);
 
     assertThat(admitted.values()).allSatisfy(count -> assertThat(count).isBetween(100, 130));
-    assertThat(worstDelayMillis).isLessThan(200);
+    assertThat(worstDelayMillis).isLessThan(250);
   }
 
   @Test
