@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
@@ -103,8 +104,11 @@ class BackupTest {
 
       assertThat(restored.any().status().join().clusterId()).isNotNull().isNotEqualTo("test");
       for (String id : finished) {
+        Reply.Found before = old.ask(Request.Get.now(key(id)));
+        // Remarks are what one leader remembers, and are never logged.
         assertThat(restored.ask(Request.Get.now(key(id))))
-            .isEqualTo(old.ask(Request.Get.now(key(id))));
+            .extracting(Reply.Found::submission, Reply.Found::progress, Reply.Found::steps)
+            .containsExactly(before.submission(), before.progress(), before.steps());
       }
       restored.ask(new Request.Decide(key("open"), "ok", true, "", "test"));
       TestCluster.await(
