@@ -113,7 +113,7 @@ final class Supervisor implements Owner {
     Uninterruptibles.joinUninterruptibly(thread);
   }
 
-  /** Where the log ended when the engine last stopped in good order. */
+  /** Where the log ended at the last look. */
   Position lastHeld() {
     return lastHeld;
   }
@@ -160,9 +160,15 @@ final class Supervisor implements Owner {
       try {
 
         while (!closed && failure.get() == null && !current.stale()) {
+          lastHeld = engine.last();
           tend(current);
         }
         lastHeld = engine.last();
+      } catch (IllegalStateException | IllegalArgumentException e) {
+        if (engine.alive()) {
+          throw e;
+        }
+        throw new ClosedException(); // Ratis's log throws once it is closed.
       } finally {
         installing = current.stale();
         stoppedFor = "its files to be opened";
