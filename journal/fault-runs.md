@@ -17,6 +17,11 @@ The other side of each was reasoned about, not built.
 | Holds | One write tool at a time is held for 4 s, across the faults. A write is judged only if its turn came after the hold was answered. | An arrival just after the answer may have been released before it. |
 | `max_rate` | A tool of its own is flooded all the time, and its bucket is replayed on the arrivals, with 5 s of allowance for late orders. | A rate on a shared tool is either never reached, or queues calls and so stops the guessing under test. |
 | Notices | Their tool deduplicates, so every failed workflow must send one, under one key. | With a plain tool, any lost worker would excuse a missing notice. |
+| Versions | One runbook is redefined every 2 s, and each step passes the edition's number to its tool. | A number in the output alone would miss a step of another version. |
+| Namespaces | A second one runs some of the same submissions, with the same ids and shared keys, against tools whose values start with `nb~`. | With other names, a table keyed without the namespace would never collide. |
+| Old ids and keys | Up to 600 are taken all through the run, and asked for again at its end. | The load's keys are all used within a second, so they never cross a snapshot or a wiped disk. |
+| Disks | An ext4 image for each coordinator. `fsfreeze` stalls it, `fallocate` fills it, and the shutdown ioctl drops what was not synced. | A tmpfs can be filled, but cannot stall or lose a write. |
+| Clocks | libfaketime in the node, with the monotonic clock left true. The clock stays wrong through the faults that follow. | A time namespace shifts only the monotonic clock, and `date -s` shifts everyone's. |
 | Restore | Two backups: an idle one, which must give the same answers, and one from halfway, whose open workflows must keep their steps and send no write. | An idle backup has nothing to hold. |
 
 ## Runs
@@ -46,6 +51,20 @@ The hour, at `1af203a` with seed 7, had 424 faults and 27 violations. It began b
 18 excess calls that the report shows came as a worker woke or rejoined (bug 3), 4 were waits that a new leader ended up to 9 ms early, and 3 were bug 6.
 The other 2 were new: a `Retry-After` cut short in the same way as the waits. We had fixed the wait, and not looked for its twin.
 
+With deadlines, versions, namespaces, clocks and disks added. The load average was 100 to 260, on 20 or 22 cores. The rules that
+were still being written are judged as they now stand, on the same records.
+
+| Commit | Seed | Options | Load for | Workflows | Faults | Found |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4680c8e` | 7 | partitions | An hour, at 85 a second | | 157 | **Void** after 29 minutes: see the rig's mistakes. The first 116,012 workflows broke no rule, but were never read again. |
+| `4680c8e` | 11 | | 120 s at 40 | 5,114 | 12 | Bug 7, twice |
+| `4680c8e` | 12 | only clocks and disks | 150 s at 40 | 6,452 | 11 | Bug 7, 4 times |
+| After `4680c8e` | 13 | five replicas, partitions | 240 s at 40 | 10,253 | 22 | Bug 7, 6 times |
+| After `4680c8e` | 14 | TLS, clocks, history | 240 s at 40 | 8,076 | 3 | **Void**. It was starved, and clients took longer to see an end than the history lasted. |
+| Before `d0cc348` | 1 | | 60 s at 20 | 1,273 | 7 | Nothing |
+| Before `d0cc348` | 15 | TLS, history; 4 kinds of fault | 150 s at 15 | 2,435 | 16 | Nothing, with 1,215 histories expired |
+| `d0cc348` | 16 | clocks, disks; 7 kinds of fault | 420 s at 30 | 13,428 | 27 | Nothing |
+
 On separate machines, with power cuts and partitions from outside:
 
 | Build | Verdict |
@@ -66,6 +85,9 @@ On separate machines, with power cuts and partitions from outside:
 6. For 7 s, a coordinator lost the connections that it had accepted, and kept those that it had dialled. So it went on leading
    but heard no worker, and after 6.5 s it put its open writes in doubt, on five healthy workers. Shorter cuts did not show it.
    Since `7dc71c7`, a leader doubts nothing while it alone hears no worker.
+7. An approval that arrived as the deadline fell was answered 200, and dropped: the workflow failed with no entry for it. It now gets 409.
+8. Found while preparing `--history`: with `history: 5s`, nothing had expired after 16 minutes. Rounds came every 10 minutes, counted from
+   the last start. They now follow the setting.
 
 ## Mistakes of the rig
 
@@ -76,13 +98,23 @@ On separate machines, with power cuts and partitions from outside:
   socket after its sender had given up, and the operator resolved it as not applied. A real operator can make this
   mistake: `sender_stopped` says nothing of the tool's own queue. `Canary` now shows when the tools have caught up. While
   they have not, a time-out is a fair cause of doubt, and open calls are not counted, since some have timed out.
+- The second hour was starved, though it ran at `nice -10`: with autogroups, Linux shares the processors by session first. Restarts
+  took up to 100 s, 15,000 clients piled up, and the run used all its 20,000 descriptors. It then lost parts of its record, took live
+  nodes for dead, and dealt no more faults. Requests now queue past 3,000, and a run whose faults stop says so.
+- The version rule blamed reads of an older edition. They came from a submission that was lost with its leader and made again: reads
+  start before a submission is replicated. Any edition that was current during the submission now passes, for a read that is not committed.
+- The rule for notices of doubt blamed cancelled workflows. A notice is a write, so a cancel stops it. The documents had not said so.
 
 ## What it cannot see
 
 - A tool sees an arrival, not a release. One attempt that arrives just after a cancel always passes.
-- A killed process keeps its page cache, so a missing sync shows only under real power loss, with `--api`.
-- Faults do not include clock jumps, or slow and full disks. The end of `retry_for`, deadlines, `on_doubt` notices, dry runs
-  and expiring history are not in the workload. Only tools are held, never a runbook, a namespace or the cluster.
+- A killed process keeps its page cache, so a missing sync shows only with `--disks`, or under real power loss with `--api`.
+  An image loses unsynced data cleanly: it tears no sector, and reorders no write.
+- Only one coordinator's clock is wrong at a time, and no monotonic clock drifts.
+- Deadlines and time-outs are judged to 0.4 s. A deadline that falls late shows only if a step starts after it.
+- The end of `retry_for`, dry runs, `disk_budget`, tokens and secrets are not in the workload. Nor is a notice of a shared doubt.
+  Only tools are held, never a runbook, a namespace or the cluster.
+- "Never refused to make room" is seen only as every workflow ending, with no false failure. "Catches up before it votes" is seen only through answers.
 - A seed does not always replay its faults: two runs of one seed drew different ones. `--only` with one kind did repeat.
 - A resumed workflow's first turn has no known start, so any earlier loss of a worker excuses a doubt there.
 - A rate that is exceeded by less than 5 s of calls passes.
