@@ -28,6 +28,9 @@ final class Allowances {
   /** How soon one that has grown too large is cut back. A successor would idle the excess. */
   private static final long REVIEW_MILLIS = 250;
 
+  /** Past this, naming every idle worker costs the log more than adding each as it is picked. */
+  private static final int WORKERS_PER_BUSY_ONE = 32;
+
   /** Where a call is open. */
   record Place(String namespace, Tool tool, WorkerId worker) {
     ToolId id() {
@@ -142,15 +145,16 @@ final class Allowances {
   /** A lost worker stays for as long as a call of its own counts. */
   private Set<WorkerId> workers() {
     var workers = new LinkedHashSet<>(callsByWorker.keySet());
-    if (!workers.isEmpty()) {
-      workers.addAll(context.node.workers().all());
+    List<WorkerId> all = context.node.workers().all();
+    if (all.size() <= (long) WORKERS_PER_BUSY_ONE * workers.size()) {
+      workers.addAll(all);
     }
     return workers;
   }
 
   private void log(long until) {
     var allowed = new TreeMap<ToolId, Use>();
-    uses.forEach((tool, use) -> allowed.put(tool, use.withRoom()));
+    uses.forEach((tool, use) -> allowed.put(tool, toAllow(tool, use)));
     var bound = new Bound(workers(), allowed, Math.max(until, bounds.getLast().until()));
     var all = new ArrayList<>(inheritance.left());
     if (!allowed.isEmpty()) {
@@ -162,6 +166,12 @@ final class Allowances {
         all.stream().flatMap(it -> it.tools().stream()).mapToLong(it -> it.tool().size()).sum();
     context.journal.record(this, new Fact.Allowed(all), bytes);
     context.journal.eventually(bounds::removeFirst);
+  }
+
+  /** Cutting back to the count of the moment would have the next chance rise wait again. */
+  private Use toAllow(ToolId tool, Use use) {
+    Use last = bounds.getLast().uses().get(tool);
+    return last != null && last.holds(use) && !isHalfIdle(tool, last) ? last : use.withRoom();
   }
 
   private Allowance allowance(Bound bound) {
