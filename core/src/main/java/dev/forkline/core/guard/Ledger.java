@@ -125,7 +125,7 @@ final class Ledger {
   private int foundLimit(List<Need> needs, long now) {
     int found = finder.refusalLimit(now);
     long held = roll.guesses() + (long) refusals.burst(found, now);
-    long limit = Math.max(found, Shares.wanted(needs) - held);
+    long limit = held == 0 ? Quota.UNLIMITED : Math.max(found, Shares.wanted(needs) - held);
     return (int) Math.min(limit, refusals.limit(now));
   }
 
