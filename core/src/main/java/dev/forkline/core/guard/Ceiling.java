@@ -55,6 +55,7 @@ final class Ceiling {
       long longer = Math.max(3 * holdMillis, (long) (HOLD_CALLS * (callMillis + 500)));
       holdMillis = same ? Math.min(longer, LONGEST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
     }
+
     boolean again = limit > 0 && now - fullAt < SAME_EVENT_MILLIS;
     limit = Math.max(1, again ? 0.7 * limit + 0.3 * estimate : estimate);
     fullAt = now;

@@ -97,14 +97,18 @@ final class LimitFinder {
       suspicion = new Suspicion(ceiling.copy(), now);
     }
     suspicion.outlastedGuesses |= now - guessedAt > 3 * baseline.meanMillis() + 2_000;
+    // Calls wait for as large a share of their time as waiting calls are of those that are open.
+    double estimate = spell.open() / (1 + delay);
+    double known = suspicion.before.limit(now);
+    if (known > 0 && estimate >= SHRUNK * known) {
+      suspicion.fitsKnownLimit();
+    }
     if (suspicion.clears(spell, delay, now)) {
       baseline = baseline.slowerBy(delay);
       ceiling = suspicion.before;
       suspicion = null;
     } else if (!baseline.isYoung() || suspicion.isRepeated()) {
-
-      // Calls wait for as large a share of their time as waiting calls are of those that are open.
-      ceiling.full(spell.open() / (1 + delay), baseline.meanMillis(), now);
+      ceiling.full(estimate, baseline.meanMillis(), now);
     }
   }
 

@@ -71,6 +71,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    * @param throttled calls that got a 429
    * @param throttledAt the most calls that the cluster had open when one of those was sent
    * @param guessesOpen speculative calls that it has open now
+   * @param lingering slots that it counts as used, though it has no call in them
    * @param guessesHeld guesses that it refused for want of room
    */
   public record Signs(
@@ -79,6 +80,7 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
       int throttled,
       int throttledAt,
       int guessesOpen,
+      int lingering,
       int guessesHeld,
       List<Sample> samples) {}
 

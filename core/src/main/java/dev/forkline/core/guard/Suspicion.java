@@ -26,6 +26,7 @@ final class Suspicion {
   /** Whether it was slow at a time when no guess can have been the cause. */
   boolean outlastedGuesses;
 
+  private final long beganAt;
   private Slope slope = new Slope();
   private int spells;
   private long slowAt;
@@ -34,6 +35,7 @@ final class Suspicion {
 
   Suspicion(Ceiling before, long now) {
     this.before = before;
+    beganAt = now;
     trialAt = now + FIRST_TRIAL_MILLIS;
   }
 
@@ -70,6 +72,11 @@ final class Suspicion {
       return false;
     }
     return flat;
+  }
+
+  /** The delay is what the known limit would cause, so a trial would most likely add to a queue. */
+  void fitsKnownLimit() {
+    trialAt = Math.max(trialAt, beganAt + NEXT_TRIAL_MILLIS);
   }
 
   boolean isRepeated() {

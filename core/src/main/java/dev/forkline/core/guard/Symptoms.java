@@ -42,7 +42,7 @@ final class Symptoms {
     }
   }
 
-  Mail.Signs take(long now) {
+  Mail.Signs take(int lingering, long now) {
     var signs =
         new Mail.Signs(
             answered,
@@ -50,6 +50,7 @@ final class Symptoms {
             throttled,
             throttledAt,
             guessesOpen,
+            lingering,
             guessesHeld,
             cohorts.take(now));
     answered = 0;

@@ -312,7 +312,7 @@ final class ToolGate {
         tenancy.slots(quota),
         lanes.need(open(), weight),
         lanes.report(weight, now),
-        symptoms.take(now));
+        symptoms.take(lingering.count(), now));
   }
 
   private int open() {

@@ -120,6 +120,27 @@ class FoundLimitTest {
   }
 
   @Test
+  void aStormAtAToolWhoseLimitIsKnownGetsNoGuessesOnTrial() {
+    site.queueBeyond(160, () -> site.about(1_000, 0.5));
+    offer(30, 30);
+    offer(60, 100);
+
+    offer(5, 300);
+
+    assertThat(offer(40, 140)).isLessThan(0.01);
+  }
+
+  @Test
+  void aFloodOf429sDoesNotRaiseTheLimit() {
+    site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
+    offer(20, 100);
+
+    offer(10, 400);
+
+    assertThat(site.statistics().limit()).isBetween(135, 170);
+  }
+
+  @Test
   void after429sGuessesStayBelowWhereTheyBeganUntilTheToolHasGrown() {
     site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
     offer(20, 100);
