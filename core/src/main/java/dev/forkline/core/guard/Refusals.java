@@ -36,20 +36,20 @@ final class Refusals {
     answered.add(signs.answered(), now);
     if (limit(now) < Quota.UNLIMITED) {
       limit = Math.max(1, limit + GAIN * signs.answered() - LOSS * signs.throttled());
-    } else if (signs.throttled() > 0
-        && isFlood(open, now)) {
+    } else if (signs.throttled() > 0 && isFlood(open, now)) {
       limit = open + 1;
     }
     throttledAt = signs.throttled() > 0 ? now : throttledAt;
   }
 
   /** The share must be beyond chance, or a cold start would choke a tool that refuses at random. */
-private boolean isFlood(int open, long now) {
-double refused = throttled.get(now);
-return refused >= MANY && refused - 2 * Math.sqrt(refused) >= GAIN / LOSS * (answered.get(now) + open);
-}
+  private boolean isFlood(int open, long now) {
+    double refused = throttled.get(now);
+    return refused >= MANY
+        && refused - 2 * Math.sqrt(refused) >= GAIN / LOSS * (answered.get(now) + open);
+  }
 
-/** How many calls may wait below a found limit, since a burst's first 429 is seldom its last. */
+  /** How many calls may wait below a found limit, since a burst's first 429 is seldom its last. */
   int burst(int found, long now) {
     boolean rare = throttled.get(now) < BURST * answered.get(now);
     return rare && now - throttledAt < BURST_MILLIS ? (int) (BURST * found) : 0;

@@ -166,9 +166,9 @@ class FoundLimitTest {
   }
 
   @ParameterizedTest
-@ValueSource(longs = {1, 17})
-void aToolThatRefusesSomeCallsWhateverItsLoadIsNotChoked(long seed) {
-var site = new Site(3, "", seed);
+  @ValueSource(longs = {1, 17})
+  void aToolThatRefusesSomeCallsWhateverItsLoadIsNotChoked(long seed) {
+    var site = new Site(3, "", seed);
     site.latency = _ -> site.random.nextInt(4) == 0 ? -1 : site.about(1_000, 0.5);
 
     site.run(30_000, 200, site::confirmed);
