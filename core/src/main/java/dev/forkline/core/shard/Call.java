@@ -23,8 +23,6 @@ final class Call implements Outlook.Call {
 
   private static final int MAX_ASKS_FOR_ROOM = 3;
 
-  private static final double NEARLY_SURE = 0.9;
-
   private final Reads reads;
   private final Context context;
   private final Step step;
@@ -40,7 +38,6 @@ final class Call implements Outlook.Call {
   private @Nullable JsonNode view;
   private @Nullable String error;
   private @Nullable String setback;
-  private int wantedIn;
   private int tries;
   private int failures;
   private int unsent;
@@ -81,7 +78,6 @@ final class Call implements Outlook.Call {
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
-    wantedIn = reads.plans;
     if (retired || winner != null || open() > 0) {
       return;
     }
@@ -113,29 +109,13 @@ final class Call implements Outlook.Call {
    * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
    */
   void speculate(Gate.Bid bid, boolean guessed) {
-    wantedIn = reads.plans;
     boolean useful = winner == null && ticket == null && open() == (bid.hedge() ? 1 : 0);
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
     }
     Gate.Target target = reads.target(tool, version);
     Gate.Permit permit = context.node.gate().speculative(target, bid, context.now());
-    if (permit == null && !bid.hedge() && bid.odds() >= NEARLY_SURE) {
-      ticket =
-          context.queue(
-              target,
-              reads.startedAt(),
-              () -> {
-                if (inTurn || wantedIn == reads.plans) {
-                  require();
-                } else {
-                  leaveQueue();
-                }
-              });
-      if (ticket.isGranted()) {
-        require();
-      }
-    } else if (permit == null) {
+    if (permit == null) {
       if (asksForRoom < MAX_ASKS_FOR_ROOM && context.node.gate().expectsRoom(target)) {
         reads.wakeAt(context.now() + (ROOM_MILLIS << asksForRoom++));
       }

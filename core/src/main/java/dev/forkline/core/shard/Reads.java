@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   private static final int MAX_DISCARDS_KEPT = 100;
 
-  /** How many plans have been made. */
-  int plans;
-
   private final Run run;
   private final Context context;
   private final Attempts attempts;

@@ -80,7 +80,6 @@ final class Run {
     }
     if (!over && progress().stop() == null && !services.attempts().isAdopting()) {
       Planner.Plan plan = lookahead.plan(context.now());
-      reads.plans++;
       plan.wants().forEach(reads::start);
       if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {
         warming.prepare(prefix);
