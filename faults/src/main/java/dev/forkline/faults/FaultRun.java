@@ -73,9 +73,13 @@ final class FaultRun {
             drive(
                 api,
                 () -> {
+                  // Not in the common pool: on two cores it has one thread, which every HTTP answer
+                  // needs.
                   var halfway =
                       CompletableFuture.delayedExecutor(
-                          plan.duration().toMillis() / 2, TimeUnit.MILLISECONDS);
+                          plan.duration().toMillis() / 2,
+                          TimeUnit.MILLISECONDS,
+                          Thread::startVirtualThread);
                   int newest = (int) (plan.rate() * plan.duration().toSeconds() / 2);
                   liveTaken.completeAsync(() -> live.take(cluster, api, newest), halfway);
                   nemesis.run(kinds, plan.seed(), plan.duration());

@@ -113,8 +113,13 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
             .skip(cancel.steps().size() + (cancel.showsEnd() ? 0L : 1L))
             .map(Step::id)
             .toList();
+    // A workflow that had ended is unchanged by a cancel, so it still owes its notices.
+    boolean tooLate = cancel.showsEnd() && !cancel.workflowStatus().equals("cancelled");
     List<Call> writes =
-        history.calls().stream().filter(call -> Tool.named(call.tool()).writes()).toList();
+        history.calls().stream()
+            .filter(call -> Tool.named(call.tool()).writes())
+            .filter(call -> !(tooLate && call.tool().equals(Tool.NOTICE.id())))
+            .toList();
     List<Call> released =
         writes.stream()
             .filter(

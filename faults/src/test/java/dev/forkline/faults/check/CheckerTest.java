@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CheckerTest {
@@ -113,6 +114,24 @@ class CheckerTest {
         .answers(Ask.AUDIT)
         .forEach(answer -> answer.putObject("body").put("workflow_status", "cancelled"));
     assertThat(record.verdict().violations(Rule.STEPS_SURVIVE)).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"failed, 0", "cancelled, 1"})
+  void onlyACancelThatTookEffectStopsANotice(String status, long violations) {
+    ObjectNode notice = record.notices().findFirst().orElseThrow();
+    record.copy(Stream.of(notice), resend -> shift(resend, "arrived", 10));
+    record.copy(
+        record
+            .answers(Ask.AUDIT)
+            .filter(audit -> audit.get("workflow").equals(notice.get("workflow"))),
+        cancel ->
+            cancel
+                .put("ask", "CANCEL")
+                .put("answered", notice.path("arrived").asLong() - 1)
+                .withObjectProperty("body")
+                .put("status", status));
+    assertThat(record.verdict().violations(Rule.CANCEL_STOPS_WRITES)).isEqualTo(violations);
   }
 
   @ParameterizedTest
