@@ -76,6 +76,7 @@ final class Drill implements Catalog {
   Guessing guessing = Guessing.DEFAULT;
   Mode mode = Mode.SPECULATIVE;
   String namespace = "default";
+  String id = "w";
   String input = "{}";
 
   private final Map<String, Json> tools = new HashMap<>();
@@ -128,7 +129,7 @@ final class Drill implements Catalog {
     sent.clear();
     replies.clear();
     var leader = new Leader(new Seat(0, 1, 1), store, node, now);
-    var key = new WorkflowKey(namespace, "w");
+    var key = new WorkflowKey(namespace, id);
     var submit = new Request.Submit(key, "drill", json(input), mode, false, "test", null);
     deliver(leader, store, new Event.Asked(1, submit));
     while (!requireNonNull(store.progress(key)).status().isEnded()) {

@@ -10,6 +10,7 @@ import dev.forkline.core.speculation.Drill.Trace;
 import dev.forkline.core.state.Mode;
 import dev.forkline.runbook.Limits;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,22 @@ class GuessingTest {
 
     assertThat(trace.waited()).isEqualTo(1_000);
     assertThat(trace.guessed()).extracting(Sent::step).containsExactlyInAnyOrder("b", "c");
+  }
+
+  @Test
+  void hopelessRunbookIsGuessedAgainOnceItsScoutsFindThatAnswersRepeat() {
+    Function<String, String> unique = _ -> "{'name':'" + random.nextLong() + "'}";
+    Drill drill = chain().answers("a", unique).answers("b", unique).train(2_600);
+
+    drill.answers("a", "{'name':'cart'}").answers("b", "{'name':'db'}");
+    assertThat(drill.train(100).run().guessed()).as("this id is no scout's").isEmpty();
+
+    for (int i = 0; i < 200; i++) {
+      drill.id = "w" + i;
+      drill.run();
+    }
+    drill.id = "w";
+    assertThat(drill.run().waited()).isEqualTo(1_000);
   }
 
   @Test
