@@ -5,7 +5,7 @@ package dev.forkline.transport;
  * that costs more than a small message does. On a quiet link there is nothing to gather.
  */
 final class Bustle {
-  static final long GATHER_MILLIS = 0;
+  static final long GATHER_MILLIS = 4;
 
   private static final long WINDOW_NANOS = 100_000_000;
 
