@@ -79,7 +79,7 @@ final class FaultRun {
                       CompletableFuture.delayedExecutor(
                           plan.duration().toMillis() / 2,
                           TimeUnit.MILLISECONDS,
-                          Thread::startVirtualThread);
+                          Thread.ofPlatform().daemon()::start);
                   int newest = (int) (plan.rate() * plan.duration().toSeconds() / 2);
                   liveTaken.completeAsync(() -> live.take(cluster, api, newest), halfway);
                   nemesis.run(kinds, plan.seed(), plan.duration());
