@@ -86,7 +86,7 @@ class ShardStoreTest extends StoreFixture {
   @Test
   void keepsOnlyTheLastAllowancesAcrossARestart() throws Exception {
     assertThat(store.allowances()).isEmpty();
-    var calls = List.of(new Allowance.Calls("default", Json.parse("{}"), 3));
+    var calls = List.of(new Allowance.Calls("default", "logs", 20, 30_000, 3));
     var last = new Allowance(2, List.of(new WorkerId("w0", "first")), calls, 99);
     store.apply(
         new Batch(List.of(new Fact.Allowed(List.of(new Allowance(1, List.of(), calls, 9))))));

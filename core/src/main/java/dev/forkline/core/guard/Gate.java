@@ -23,7 +23,13 @@ public interface Gate {
   }
 
   /** Counts a call that an earlier leader started, and that is still open. */
-  Permit adopted(Target target, long now);
+  default Permit adopted(Target target, long now) {
+    return adopted(
+        new ToolId(target.namespace(), target.tool().name()), Quota.of(target.tool()), now);
+  }
+
+  /** The same, by the tool's name. {@code quota} counts only if the tool has been deleted. */
+  Permit adopted(ToolId tool, Quota quota, long now);
 
   /** This node has begun to lead a shard. */
   default void seated(int shard, long term, long now) {}

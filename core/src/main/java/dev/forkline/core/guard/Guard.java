@@ -64,9 +64,10 @@ public final class Guard implements Gate {
   }
 
   @Override
-  public Permit adopted(Target target, long now) {
-    keepIfDeleted(new ToolId(target.namespace(), target.tool().name()), now);
-    return gate(target, current(target)).adopted(now);
+  public Permit adopted(ToolId id, Quota quota, long now) {
+    keepIfDeleted(id, now);
+    Tool tool = catalog.tool(id.namespace(), id.name());
+    return gate(id, tool == null ? quota : Quota.of(tool)).adopted(now);
   }
 
   /** A write keeps the definition that it began with, but the limits are always today's. */

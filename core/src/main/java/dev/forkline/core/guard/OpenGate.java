@@ -30,7 +30,7 @@ public final class OpenGate implements Gate {
   }
 
   @Override
-  public Permit adopted(Target target, long now) {
+  public Permit adopted(ToolId tool, Quota quota, long now) {
     return GRANTED;
   }
 }

@@ -10,7 +10,7 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
   /** Covers a call's way to its worker, and the clocks of two nodes. */
   private static final long GRACE_MILLIS = 2_000;
 
-  static Quota of(Tool tool) {
+  public static Quota of(Tool tool) {
     int concurrency = Math.min(tool.maxConcurrency(), UNLIMITED - 1);
     return new Quota(concurrency, tool.maxRate(), tool.maxBurst(), tool.timeoutMillis());
   }

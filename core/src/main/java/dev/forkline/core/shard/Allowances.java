@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.Fact;
@@ -30,6 +31,8 @@ final class Allowances {
 
   /** Past this, naming every idle worker costs the log more than adding each as it is picked. */
   private static final int WORKERS_PER_BUSY_ONE = 32;
+
+  private static final int NAME_BYTES = 150;
 
   /** Where a call is open. */
   record Place(String namespace, Tool tool, WorkerId worker) {
@@ -163,7 +166,7 @@ final class Allowances {
     inheritanceShrank = false;
     bounds.add(bound);
     long bytes =
-        all.stream().flatMap(it -> it.tools().stream()).mapToLong(it -> it.tool().size()).sum();
+        all.stream().mapToLong(it -> it.tools().size() + it.workers().size()).sum() * NAME_BYTES;
     context.journal.record(this, new Fact.Allowed(all), bytes);
     context.journal.eventually(bounds::removeFirst);
   }
@@ -180,7 +183,13 @@ final class Allowances {
         .uses()
         .forEach(
             (id, use) ->
-                tools.add(new Allowance.Calls(id.namespace(), use.tool().source(), use.calls())));
+                tools.add(
+                    new Allowance.Calls(
+                        id.namespace(),
+                        id.name(),
+                        Quota.of(use.tool()).concurrency(),
+                        use.tool().timeoutMillis(),
+                        use.calls())));
     return new Allowance(context.seat.term(), List.copyOf(bound.workers()), tools, bound.until());
   }
 }

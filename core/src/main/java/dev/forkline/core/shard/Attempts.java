@@ -48,7 +48,7 @@ final class Attempts {
 
   void track(Attempt attempt, long withinMillis, Allowances.Place place) {
     var lease = new Lease(context, requireNonNull(attempt.permit), place, () -> onExpired(attempt));
-    lease.expireAfter(attempt.sentAt, withinMillis, place.tool());
+    lease.expireAfter(attempt.sentAt, withinMillis, place.tool().timeoutMillis());
     open.put(attempt.id, new Open(attempt, lease));
   }
 
@@ -60,7 +60,7 @@ final class Attempts {
       Gate.Permit permit = context.node.gate().adopted(target, context.now());
       var place = new Allowances.Place(read.namespace(), target.tool(), worker);
       var lease = new Lease(context, permit, place, () -> strays.remove(id));
-      lease.expireAfter(sentAt, 0, target.tool());
+      lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
       strays.put(id, lease);
     }
   }

@@ -1,12 +1,12 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +24,12 @@ import java.util.Set;
 final class Inheritance {
   private record Places(Allowance.Calls calls, Deque<Lease> leases) {
     Allowance.Calls left() {
-      return new Allowance.Calls(calls.namespace(), calls.tool(), leases.size());
+      return new Allowance.Calls(
+          calls.namespace(),
+          calls.tool(),
+          calls.maxConcurrency(),
+          calls.timeoutMillis(),
+          leases.size());
     }
   }
 
@@ -54,14 +59,14 @@ final class Inheritance {
             allowance.until());
     rests.add(rest);
     for (Allowance.Calls calls : allowance.tools()) {
-      var target = new Gate.Target(calls.namespace(), "", Tool.of(calls.tool()), Json.NULL);
-      var id = new ToolId(calls.namespace(), target.tool().name());
+      var id = new ToolId(calls.namespace(), calls.tool());
+      var quota = new Quota(calls.maxConcurrency(), 0, 0, calls.timeoutMillis());
       var places = new Places(calls, new ArrayDeque<>());
       rest.tools().put(id, places);
       for (int i = 0; i < calls.count(); i++) {
-        Gate.Permit permit = context.node.gate().adopted(target, context.now());
+        Gate.Permit permit = context.node.gate().adopted(id, quota, context.now());
         var lease = new Lease(context, permit, null, () -> onExpired(rest, id));
-        lease.expireAfter(allowance.until(), 0, target.tool());
+        lease.expireAfter(allowance.until(), 0, calls.timeoutMillis());
         places.leases().add(lease);
       }
     }

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +38,8 @@ final class Lease {
   }
 
   /** The call may leave its worker up to {@code withinMillis} after it was ordered. */
-  void expireAfter(long orderedAt, long withinMillis, Tool tool) {
-    expiry.ringBy(orderedAt + tool.timeoutMillis() + Math.max(withinMillis, REPORT_GRACE_MILLIS));
+  void expireAfter(long orderedAt, long withinMillis, long timeoutMillis) {
+    expiry.ringBy(orderedAt + timeoutMillis + Math.max(withinMillis, REPORT_GRACE_MILLIS));
   }
 
   void end(@Nullable Outcome outcome, long tookMillis) {

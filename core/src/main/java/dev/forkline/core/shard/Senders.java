@@ -82,7 +82,7 @@ final class Senders {
     Contact contact = contacts.get(call);
     if (contact != null) {
       contact.askAt = askAt;
-      contact.lease.expireAfter(context.now(), contact.withinMillis, tool);
+      contact.lease.expireAfter(context.now(), contact.withinMillis, tool.timeoutMillis());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.forkline.core.state;
 
-import dev.forkline.runbook.Json;
 import java.util.List;
 
 /**
@@ -12,5 +11,6 @@ import java.util.List;
  */
 public record Allowance(long term, List<WorkerId> workers, List<Calls> tools, long until) {
   /** At most {@code count} calls to one tool. */
-  public record Calls(String namespace, Json tool, int count) {}
+  public record Calls(
+      String namespace, String tool, int maxConcurrency, long timeoutMillis, int count) {}
 }

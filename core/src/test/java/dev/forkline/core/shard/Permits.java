@@ -1,6 +1,8 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.Quota;
+import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +49,7 @@ final class Permits implements Gate {
   }
 
   @Override
-  public Permit adopted(Target target, long now) {
+  public Permit adopted(ToolId tool, Quota quota, long now) {
     return new Counted(true);
   }
 

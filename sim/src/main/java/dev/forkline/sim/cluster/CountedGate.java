@@ -3,6 +3,8 @@ package dev.forkline.sim.cluster;
 import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.guard.Quota;
+import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
@@ -30,7 +32,8 @@ final class CountedGate implements Gate {
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     world.reachedIf(shed.contains(target), Race.SHED_THEN_CONFIRMED);
-    return new Counted(target, gate.confirmed(target, workflowStartedAt, onGrant, now), false);
+    return new Counted(
+        target.tool().name(), gate.confirmed(target, workflowStartedAt, onGrant, now), false);
   }
 
   @Override
@@ -40,7 +43,7 @@ final class CountedGate implements Gate {
       shed.add(target);
       return null;
     }
-    return new Counted(target, permit, true);
+    return new Counted(target.tool().name(), permit, true);
   }
 
   @Override
@@ -49,8 +52,8 @@ final class CountedGate implements Gate {
   }
 
   @Override
-  public Permit adopted(Target target, long now) {
-    return new Counted(target, gate.adopted(target, now), false);
+  public Permit adopted(ToolId tool, Quota quota, long now) {
+    return new Counted(tool.name(), gate.adopted(tool, quota, now), false);
   }
 
   @Override
@@ -79,13 +82,13 @@ final class CountedGate implements Gate {
   }
 
   private final class Counted implements Permit {
-    private final Target target;
+    private final String tool;
     private final Permit permit;
     private boolean unsettled;
     private boolean ended;
 
-    Counted(Target target, Permit permit, boolean speculative) {
-      this.target = target;
+    Counted(String tool, Permit permit, boolean speculative) {
+      this.tool = tool;
       this.permit = permit;
       unsettled = speculative;
       outstanding += speculative ? 2 : 1;
@@ -98,7 +101,7 @@ final class CountedGate implements Gate {
 
     @Override
     public void settle(boolean needed, long now) {
-      require(unsettled, "a speculative permit is settled once", target.tool());
+      require(unsettled, "a speculative permit is settled once", tool);
       unsettled = false;
       outstanding--;
       permit.settle(needed, now);
@@ -106,7 +109,7 @@ final class CountedGate implements Gate {
 
     @Override
     public void end(@Nullable Outcome outcome, long tookMillis, long now) {
-      require(!ended, "a permit is ended once", target.tool());
+      require(!ended, "a permit is ended once", tool);
       ended = true;
       outstanding--;
       permit.end(outcome, tookMillis, now);

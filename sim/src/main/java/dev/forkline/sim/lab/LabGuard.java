@@ -3,6 +3,8 @@ package dev.forkline.sim.lab;
 import dev.forkline.core.guard.Exchange;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.guard.Guard;
+import dev.forkline.core.guard.Quota;
+import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.sim.world.Agenda;
 import java.util.List;
@@ -79,8 +81,8 @@ final class LabGuard implements Gate, Exchange.Cluster {
   }
 
   @Override
-  public Permit adopted(Target target, long now) {
-    return guard.adopted(target, now);
+  public Permit adopted(ToolId tool, Quota quota, long now) {
+    return guard.adopted(tool, quota, now);
   }
 
   @Override
