@@ -84,9 +84,10 @@ final class Throttle {
     neededAt = overloaded ? now : neededAt;
     holding = overloaded || (holding && now - neededAt < QUIET_MILLIS_TO_OPEN);
 
+    // While it is overloaded, the short average shows what came in, and not what can be carried.
     double busiest =
         shares.values().stream()
-            .mapToDouble(s -> Math.max(s.shortPerSecond, s.longPerSecond))
+            .mapToDouble(s -> Math.max(overloaded ? 0 : s.shortPerSecond, s.longPerSecond))
             .max()
             .orElse(0);
     double least = LEAST_PER_SECOND / Math.max(1, shares.size());

@@ -45,7 +45,7 @@ class DoormanTest {
     admitted("default", 2_000);
     read(new Load(0.1, DISK, 0, 150, 5_000));
 
-    assertThat(admitted("default", 2_000)).isLessThan(300);
+    assertThat(admitted("default", 2_000)).isLessThan(120);
   }
 
   @Test
