@@ -64,3 +64,42 @@ The ceiling first rose with the square of time. In a run of real processes on an
 queued for up to 6 s (p99) in one half minute, most likely because a queue at a 4 s tool takes longer to show than the ceiling
 took to rise by half. It now rises by 5% in each call's time. In the lab, up to 30 s after the outage, they then queued 3 ms
 against 2, and met 29 429s against 36.
+
+## A slow spell is no limit
+
+With no limits declared, only 38% to 63% of the gain was back a minute after `outage` ended. We blamed the predictor, until we printed
+each tool's found limit every 10 s. The outage slows the tools by a tenth, which looks just like a short queue. So `logs` was "full" at
+79% of its real capacity, and each such finding doubled the wait before the next try. Clearing a tool takes a trial with guesses, and
+during the outage there were none to try.
+
+Now a spell that goes on after the guesses have stopped gives the earlier limit back (`f707e84`). Lab, three coordinators, 10% of
+peak, seed 1, a warm-up of 100 s:
+
+| | Gain in the first 40 s | 60 to 90 s after the outage | Confirmed calls' queueing; 429s |
+| --- | --- | --- | --- |
+| Before | 1.44 | 1.15 | 808 s; 34 |
+| After | 1.43 | 1.41 | 787 s; 13 |
+
+On seed 2, with the whole warm-up and every change below, it is 1.53 before and 1.42 after: 93% of the ratio, and 79% of the ratio less one.
+
+What is left is not in the guard. A cold predictor on the same tools has 1.52 after 60 to 90 s and 1.59 after three minutes, which is 89%
+(one coordinator, limits declared). It needs that long to meet the services. And to cut the wait by 8 s, the tools must do 8 s of work early,
+from a spare fifth that wrong guesses share. With three times the capacity, the gain returns sooner.
+
+That catching up is also where confirmed calls now queue. Workflows end faster than they arrive for half a minute, and their writes fill
+`ticket` and `scale`, which no guess had ever shown to be full. Before the fall, queueing went from 438 s to 3 s, because a vain
+try is now repeated after 100 calls' time, not 40 s. A slower return would spare the writes, and miss the other goal by more. We did not build it.
+
+## What else the trace showed
+
+`storm` with no limits declared, at 2.5% of peak and seed 3, and the scenarios of `FoundLimitTest` over 20 seeds.
+
+| Fault | Fix | Before | After |
+| --- | --- | --- | --- |
+| Slots that rest after a 429 were counted as open, which put the limit a third too high | Leave them out (`d78a3c6`) | 15,631 429s, against 11,712 in `parallel` | 10,966, against 11,588 |
+| A trial let guesses into a real queue, and `logs` was sent 138% of its capacity | No trial for two minutes if the delay fits the known limit | 9% of guesses let in | Under 1% |
+| Chance made a cold start look like a flood of 429s | Ask for two standard deviations more | 1 seed in 20 choked | That seed passes |
+| A chance burst of confirmed calls got one 429 after another | Let a tenth of the limit wait for 10 s | 265 429s | 100 |
+
+The last first held calls at any tool that refuses at random, in 6 seeds of 20 (`f707e84`). It now applies only while 429s are rare.
+Never letting a 429 raise the limit was tried for the first row. The limit was right, but the 429s stayed at 14,930.

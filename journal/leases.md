@@ -87,13 +87,16 @@ had never existed. We had written that down as a limit, but the promise has no s
 | Freeze limited tools for a time-out after a restart (reasoned) | 32 s at every `down` and `up`, and at every crash of a lone coordinator. |
 | Log the workers' names, and freeze only while one is missing (reasoned) | After a power cut, 5 open calls would stop a tool with 500 places. |
 | Log every read before it is sent (reasoned) | A round of replication for each. |
-| Log a bound: how many calls, on which workers, until when (kept) | A round of replication when a shard's count grows by more than a quarter, and one fact every 1.5 s. |
+| Log a bound: how many calls, on which workers, until when (kept) | A round of replication when a shard's count outgrows its bound, and one fact every 1.5 s. |
 
 A successor holds one place for each call of the bound, and frees it when the call's worker answers or the time is up. The bound's end
 also fences a deposed leader, which cannot renew it. The guard became simpler: it no longer tracks lost workers, or waits 2 s for them to dial.
 
 The simulator now judges the limit in every seed that cannot redefine a tool. With the successor ignoring the bound (a planted bug),
 4 of 2,000 seeds fail. With it, none of 60,000 did. It also found that a guess could wait out a stalled log, and leave after guessing was switched off.
+
+A fault run with four kills of every node kept the limit over 413 checked calls. The first version logged each tool's whole definition,
+which a review showed could pass the size of a log entry.
 
 The price is in small limits. When a coordinator and a worker die together, each of its shards holds its recent peak, which can add up to
 more than that coordinator's share.

@@ -46,6 +46,10 @@ applies, are in square roots of the limit. `outage` before the fall, 5% of peak,
 The same calls buy nearly twice the gain when they are chosen. The reserve matters less than I expected: confirmed calls
 queued 2 ms or less on average in every row, because a tool with hundreds of slots frees one every few milliseconds.
 
+A bid's worth was first its saving for each wasted call. But the planner works a saving out as if its other bids will win, and here most do not.
+With the cube root of the saving, on tools that hold 1.3 times the load, `chain` went from 1.480 to 1.518, `incident` from 2.016 to 2.019 and
+`rejoin` from 2.405 to 2.407 (4% of peak, one coordinator, seed 7, which was not used to choose it). Squaring the saving lost 0.03.
+
 ## Noticing a fall
 
 The first guard took 15 to 20 s to cut guessed calls by two thirds. One run of real processes showed it (3% of peak,
@@ -105,5 +109,35 @@ We expected nearly sure guesses to be free, and so worth queueing. They are not:
 lose, with the misses on top. Only serving short runbooks first moves the median, and it does so in `parallel` too.
 The best ratio makes the worst waits 19% longer. The last row costs the tail nothing, but we picked its threshold for these
 seven runbooks and gave it the tools' true times. Learning both might be worth 0.04; it would still miss, and was not built.
+
+### The bound
+
+The figure of 1.14 is for one cycle. A reported run has three bursts in two and a half cycles, so it is lower. To see what any guessing could do,
+we put the oracle's calls through a plain model of the queues, with every guess right and no overhead: 5% of peak, 300 s, seeds 1 and 2.
+The model was scratch code. Its `parallel` median, 18.4 to 19.2 s, is close to the lab's.
+
+| Every guess is right, and | p50, times shorter than `parallel` in the same order | p99, s |
+| --- | --- | --- |
+| starts only in a free slot; oldest workflow first | 1.20, 1.21 | 38, 37 |
+| queues like a confirmed call; oldest first | 1.32, 1.34 | 36, 35 |
+| starts only in a free slot; least work left first | 1.36, 1.36 | 52, 51 |
+| queues; least work left first | 1.39, 1.38 | 49, 49 |
+
+So while guesses give way to confirmed calls, and those go in order, 1.2 takes a predictor that is never wrong. The other rows break one of these
+rules. We tried what lies between in the lab, over a whole run: 2.5% of peak, one coordinator, seed 1.
+
+| Variant | p50 against `parallel` | Calls against `parallel` |
+| --- | --- | --- |
+| As it is | 1.114 | 1.093 |
+| A budget of 0.4, so that less waste is open when a burst begins | 1.103 | 1.041 |
+| No hedges | 1.112 | 1.081 |
+| Bids are ranked once a tool is 70% full | 1.113 | 1.076 |
+| No guess below 0.85 while confirmed calls arrive 1.8 times as fast as usual | 1.112 | 1.092 |
+| Guesses of 0.9 queue at their workflow's age (`fb31d48`, reverted) | 1.135 | 1.095 |
+| The same from 0.8 | 1.121 | 1.104 |
+
+We had thought that waste at a burst's start was the loss. It is not: less of it changes nothing. Queueing the surest guesses gains 2%, still misses,
+and puts wrong guesses ahead of real work. Ordering the queue by predicted work in `speculative` mode alone would raise the ratio, but only by
+denying `parallel` the same order.
 
 A cancelled call is left to finish, and counts until it does. See [cancelling](cancelling.md).
