@@ -102,6 +102,7 @@ class LogTest extends ClusterStory {
 
   @Test
   void aClosingLeaderHandsOverWithoutAnElectionTimeOut() throws Exception {
+    cluster.electionMillis = 2_000; // The successor gets one election, and its votes need a sync.
     cluster.found("a", "b", "c");
     cluster.commit("before");
     // With no pre-vote, nobody can be elected unless the leader asks it to take over.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.IOUtils;
@@ -29,6 +30,7 @@ public final class Listener implements AutoCloseable {
   private final ServerSocketChannel server;
   private final Semaphore slots = new Semaphore(MAX_CONNECTIONS);
   private final Deadlines deadlines;
+  private volatile CompletableFuture<?> accepting = CompletableFuture.completedFuture(true);
 
   public Listener(HostConfig config) throws IOException {
     nodeId = config.nodeId();
@@ -44,7 +46,8 @@ public final class Listener implements AutoCloseable {
   }
 
   public void start(Handler handler) {
-    Thread.ofPlatform().daemon().name("replication-accept").start(() -> accept(handler));
+    var thread = Thread.ofPlatform().daemon().name("replication-accept");
+    accepting = CompletableFuture.runAsync(() -> accept(handler), thread::start);
   }
 
   private void accept(Handler handler) {
@@ -61,7 +64,7 @@ public final class Listener implements AutoCloseable {
         }
       } catch (IOException e) {
         LOG.debug("Cannot accept a connection", e);
-        LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
+        LockSupport.parkNanos(server.isOpen() ? ACCEPT_RETRY_NANOS : 0);
       }
     }
   }
@@ -98,6 +101,7 @@ public final class Listener implements AutoCloseable {
   @Override
   public void close() {
     IOUtils.cleanup(LOG, server);
+    accepting.join(); // The port stays taken for as long as a thread is inside accept.
     deadlines.close();
   }
 }
