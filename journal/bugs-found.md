@@ -61,6 +61,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A workflow whose tool was unreachable showed only `running`, and the console said that there was nothing to do. | Following the README with no tools running |
 | An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
 | Workflows that shared a key showed the sender's arguments in their doubt, before any step of theirs held those values. They now name the sender only. | `forkline faults` |
+| A worker that dialled thousands of connections at a stretch missed its heartbeats. Its reads restarted on the other workers, which then did the same. | `bench overhead`, started cold at 15,000 steps a second |
 
 ## By reading the code against its libraries
 
