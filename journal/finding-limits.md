@@ -77,8 +77,8 @@ peak, seed 1, a warm-up of 100 s:
 
 | | Gain in the first 40 s | 60 to 90 s after the outage | Confirmed calls' queueing; 429s |
 | --- | --- | --- | --- |
-| Before | 1.44 | 1.15 | 808 s; 34 |
-| After | 1.43 | 1.41 | 787 s; 13 |
+| Before | 1.44 | 1.15 | 814 s; 34 |
+| After | 1.43 | 1.41 | 794 s; 13 |
 
 On seed 2, with the whole warm-up and every change below, it is 1.53 before and 1.42 after: 93% of the ratio, and 79% of the ratio less one.
 
