@@ -136,9 +136,6 @@ final class Gate {
     if (!mayVote(request)) {
       return refusedVote();
     }
-    if (!request.getPreVote()) {
-      engine.syncVote();
-    }
     Message.Ballot ballot = ballot(voter, request);
     if (request.getPreVote() || !ballot.granted()) {
       return ballot;
