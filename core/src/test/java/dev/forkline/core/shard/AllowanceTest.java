@@ -77,6 +77,18 @@ class AllowanceTest {
   }
 
   @Test
+  void leaderTellsTheGateThatItTookOverOnlyOnceItHasProvedThatItLeads() {
+    story.permits.tookOver = false;
+    story.elect(false);
+    story.pass(5_000);
+    assertThat(story.permits.tookOver).isFalse();
+
+    story.replicating = true;
+    story.pass(1);
+    assertThat(story.permits.tookOver).isTrue();
+  }
+
+  @Test
   void restartOfAnIdleClusterHoldsNothingBack() {
     story.submit("a");
     story.reply("look", "1");

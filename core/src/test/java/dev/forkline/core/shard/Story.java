@@ -121,9 +121,13 @@ final class Story {
 
   /** A new leader takes over what is committed, and has not heard from the worker yet. */
   void elect() {
+    elect(true);
+  }
+
+  void elect(boolean canCommit) {
     leader.resign(now);
     leader = newLeader();
-    replicating = true;
+    replicating = canCommit;
     on(new Event.TimePassed());
   }
 
