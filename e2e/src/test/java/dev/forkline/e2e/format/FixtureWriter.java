@@ -88,7 +88,7 @@ class FixtureWriter {
 
   private void defineTools() {
     tool("read", "effect: 'read'");
-    tool("slow", "effect: 'read'").hold();
+    tool("slow", "effect: 'read', max_concurrency: 10").hold();
     tool("refusing", "effect: 'read'").answers(Reply.status(400));
     tool("page", "effect: 'write'");
     tool("held", "effect: 'write'");
@@ -175,7 +175,9 @@ class FixtureWriter {
 
   private JsonNode states() {
     ObjectNode states = (ObjectNode) json("{}");
-    workflows.forEach((id, workflow) -> states.set(id, workflow.state()));
+    // Why a step is being retried is only in its leader's memory.
+    workflows.forEach(
+        (id, workflow) -> states.set(id, ((ObjectNode) workflow.state()).without("retrying")));
     return states;
   }
 
