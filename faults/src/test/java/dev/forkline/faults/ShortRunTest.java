@@ -17,7 +17,7 @@ class ShortRunTest {
   void aMinuteOfFaultsBreaksNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
     Path output = directory.resolve("output");
-    Process run =
+    var command =
         new ProcessBuilder(
                 "../bin/forkline",
                 "faults",
@@ -27,8 +27,10 @@ class ShortRunTest {
                 "--workers=3",
                 "--port=" + FreePorts.inARow(100))
             .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
+            .redirectOutput(output.toFile());
+    // On two cores, seven young JVMs would give a third of the time to their optimizing compilers.
+    command.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
+    Process run = command.start();
     try {
       assertThat(run.waitFor(Duration.ofMinutes(20))).as("ended").isTrue();
       assertThat(run.exitValue()).as(Files.readString(output)).isZero();
