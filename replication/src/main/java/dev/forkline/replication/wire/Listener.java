@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.util.IOUtils;
@@ -30,7 +29,9 @@ public final class Listener implements AutoCloseable {
   private final ServerSocketChannel server;
   private final Semaphore slots = new Semaphore(MAX_CONNECTIONS);
   private final Deadlines deadlines;
-  private volatile CompletableFuture<?> accepting = CompletableFuture.completedFuture(true);
+
+  /** The port stays taken for as long as a thread is inside accept. */
+  private final Semaphore accepting = new Semaphore(1);
 
   public Listener(HostConfig config) throws IOException {
     nodeId = config.nodeId();
@@ -46,14 +47,13 @@ public final class Listener implements AutoCloseable {
   }
 
   public void start(Handler handler) {
-    var thread = Thread.ofPlatform().daemon().name("replication-accept");
-    accepting = CompletableFuture.runAsync(() -> accept(handler), thread::start);
+    Thread.ofPlatform().daemon().name("replication-accept").start(() -> accept(handler));
   }
 
   private void accept(Handler handler) {
     while (server.isOpen()) {
       try {
-        SocketChannel channel = server.accept();
+        SocketChannel channel = next();
         if (slots.tryAcquire()) {
           Thread.ofPlatform()
               .daemon()
@@ -64,8 +64,17 @@ public final class Listener implements AutoCloseable {
         }
       } catch (IOException e) {
         LOG.debug("Cannot accept a connection", e);
-        LockSupport.parkNanos(server.isOpen() ? ACCEPT_RETRY_NANOS : 0);
+        LockSupport.parkNanos(ACCEPT_RETRY_NANOS);
       }
+    }
+  }
+
+  private SocketChannel next() throws IOException {
+    accepting.acquireUninterruptibly();
+    try {
+      return server.accept();
+    } finally {
+      accepting.release();
     }
   }
 
@@ -101,7 +110,8 @@ public final class Listener implements AutoCloseable {
   @Override
   public void close() {
     IOUtils.cleanup(LOG, server);
-    accepting.join(); // The port stays taken for as long as a thread is inside accept.
+    accepting.acquireUninterruptibly();
+    accepting.release();
     deadlines.close();
   }
 }
