@@ -62,6 +62,9 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | An integer over 64 bits made its whole object unreadable. | `ExpressionsTest` |
 | Workflows that shared a key showed the sender's arguments in their doubt, before any step of theirs held those values. They now name the sender only. | `forkline faults` |
 | A worker that dialled thousands of connections at a stretch missed its heartbeats. Its reads restarted on the other workers, which then did the same. | `bench overhead`, started cold at 15,000 steps a second |
+| A leader that heard no worker kept its shards, which stood still. | Reading the code; now `DeafCoordinatorTest` |
+| Refused clients all came back each second, and refusing them took two thirds of the capacity. | Overloading a small cluster |
+| A client waited 10 s on a paused coordinator, and 5 s on one that was cut off. | Faults on separate machines |
 
 ## By reading the code against its libraries
 

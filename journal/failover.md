@@ -30,3 +30,55 @@ It now compiles the catalog's runbooks before it calls itself fit, and each othe
 | Warmed up (`9c93b26`) | 164, 215, 191 ms | 1,078, 428, 333 ms |
 
 The second row's windows were 4 s longer, which flatters its p99 and not its slowest.
+
+## Ratis's timer looks once a time-out
+
+A follower sleeps for 0.5 to 0.75 s, and then sees whether its leader has been silent that long. So the slowest of a node's shards waited for two sleeps.
+A shorter time-out would have meant more heartbeats, and elections in a GC pause; we did not build that. Instead, when a whole node has missed two beats, its shards' followers
+ask for pre-votes in turn (`fcdfb47`). A voter still wants 0.5 s of silence. A new leader also asks the workers before it loads its shard (`347378d`), which we did not measure apart.
+
+3 coordinators and 6 workers on 8 cores, with 200 workflows a second of [this kind](admission.md), and about 2,000 live. Old and new ran alternately, twice each.
+
+| | Old, `5e7e59c` | New |
+| --- | --- | --- |
+| `kill -9`: until the last of its 8 shards answers, ms | 1,108, 1,716 | 759, 718 |
+| SIGSTOP: the same | 1,415, 1,134, 1,071, 917 | 889, 639, 942, 657 |
+| `kill -9`: p99 wait beyond the tools' own, of its workflows; and of all just before | 2,863; 4,561. 2,603; 1,455 | 1,796; 562. 1,284; 537 |
+| The second SIGSTOP: the same | 1,720; 1,339. 1,397; 1,666 | 938; 374. 1,472; 1,036 |
+| Elections after a pause of 0.4 s, or in 20 s of load | 0 | 0 |
+| Writes in doubt | 0 | 0 |
+
+The clusters were still warming up, which disturbs the waits. The shards were a ninth of their size at peak.
+On two starved cores, with a load average of 500, a cold cluster of the new build reached terms of 5 to 10 in two minutes, and an old one 1 to 6. They had
+different cores, so that proves nothing; but a node that is silent for 0.5 to 1 s now always loses its shards, where it sometimes kept them.
+
+## The client's share
+
+| One trial each, on an idle cluster | Before | After |
+| --- | --- | --- |
+| `forkline get`, whose first address is paused; and with none paused | 11.0 s; 1.7 s | 1.7 s; 1.0 s |
+| A long poll on a coordinator whose two peers are paused, until its 503 | 5.1 to 6.1 s | 1.1 s |
+
+A shorter time-out would break long polls. So the client asks `/healthz` while it waits, and leaves only if another node answers and this one does not.
+
+## Lost workers
+
+In the four runs above, 1,079 reads on a killed worker began again within 0.27 s, and 1,124 on a paused one within 1.71 s.
+
+An earlier run had 2 of 1,393 over 2 s. Killing four workers under `bench incident --trace` gave 1 of 665, at 4.5 s. That read was on a *live* worker: its tool answered 503, and it was retried.
+The same count, taken at moments with no kill, found two such. So we take the earlier two for ordinary retries, though their trace is gone.
+
+## Growing and shrinking
+
+One run on a busy machine, at 50 workflows a second. All 9,952 completed, and no write was sent twice or put in doubt.
+
+| Change | Until balanced | p99 wait beyond the tools' own | Requests to send again |
+| --- | --- | --- | --- |
+| None, but cold | | 1.9 s | 0 |
+| Two workers drained and restarted | | 1.1 s | 0 |
+| Each of 3 coordinators restarted | 58 s | 2.4 s | 955 at the node that was stopping, and 27 429s |
+| From 3 to 5 | 52 s | 1.4 s | 0 |
+| One removed, and stopped | 22 s | 0.3 s | 152 at that node |
+| The founder killed, and removed | 9 s | 0.9 s | 172 at that node |
+
+Most are long polls, which a stopping node answers with 503. No request to any other node failed.
