@@ -52,7 +52,7 @@ final class Injector {
       case KILL_COORDINATOR -> {
         struck.forEach(Node::kill);
         if (!Disks.hasCopy(node)) {
-          Disks.keepCopy(node); // For a later roll-back, perhaps across snapshots and moves.
+          keepCopy(node); // For a later roll-back, perhaps across snapshots and moves.
         }
         Clock.sleep(millis);
         struck.forEach(Node::start);
@@ -147,9 +147,15 @@ final class Injector {
     node.start();
   }
 
+  private void keepCopy(Node node) {
+    Disks.keepCopy(node);
+    // Or one power cut could damage the copies of a majority, which no cluster need survive.
+    Optional.ofNullable(cluster.volumes().get(node)).ifPresent(Volume::sync);
+  }
+
   private void ensureCopy(Node node) {
     if (!Disks.hasCopy(node)) {
-      withDisk(node, Disks::keepCopy);
+      withDisk(node, this::keepCopy);
       awaitReady.run();
       Clock.sleep(2000);
     }

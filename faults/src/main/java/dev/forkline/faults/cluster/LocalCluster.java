@@ -69,7 +69,7 @@ public final class LocalCluster implements AutoCloseable {
   private void moveToVolume(Node node) {
     var volume = new Volume(directory.resolve("disks").resolve(node.id()));
     Shell.run("mv", node.data().toString(), volume.data().toString());
-    Shell.run("sync", "--file-system", volume.data().toString());
+    volume.sync();
     configure(node, "data", volume.data().toString());
     node.describe("data", volume.data().toString());
     volumes.put(node, volume);

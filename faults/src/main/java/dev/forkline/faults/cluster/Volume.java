@@ -30,6 +30,10 @@ final class Volume {
     return inside.resolve("data");
   }
 
+  void sync() {
+    Shell.run("sync", "--file-system", inside.toString());
+  }
+
   /** Takes all the free space but about {@code spare} bytes, for a time. */
   void fill(long spare, long millis) {
     String filler = inside.resolve("filler").toString();
