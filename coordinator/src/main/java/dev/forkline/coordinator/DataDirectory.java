@@ -23,9 +23,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a coordinator's files. Only one process at a time may have it open. */
 final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+
   private final Path root;
   private final FileChannel lock;
 
@@ -74,9 +78,19 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("lessons");
   }
 
-  /** What the cluster was founded with; null on a node that joined later, or was wiped. */
+  /** What the cluster was founded with; null if this is no founder, or its record is damaged. */
   @Nullable Metadata founding() throws IOException {
-    return Sealed.read(foundingFile(), Metadata.class);
+    try {
+      return Sealed.read(foundingFile(), Metadata.class);
+    } catch (Sealed.DamagedException e) {
+      LOG.warn("{}. The metadata group has what it held.", e.getMessage());
+      return null;
+    }
+  }
+
+  /** False on a node that joined later, or was wiped. */
+  boolean isFounder() {
+    return Files.exists(foundingFile());
   }
 
   /** Founds the groups that {@code self} is a member of, empty. */
@@ -121,7 +135,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   private void requireFounder(String self, Topology topology) throws IOException {
-    if (Files.exists(replication()) || Files.exists(foundingFile()) || Files.exists(allegiance())) {
+    if (Files.exists(replication()) || isFounder() || Files.exists(allegiance())) {
       throw new IOException(root + " has been used. A new cluster needs an empty data directory.");
     }
     if (!topology.coordinators().containsKey(self)) {

@@ -149,8 +149,7 @@ final class Parts {
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
-    var bystanders =
-        new Bystanders(mesh, metadata, seeds, founding == null ? null : founding.topology());
+    var bystanders = new Bystanders(mesh, metadata, seeds, origin(founding));
     host =
         own(
             Hosts.start(
@@ -171,6 +170,14 @@ final class Parts {
     pulse.start(network.bootstrap().config().group());
     metadata.start();
     mover.start();
+  }
+
+  /** A founder whose record is damaged may have begun alone, with the replicas in its config. */
+  private Bystanders.Origin origin(@Nullable Metadata founding) {
+    return founding == null
+        ? new Bystanders.Origin(data.isFounder(), Founding.replicasOf(config) > 1)
+        : new Bystanders.Origin(
+            founding.topology().coordinators().size() == 1, founding.topology().isToSpread());
   }
 
   private static Network network(NodeConfig config) {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators come and go under load, and no request fails. */
 @Tag("long")
@@ -136,6 +138,19 @@ class MembershipTest {
   }
 
   @Test
+  void afterAFullStopANodeWhoseFoundingIsDamagedComesBack() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 3)) {
+      List<String> ids = new Traffic(cluster, cluster.node("c1")).finish();
+      List.of("c0", "c1", "c2").forEach(cluster::stop);
+      cluster.damageFounding("c0");
+
+      cluster.startAll();
+
+      assertAllKept(cluster, ids);
+    }
+  }
+
+  @Test
   void aNewcomerNeedsToKnowOnlyOneCoordinator() throws IOException {
     try (var cluster = TestCluster.start(directory, 3, 4)) {
       boolean leads = "c0".equals(cluster.node("c0").peers().leader(Topology.METADATA));
@@ -159,14 +174,19 @@ class MembershipTest {
     }
   }
 
-  @Test
-  void aFounderRolledBackToWhenItWasAloneStartsNoSecondCluster() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFounderRolledBackToWhenItWasAloneStartsNoSecondCluster(boolean damagedToo)
+      throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 3)) {
       cluster.stop("c0");
       copy(directory.resolve("c0"), directory.resolve("old"));
       List<String> later = growToThreeAndStop(cluster);
       cluster.wipe("c0");
       copy(directory.resolve("old"), directory.resolve("c0"));
+      if (damagedToo) {
+        cluster.damageFounding("c0");
+      }
 
       assertFounderWaitsAndRefills(cluster, later);
     }

@@ -24,6 +24,7 @@ import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -134,6 +135,10 @@ final class TestCluster implements AutoCloseable {
 
   void wipe(String id) throws IOException {
     Trees.delete(root.resolve(id));
+  }
+
+  void damageFounding(String id) throws IOException {
+    Files.write(root.resolve(id).resolve("founding"), new byte[0]);
   }
 
   void awaitReady() {

@@ -13,7 +13,6 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Witnesses;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names the nodes that would know if a replica which seems to be alone has an old disk.
@@ -23,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * group's second replica goes to a coordinator that this config names, and no shard moves before.
  */
 public final class Bystanders implements Witnesses {
+  /** Whether this node founded the cluster alone, and meant its groups to have more replicas. */
+  public record Origin(boolean alone, boolean spreads) {}
+
   record HoldsShards() {}
 
   record Holding(boolean shards) {}
@@ -38,14 +40,13 @@ public final class Bystanders implements Witnesses {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final Seeds seeds;
-  private final @Nullable Topology founding;
+  private final Origin origin;
 
-  /** {@code founding} is null on a node that joined later, or was wiped. */
-  public Bystanders(Mesh mesh, MetadataCopy metadata, Seeds seeds, @Nullable Topology founding) {
+  public Bystanders(Mesh mesh, MetadataCopy metadata, Seeds seeds, Origin origin) {
     this.mesh = mesh;
     this.metadata = metadata;
     this.seeds = seeds;
-    this.founding = founding;
+    this.origin = origin;
   }
 
   /** Lets founders ask this node. */
@@ -79,10 +80,10 @@ public final class Bystanders implements Witnesses {
 
   private Answer ofMetadata() {
     List<Contact> live = mesh.contacts();
-    if (founding == null || founding.coordinators().size() > 1) {
+    if (!origin.alone()) {
       return ask(live); // It has one replica by choice, and a config that need not name anyone.
     }
-    boolean spreads = founding.isToSpread();
+    boolean spreads = origin.spreads();
     List<String> silent = seeds.notAmong(live);
     for (Contact node : live) {
       if (spreads && !node.id().equals(mesh.self())) {
