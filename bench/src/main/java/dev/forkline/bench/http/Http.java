@@ -33,7 +33,10 @@ public final class Http implements AutoCloseable {
 
   private static final int CONNECT_MILLIS = 10_000;
   private static final int SILENCE_MILLIS = 90_000;
-  private static final int PING_MILLIS = 250;
+
+  /** With much less patience, every slow moment makes all waiting clients reconnect and resend. */
+  private static final int PING_MILLIS = 1_000;
+
   private static final int MAX_UNANSWERED_PINGS = 4;
 
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(EVENT_LOOPS));
@@ -75,7 +78,7 @@ public final class Http implements AutoCloseable {
         .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(EVENT_LOOPS));
   }
 
-  /** Gives up on a server that stalls for over a second, so that the caller can try another. */
+  /** Gives up on a server that stalls for a few seconds, so that the caller can try another. */
   public Answer send(
       HttpMethod method, String url, Map<String, String> headers, @Nullable Object body)
       throws IOException {
