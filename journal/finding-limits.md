@@ -103,3 +103,23 @@ try is now repeated after 100 calls' time, not 40 s. A slower return would spare
 
 The last first held calls at any tool that refuses at random, in 6 seeds of 20 (`f707e84`). It now applies only while 429s are rare.
 Never letting a 429 raise the limit was tried for the first row. The limit was right, but the 429s stayed at 14,930.
+
+## On real processes
+
+`forkline bench` at `c2e2663`, seed 911, a tenth of peak, one run each, on 10 cores of a busy machine. Both `outage` columns are against one
+`parallel` run with no limits declared, which had 5 cores and had caught up before the measurement began.
+
+| `outage` | Not declared | Declared |
+| --- | --- | --- |
+| Gain at p50, in the two half minutes before the fall | 1.54, 1.45 | 1.61, 1.53 |
+| During it, in the worst half minute: p99; calls | 1.00; 1.01 | 1.00; 1.01 |
+| 60 to 90 s after it; 90 to 120 s | 1.45; 1.53 | 1.52; 1.60 |
+| The first of those, less one, as a share of the first half minute's; of both | 84%; 91% | 85%; 92% |
+| Confirmed calls' queueing at the tool; their 429s | 1.1 ms; 29, where `parallel` had 0.4 ms and 9 | None |
+
+The second half minute is already touched by the fall, so the lower share is the fair one. The last one is flattered by the end of the arrivals.
+
+A first run without declared limits had only 5 cores. It was still working off its start-up backlog when the measurement began: 0.84 and 0.92 before
+the fall, with p99 up to 1.09 times `parallel`'s, and 2,905 429s, nearly all in that minute. So on a cluster that is short of CPU, guessing can cost time.
+
+`storm` on the same seed and 10 cores: p50 17.43 s against 19.35 s, which is 1.11; p99 0.96 times; calls 1.09 times. No run had a mismatch.

@@ -93,7 +93,7 @@ A successor holds one place for each call of the bound, and frees it when the ca
 also fences a deposed leader, which cannot renew it. The guard became simpler: it no longer tracks lost workers, or waits 2 s for them to dial.
 
 The simulator now judges the limit in every seed that cannot redefine a tool. With the successor ignoring the bound (a planted bug),
-4 of 2,000 seeds fail. With it, none of 60,000 did. It also found that a guess could wait out a stalled log, and leave after guessing was switched off.
+4 of 2,000 seeds fail. With it, none of 500,000 did (`534ff62`). It also found that a guess could wait out a stalled log, and leave after guessing was switched off.
 
 A fault run with four kills of every node kept the limit over 413 checked calls. The first version logged each tool's whole definition,
 which a review showed could pass the size of a log entry.
