@@ -64,6 +64,22 @@ were still being written are judged as they now stand, on the same records.
 | Before `d0cc348` | 1 | | 60 s at 20 | 1,273 | 7 | Nothing |
 | Before `d0cc348` | 15 | TLS, history; 4 kinds of fault | 150 s at 15 | 2,435 | 16 | Nothing, with 1,215 histories expired |
 | `d0cc348` | 16 | clocks, disks; 7 kinds of fault | 420 s at 30 | 13,428 | 27 | Nothing |
+| `7160320` | 7 | partitions | 23 min at 110 | 160,698 | 152 | Nothing, with all 59 rules exercised |
+| `655dde2` | 1 | on two cores | 60 s at 20 | | | **Void**: the rig deadlocked |
+| `c25a33f` | 1 | on two cores, of which it got about 1.3 | 60 s at 20 | | 3 | **Failed**: a wiped node was not ready in 150 s. No other rule broke. |
+| `3807758` | 1 | on two cores; three runs | 60 s at 20 | | | One stopped by hand. One failed both restores, on a port that the first had left in use, and broke no other rule. One, with only the quick compiler, passed. |
+
+The final check, at a load average of 60 to 180 on 22 cores. The short runs had 3 workers and 40 workflows a second.
+
+| Commit | Seed | Options | Load for | Workflows | Faults | Found |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c2e2663` | 101 | five replicas, partitions | 300 s | 12,737 | 29 | Nothing |
+| `c2e2663` | 102 | TLS, partitions | 300 s | 12,699 | 40 | Nothing |
+| `c2e2663` | 103 | clocks, disks; 7 kinds of fault | 420 s | | | **Failed**: bug 9. Stopped by hand, so its record was not checked. |
+| `c2e2663` | 104 | history, clocks; 6 kinds | 300 s | 12,734 | 30 | Nothing, with 5,588 histories expired |
+| `bde77e0` | 103 | clocks, disks; the same 7 kinds | 420 s | 17,820 | 37 | Nothing, with 4 power cuts. The rig now synced its copies, so this says nothing of bug 9. |
+| `bde77e0` | 106 | five replicas, disks; 6 kinds | 240 s | 10,274 | 26 | Nothing, with 2 power cuts |
+| `bde77e0` | 107 | partitions; 6 kinds, none of which loses a worker | 240 s | 10,137 | 39 | Nothing |
 
 On separate machines, with power cuts and partitions from outside:
 
@@ -88,6 +104,9 @@ On separate machines, with power cuts and partitions from outside:
 7. An approval that arrived as the deadline fell was answered 200, and dropped: the workflow failed with no entry for it. It now gets 409.
 8. Found while preparing `--history`: with `history: 5s`, nothing had expired after 16 minutes. Rounds came every 10 minutes, counted from
    the last start. They now follow the setting.
+9. A coordinator whose `founding` file was empty exited at every start, and after a power cut every shard waited for it. The damage was an
+   accident: the rig had not synced its old copy of that disk. `CORRUPT_DISK` picks six files of hundreds, and had never drawn this one.
+   Since `a22ae5f` the node goes on without the file. That was checked by emptying it, with all nodes killed.
 
 ## Mistakes of the rig
 
@@ -104,12 +123,15 @@ On separate machines, with power cuts and partitions from outside:
 - The version rule blamed reads of an older edition. They came from a submission that was lost with its leader and made again: reads
   start before a submission is replicated. Any edition that was current during the submission now passes, for a read that is not committed.
 - The rule for notices of doubt blamed cancelled workflows. A notice is a write, so a cancel stops it. The documents had not said so.
+- The cancel rule blamed the resent notice of a workflow that had failed before the cancel came. An ended workflow is unchanged, and owes that notice.
+- On two cores the run deadlocked. Its backup blocked the common pool's only thread, on which the JDK's HTTP client completes every answer.
 
 ## What it cannot see
 
 - A tool sees an arrival, not a release. One attempt that arrives just after a cancel always passes.
 - A killed process keeps its page cache, so a missing sync shows only with `--disks`, or under real power loss with `--api`.
   An image loses unsynced data cleanly: it tears no sector, and reorders no write.
+- Only one coordinator's files are ever corrupted, and never the first founder's.
 - Only one coordinator's clock is wrong at a time, and no monotonic clock drifts.
 - Deadlines and time-outs are judged to 0.4 s. A deadline that falls late shows only if a step starts after it.
 - The end of `retry_for`, dry runs, `disk_budget`, tokens and secrets are not in the workload. Nor is a notice of a shared doubt.
