@@ -69,10 +69,11 @@ were still being written are judged as they now stand, on the same records.
 | `c25a33f` | 1 | on two cores, of which it got about 1.3 | 60 s at 20 | | 3 | **Failed**: a wiped node was not ready in 150 s. No other rule broke. |
 | `3807758` | 1 | on two cores; three runs | 60 s at 20 | | | One stopped by hand. One failed both restores, on a port that the first had left in use, and broke no other rule. One, with only the quick compiler, passed. |
 
-The final check, at a load average of 60 to 180 on 22 cores. The short runs had 3 workers and 40 workflows a second.
+The final check, at a load average of 60 to 180 on 22 cores. Unless it says otherwise, a run had 3 workers and 40 workflows a second.
 
 | Commit | Seed | Options | Load for | Workflows | Faults | Found |
 | --- | --- | --- | --- | --- | --- | --- |
+| `c2e2663` | 7 | partitions | **An hour**, at 110 a second with 6 workers | 418,413 | 417 | **Nothing**, with all 59 rules exercised over 3,997,643 steps |
 | `c2e2663` | 101 | five replicas, partitions | 300 s | 12,737 | 29 | Nothing |
 | `c2e2663` | 102 | TLS, partitions | 300 s | 12,699 | 40 | Nothing |
 | `c2e2663` | 103 | clocks, disks; 7 kinds of fault | 420 s | | | **Failed**: bug 9. Stopped by hand, so its record was not checked. |
@@ -80,6 +81,7 @@ The final check, at a load average of 60 to 180 on 22 cores. The short runs had 
 | `bde77e0` | 103 | clocks, disks; the same 7 kinds | 420 s | 17,820 | 37 | Nothing, with 4 power cuts. The rig now synced its copies, so this says nothing of bug 9. |
 | `bde77e0` | 106 | five replicas, disks; 6 kinds | 240 s | 10,274 | 26 | Nothing, with 2 power cuts |
 | `bde77e0` | 107 | partitions; 6 kinds, none of which loses a worker | 240 s | 10,137 | 39 | Nothing |
+| `e66676e` | 7 | partitions | 420 s, at 110 a second with 6 workers | 48,842 | 47 | Nothing |
 
 On separate machines, with power cuts and partitions from outside:
 
