@@ -125,3 +125,51 @@ Three nodes were scraped every 5 s, and sent traces to a mock with the default s
 That is -3%, 0% and +22%. In the last pair the workers and the load generator, which observe nothing, also took 12% and 16% more, so the machine had slowed.
 Pairs cannot resolve 3% here. A profile can: of 35,929 samples of all nodes, 115 were in tracing, 70 in scrapes and 109 in recording metrics, which is **0.8%** in all.
 It leaves out what they add to the collector's work.
+
+## Against the baseline
+
+`c2e2663` and the baseline, `3b066e8`, ran alternately on a 32-core machine that did nothing else. Its memory was touched once first.
+Each commit used its own load generator and tool server.
+
+### Overhead
+
+`taskset -c 0-9 forkline bench overhead --workers 3 --warmup 40 --measure 20`, seeds 961 to 963. The baseline got `--rate 600`, since
+15,000 steps a second overwhelmed a later build in the first round; `c2e2663` got `--rate 1250`. A step is cheaper at a higher rate, so this is
+not the gain at one rate. Nothing above 15,000 was tried. No run had a mismatch or a retry.
+
+| | Baseline | `c2e2663` | `98bd348`, seeds 931 to 933, 25 s measured |
+| --- | --- | --- | --- |
+| Steps a second | 7,213, 7,201, 7,259 | 15,104, 15,118, 15,017 | 14,955, 15,059, 14,992 |
+| CPU a step, ms | 0.588, 0.615, 0.601 | 0.370, 0.344, 0.349 | 0.344, 0.368, 0.330 |
+| Gap p99, ms | 26, 27, 27 | 53, 56, 47 | 48, 60, 48 |
+| Gap p50, ms | 0.8, 0.8, 0.8 | 6.8, 6.8, 6.5 | 6.7, 7.0, 6.5 |
+| Idle gap p50, ms | 2.6, 3.3, 2.5 | 2.8, 2.6, 3.1 | 2.7, 3.2, 3.2 |
+| Memory for a held workflow, KB | 41, 36, 37 | **42, 39, 45** | **42, 33, 36** |
+
+### Waits
+
+A tenth of peak, started cold, seeds 951 to 953. Three minutes were discarded, and **only 45 s measured**. The three workloads ran at once, each on
+9 cores with 12 workers. One reference ran beside them, at `c2e2663`, on 5 cores with 3 workers, so each reference has one seed.
+
+| p50 / p99, s | Seed | Baseline | `c2e2663` | Serial | Parallel | Times shorter than serial; calls |
+| --- | --- | --- | --- | --- | --- | --- |
+| `chain` | 951 | 11.65 / 23.27 | 11.58 / 23.40 | 23.46 / 45.06 | | 2.03 / 1.93; 1.59 |
+| | 952 | 11.53 / 22.66 | 11.40 / 22.68 | | | |
+| | 953 | 11.49 / 23.04 | 11.44 / 23.13 | | 23.33 / 44.63 | |
+| `rejoin` | 951 | 9.31 / 17.45 | 9.18 / 17.11 | 23.31 / 45.45 | | 2.54 / 2.66; 1.27 |
+| | 952 | 9.37 / 17.20, **2,015 mismatches** | 9.22 / 16.99 | | | |
+| | 953 | 9.24 / 17.32, **209 mismatches** | 9.24 / 17.42 | | 23.25 / 44.20 | |
+| `incident` | 951 | 8.55 / 17.83, **973 mismatches** | 8.11 / 16.83 | | | |
+| | 952 | 9.84 / 22.77, **1,089 mismatches** | 8.23 / 16.88, **516 mismatches** | 18.66 / 33.55 | 12.42 / 24.59 | 2.27 / 1.99; 1.30 |
+| | 953 | 8.05 / 16.74, **755 mismatches** | 8.04 / 16.69 | | | |
+
+The waits are no worse. The serial `incident` run took 3% longer than its tools, which flatters that ratio; the other serial runs took under 1% longer.
+
+**Six runs failed their check, one of them at `c2e2663`, and we did not keep the messages.** In each, some workflows were never checked (258 at `c2e2663`), which is
+what a failed request of the load generator's leaves. The three `incident` runs at `c2e2663` also had 392, 685 and 150 doubts, where the tools lost 64, 57 and 59 replies.
+They were overloaded while cold, with 46,000 to 529,000 retries each.
+
+We then started four cold `incident` clusters at once, on 8 cores each. In three, the tool server ran out of its 20,000 files. One of those had 476 doubts for 17 lost replies,
+and the other two had not reported when we stopped them. The fourth kept its files, and had 15 doubts for 15. So the extra doubts very likely come from a tool server that accepts no connections.
+None of the four showed a mismatch, so **the mismatches are unexplained**, though we suspect the same cause. Either way, a cold cluster that catches up opens several times its usual number
+of connections to a tool that declares no limit.
