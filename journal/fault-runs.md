@@ -82,6 +82,7 @@ The final check, at a load average of 60 to 180 on 22 cores. Unless it says othe
 | `bde77e0` | 106 | five replicas, disks; 6 kinds | 240 s | 10,274 | 26 | Nothing, with 2 power cuts |
 | `bde77e0` | 107 | partitions; 6 kinds, none of which loses a worker | 240 s | 10,137 | 39 | Nothing |
 | `e66676e` | 7 | partitions | 420 s, at 110 a second with 6 workers | 48,842 | 47 | Nothing |
+| `e66676e` | 103 | clocks, disks; the same 7 kinds, dealt by the rig of `c2e2663` | 240 s | 10,129 | 28 | Nothing. The `founding` file was damaged again, on two nodes, and both went on. |
 
 On separate machines, with power cuts and partitions from outside:
 
