@@ -50,6 +50,11 @@ class SyncTest extends ClusterStory {
     List<RecordedEvent> events = RecordingFile.readAllEvents(file);
     syncs = events.stream().filter(event -> event.hasField("path")).toList();
 
+    // On a quick disk, a sync that nobody waits for often ends within its commit all the same.
+    assertThat(syncsOf("", "/log_inprogress_\\d+").map(sync -> sync.getThread().getJavaName()))
+        .as("threads that sync the log, none of them in the background")
+        .isNotEmpty()
+        .noneMatch(name -> name.contains("-flush"));
     var commits = events.stream().filter(event -> event.getEventType().getName().equals(COMMIT));
     assertThat(commits)
         .hasSize(100)
