@@ -48,6 +48,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | `up` returned while leaders were still moving. That is the likely reason why a read with a `fresh_for` of 100 ms was once made twice. | The contract tests |
 | An approval that came just after the deadline, and before its alarm, got 200 and was dropped. | `forkline faults`, once it had deadlines |
 | A closed host kept its replication port until its accepting thread woke, so a restart in the same process could fail. | `RandomFaultsTest`, on a busy machine |
+| A closed network could keep its port and its links: Netty skips closing them if a thread is stopped in the middle of a task. We first took it for a clash of ports, but the peer had found the link silent. | `NetworkTest`, once; it now forces that race |
 | With `FORKLINE_CA` set, the first command after an install was silent for 87 s: the run that records its classes tried TLS on a plain stand-in. | Installing on separate machines |
 | A founder with a damaged `founding` file exited at every start. After a power cut, every shard then waited for it. | `forkline faults --disks` |
 | `SyncTest` once missed the planted bug that acknowledges before the sync: on a quiet disk, every background sync ended in time. It now also looks at which thread syncs. | `bin/check-planted` |

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -14,6 +16,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -31,6 +34,7 @@ public final class Network implements AutoCloseable {
   private final @Nullable SslContext listening;
   private final EventLoopGroup threads;
   private final Bootstrap connections;
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   /** With null for {@code tls}, it keeps to loopback. */
   public Network(Peer self, String token, @Nullable TlsFiles tls, int threadCount) {
@@ -64,6 +68,7 @@ public final class Network implements AutoCloseable {
       throw new IOException(
           "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
     }
+    channels.add(bound.channel());
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     return new Address(address.host(), port);
   }
@@ -89,7 +94,9 @@ public final class Network implements AutoCloseable {
 
   /** Closes every link, and stops listening and dialling. Not for a network thread to call. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    // A thread that is stopped in the middle of a task would leave its sockets open.
+    channels.close().awaitUninterruptibly();
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
@@ -116,11 +123,12 @@ public final class Network implements AutoCloseable {
     }
   }
 
-  private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+  private ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         setUp.accept(channel);
+        channels.add(channel);
       }
     };
   }

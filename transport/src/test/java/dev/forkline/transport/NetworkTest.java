@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.certs.Authority;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -162,7 +163,7 @@ class NetworkTest {
   @Test
   void aDialerFindsARestartedNode() throws Exception {
     Network first = node("c0");
-    Address address = first.listen(ANY_PORT, server);
+    Address address = first.listen(new Address("127.0.0.1", FreePorts.one()), server);
     node("w0").dial(address, client);
     Link before = next(client.opened);
 
@@ -171,6 +172,28 @@ class NetworkTest {
     node("c0").listen(address, server);
 
     assertThat(next(client.opened).peer().incarnation()).isNotEqualTo(before.peer().incarnation());
+  }
+
+  @Test
+  void aNetworkThatClosesInTheMiddleOfATaskFreesItsPort() throws Exception {
+    Network first = node("c0");
+    Address address = first.listen(new Address("127.0.0.1", FreePorts.one()), server);
+    var threads = first.bootstrap().config().group();
+    var busy = new CompletableFuture<Boolean>();
+    threads.execute(
+        () -> {
+          busy.complete(true);
+          // A close that waits for this thread before it stops it must get its turn too.
+          long until = System.nanoTime() + SECONDS.toNanos(1);
+          while (!threads.isShuttingDown() && System.nanoTime() < until) {
+            Thread.onSpinWait();
+          }
+        });
+    busy.join();
+
+    first.close();
+
+    assertThat(node("c0").listen(address, server)).isEqualTo(address);
   }
 
   @Test
