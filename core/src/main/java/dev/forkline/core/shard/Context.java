@@ -7,6 +7,8 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -109,6 +111,11 @@ final class Context {
     List<Effect> taken = effects;
     effects = new ArrayList<>();
     return taken;
+  }
+
+  /** Whether an operator holds this write. */
+  boolean holds(Write.Order order, Tool tool) {
+    return node.catalog().holds(order.id().workflow().namespace(), order.runbook(), tool.name());
   }
 
   /** Queues for a confirmed call. If the permit is not granted at once, {@code onGrant} follows. */

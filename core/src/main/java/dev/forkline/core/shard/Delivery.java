@@ -15,7 +15,6 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -188,8 +187,7 @@ final class Delivery {
   private void releaseFrom(long at) {
     boolean paused = context.node.catalog().pausesWrites();
     boolean wasHeld = held;
-    WorkflowKey workflow = order.id().workflow();
-    held = context.node.catalog().holds(workflow.namespace(), order.runbook(), tool.name());
+    held = context.holds(order, tool);
     if (held != wasHeld) {
       onChange.run();
     }

@@ -107,7 +107,7 @@ final class WriteTurn implements Turn {
             claim = new KeyClaim(entry.context(), run, order, step.idempotencyWindowMillis());
           }
           if (!claim.isGranted()) {
-            return pollClaim(claim, order.args());
+            return pollClaim(claim, order);
           }
         }
         claim = null;
@@ -119,7 +119,7 @@ final class WriteTurn implements Turn {
     return pollDelivery(delivery);
   }
 
-  private Verdict pollClaim(KeyClaim claim, Json args) {
+  private Verdict pollClaim(KeyClaim claim, Write.Order order) {
     KeyMessage.Shared shared = claim.shared();
     if (shared != null) {
       SharedKey.Receipt receipt = shared.receipt();
@@ -133,11 +133,16 @@ final class WriteTurn implements Turn {
               receipt.resolved(),
               entry.timing()));
     }
-    claim.repeat();
     Doubt doubt = claim.doubt();
+    // A held write does not ask for the key, which it would keep from runbooks that are not held.
+    if (doubt == null && entry.context().holds(order, run.prefix().tool(step))) {
+      run.wakeAt(entry.context().now() + Backoff.RECHECK_MILLIS);
+      return held();
+    }
+    claim.repeat();
     return doubt == null
         ? Verdict.RUNNING
-        : inDoubt(doubt, args, doubt.write().workflow().id(), entry.timing());
+        : inDoubt(doubt, order.args(), doubt.write().workflow().id(), entry.timing());
   }
 
   private Verdict pollDelivery(Delivery delivery) {
@@ -149,8 +154,7 @@ final class WriteTurn implements Turn {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
     }
     return switch (state.stage()) {
-      case Write.Stage.Due _ when delivery.isHeld() ->
-          new Verdict.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
+      case Write.Stage.Due _ when delivery.isHeld() -> held();
       case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
       case Write.Stage.InDoubt _ ->
           inDoubt(requireNonNull(delivery.doubt()), args, null, unsettled);
@@ -170,6 +174,10 @@ final class WriteTurn implements Turn {
                   state.resolved(),
                   entry.timing(sentAt, at, state.attempts(), false)));
     };
+  }
+
+  private Verdict held() {
+    return new Verdict.Pending(new Phase.Held(step.id(), requireNonNull(step.tool())));
   }
 
   private Verdict inDoubt(

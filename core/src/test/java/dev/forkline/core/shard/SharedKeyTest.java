@@ -71,6 +71,25 @@ class SharedKeyTest {
   }
 
   @Test
+  void heldWriteLeavesTheKeyToOthersAndSharesTheirReplyOnceReleased() {
+    Story story = twoPagers("");
+    story.endWrite(Story.success("{}"));
+    story.pass(11_000);
+    story.stage.holding = true;
+    story.submit("held");
+    story.pass(2000);
+    assertThat(story.status("held")).isEqualTo(Status.WAITING);
+
+    story.stage.holding = false;
+    story.submit("free"); // Before the other has looked again, as if its runbook were still held.
+    story.pass(1000);
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'free'}");
+    assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("free");
+  }
+
+  @Test
   void keyGrantedToACancelledWorkflowGoesToTheNext() {
     Story story = twoPagers("");
     story.deliveringKeyMail = false;
