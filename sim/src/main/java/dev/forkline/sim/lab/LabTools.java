@@ -40,7 +40,8 @@ final class LabTools {
   void call(ToolCall request, Consumer<Outcome> onEnd) {
     @SuppressWarnings("unchecked") // A JSON object's keys are strings.
     Map<String, Object> args = Documents.read(request.args().bytes(), Map.class);
-    var call = new Call(request.workflow().id(), Tool.of(request.tool()).name(), args);
+    Tool tool = Tool.of(request.tool());
+    var call = new Call(request.workflow().id(), tool.name(), args);
     History history = histories.computeIfAbsent(call.workflow(), _ -> new History());
     Attempt attempt = world.attempt(call, history.attempts.getOrDefault(call, 0));
     long millis = Math.round(attempt.seconds() * 1_000);
@@ -51,6 +52,10 @@ final class LabTools {
       return;
     }
     history.attempts.merge(call, 1, Integer::sum);
+    if (queued + millis > tool.timeoutMillis() && !world.workload().tool(call.tool()).writes()) {
+      agenda.after(tool.timeoutMillis(), () -> onEnd.accept(new Outcome.Unknown("time-out", 0)));
+      return;
+    }
     Outcome outcome = outcome(call, attempt.fate(), history);
     agenda.after(queued + millis, () -> onEnd.accept(outcome));
   }
