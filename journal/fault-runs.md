@@ -94,6 +94,23 @@ On separate machines, with power cuts and partitions from outside:
 | `478dbd9`, with random faults | Void. A coordinator was never started again, so the shards rightly waited and every last read got 503. The checker reported 8,588 violations, where it should have said that it could not read. |
 | `75a659c` | Nothing |
 
+## A second check, of what the rig leaves out
+
+A model wrote throwaway scripts from the contract and docs/ alone; they are not in the repo. They ran three coordinators at 6 to 20
+workflows a second, with kills, pauses, wiped and old disks, and crashes of all three. They dealt no partitions. At `23de4c1`, one pass of
+all of them had 6,387 workflows and 73 faults. An earlier pass, in parts, found the same four things.
+
+| Tried | Found |
+| --- | --- |
+| Restores of backups taken under load, then the release | Every open workflow ended. Bugs 10 and 11. |
+| Holds on a runbook, a namespace and the cluster, over resends, notices and resumes | No held write left. Bug 12, which a run at `f71f95d` no longer met. |
+| Alerts delivered three times at once, and again after their history had gone | One write each. Bug 13. |
+| Shared keys, doubts and ids, after `disk_budget` or `history` had dropped their workflows and each disk had been wiped in turn | Nothing |
+| The end of `retry_for`; dry runs; doubled resumes; bulk cancels and resolves | Nothing |
+| Revoked tokens on paused nodes and old disks; rotated and echoed secrets | Nothing |
+| The first founder's files deleted, emptied, cut, zeroed or with a bit flipped, 38 times in the two passes. It had no snapshot yet. | Nothing |
+| The founder wiped or rolled back while the only other replica with the newest steps was paused; `recover` after two crashes | Nothing |
+
 ## Bugs in Forkline
 
 1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
@@ -110,6 +127,12 @@ On separate machines, with power cuts and partitions from outside:
 9. A coordinator whose `founding` file was empty exited at every start, and after a power cut every shard waited for it. The damage was an
    accident: the rig had not synced its old copy of that disk. `CORRUPT_DISK` picks six files of hundreds, and had never drawn this one.
    Since `a22ae5f` the node goes on without the file. That was checked by emptying it, with all nodes killed.
+10. A restored cluster wrote a shared key again, though the first write had taken effect before the backup began and its workflow was restored
+    as completed. It takes a reply that arrives while the shards are being copied: 6 and 3 of 60 such keys, in two runs.
+11. A workflow that runs again after a restore sends the old cluster's `Idempotency-Key` with new arguments. A tool that deduplicates gives its
+    old reply, which is committed beside them. The documents had not said so.
+12. A held workflow took its shared key, so another runbook's write waited for the release, shown only as `running`. Since `9f87a2e` it does not ask for the key.
+13. An alert that was still firing started a second workflow once its route named another runbook. The documents had promised that a repeat starts nothing.
 
 ## Mistakes of the rig
 
@@ -130,6 +153,8 @@ On separate machines, with power cuts and partitions from outside:
 - On two cores the run deadlocked. Its backup blocked the common pool's only thread, on which the JDK's HTTP client completes every answer.
 
 ## What it cannot see
+
+This is about `forkline faults`. The [second check](#a-second-check-of-what-the-rig-leaves-out) covered some of it, but is not part of any repeated run.
 
 - A tool sees an arrival, not a release. One attempt that arrives just after a cancel always passes.
 - A killed process keeps its page cache, so a missing sync shows only with `--disks`, or under real power loss with `--api`.
