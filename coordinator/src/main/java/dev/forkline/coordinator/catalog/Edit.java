@@ -120,7 +120,7 @@ final class Edit {
       throw Refusal.conflict("The writes of %s are held. Release them first.".formatted(level));
     }
     guessing = Copies.replaced(guessing, rule -> rule.level().equals(level), null);
-    define(level.namespace(), after, "deleted " + level);
+    define(level.namespace(), after, deletionOf(level));
   }
 
   private void rememberAlerts(List<WorkflowKey> workflows) {
@@ -167,7 +167,7 @@ final class Edit {
   }
 
   private void hold(Level level, String reason) {
-    requireExists(level);
+    requireHoldable(level);
     created = !isHeld(level);
     var hold = new Hold(level, reason, command.by(), command.at());
     holds = Copies.replaced(holds, old -> old.level().equals(level), hold);
@@ -175,7 +175,7 @@ final class Edit {
   }
 
   private void release(Level level) {
-    requireExists(level);
+    requireHoldable(level);
     holds = Copies.replaced(holds, old -> old.level().equals(level), null);
     // Logged even if nothing was held, so that a late retry cannot lift a later hold.
     logAt(level, "released the writes of " + level);
@@ -204,6 +204,23 @@ final class Edit {
 
   private boolean isHeld(Level level) {
     return holds.stream().anyMatch(hold -> hold.level().equals(level));
+  }
+
+  private static String deletionOf(Level level) {
+    return "deleted " + level;
+  }
+
+  /** Running workflows outlive their definitions, so a name that was deleted can still be held. */
+  private void requireHoldable(Level level) {
+    String deletion = deletionOf(level);
+    boolean deleted =
+        audit.stream()
+            .anyMatch(
+                entry ->
+                    level.namespace().equals(entry.namespace()) && entry.action().equals(deletion));
+    if (!deleted && !isHeld(level)) {
+      requireExists(level);
+    }
   }
 
   /** A mistyped name in an emergency must not look like a hold that works. */

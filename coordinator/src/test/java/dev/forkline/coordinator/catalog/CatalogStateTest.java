@@ -72,6 +72,23 @@ class CatalogStateTest {
   }
 
   @Test
+  void aDeletedRunbookOrToolCanBeHeldButAMistypedOneCannot() {
+    make(new Change.DeleteRunbook(NS, "r"));
+    make(new Change.DeleteTool(NS, "page"));
+
+    for (Level level : List.of(Level.runbook(NS, "r"), Level.tool(NS, "page"))) {
+      make(new Change.HoldWrites(level, ""));
+      assertThat(local().holds(NS, "r", "page")).isTrue();
+      make(new Change.ReleaseWrites(level));
+      assertThat(local().holds(NS, "r", "page")).isFalse();
+    }
+    make(new Change.PutNamespace("other"));
+    for (Level level : List.of(Level.runbook(NS, "page"), Level.runbook("other", "r"))) {
+      assertThat(cause(new Change.HoldWrites(level, ""))).isEqualTo(Verdict.Cause.NOT_FOUND);
+    }
+  }
+
+  @Test
   void theStrictestGuessingSettingWins() {
     assertThat(local().guessing(NS, "r", "page")).isEqualTo(Guessing.DEFAULT);
     make(new Change.SetGuessing(Level.namespace(NS), new Guessing(true, null, true)));
