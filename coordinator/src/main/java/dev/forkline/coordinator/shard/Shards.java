@@ -51,6 +51,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final Stores stores;
   private final Services node;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final KeyMail keyMail =
+      new KeyMail(tell -> post(tell.shard(), new Event.Told(tell.message())));
   private final AtomicInteger leaders = new AtomicInteger();
   private final ScheduledExecutorService threads =
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
@@ -62,7 +64,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     this.stores = stores;
     node = services.apply(new WorkerPool(this));
     node.mesh().answer(REQUEST, this::answer);
-    node.mesh().listen(KEYS, (_, tell) -> post(tell.shard(), new Event.Told(tell.message())));
+    node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }
 
   public WorkerPool workers() {
@@ -112,6 +114,15 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);
     return term == null ? failedFuture(Term.deposed()) : term.confirm();
+  }
+
+  /** Keeps messages about shared keys from a shard that this node leads. */
+  public KeyMail.Pause pauseKeys(int shard) {
+    Term term = term(shard);
+    if (term == null) {
+      throw Term.deposed();
+    }
+    return keyMail.pause(shard, term::confirm);
   }
 
   /** Creates {@code directory}, and fills it with a shard's state as it is now. It blocks. */
@@ -200,13 +211,18 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   private CompletableFuture<Reply> answer(Request request) {
-    Term term = term(request.key().shard(node.metadata().requireTopology().shards()));
+    int shard = request.key().shard(node.metadata().requireTopology().shards());
+    Term term = term(shard);
     if (term == null) {
       throw Term.deposed();
     }
     boolean starts = request instanceof Request.Submit || request instanceof Request.Inherit;
     if (starts && !node.metadata().isCurrent()) {
       throw new UnavailableException("Its leader cannot be sure that it has the latest runbooks.");
+    }
+    // The steps that it inherits tell of shared writes too.
+    if (request instanceof Request.Inherit && keyMail.isPaused(shard)) {
+      throw new UnavailableException("Its shard is being backed up.");
     }
     return term.ask(request);
   }
