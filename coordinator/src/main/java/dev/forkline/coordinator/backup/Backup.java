@@ -2,13 +2,16 @@ package dev.forkline.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.core.codec.Codec;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -17,10 +20,11 @@ import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** One backup: has every shard's leader make a checkpoint, and streams them all into a zip file. */
 public final class Backup {
-  private static final long PATIENCE_MILLIS = 30_000;
+  static final long PATIENCE_MILLIS = 30_000;
 
   private final String id = UUID.randomUUID().toString();
   private final Peers peers;
@@ -33,23 +37,67 @@ public final class Backup {
   public static void write(
       Peers peers, MetadataCopy metadata, String token, long now, OutputStream out)
       throws IOException {
-    var backup = new Backup(peers);
-    try {
-      backup.write(metadata, token, now, new ZipOutputStream(out));
-    } catch (CompletionException e) {
-      throw new UnavailableException("The backup failed. " + UnavailableException.reason(e));
-    } finally {
-      backup.tell(true);
+    long lastTryAt = ClusterClock.monotonicMillis() + PATIENCE_MILLIS;
+    while (true) {
+      var backup = new Backup(peers);
+      try {
+        var cut = backup.cut(metadata.requireTopology().shards(), lastTryAt);
+        if (cut != null) {
+          backup.write(cut, metadata, token, now, new ZipOutputStream(out));
+          return;
+        }
+      } catch (CompletionException e) {
+        throw new UnavailableException("The backup failed. " + UnavailableException.reason(e));
+      } finally {
+        backup.tell(true);
+      }
     }
   }
 
-  private void write(MetadataCopy copy, String token, long now, ZipOutputStream zip)
+  /**
+   * Takes checkpoints that agree on shared keys. Every shard stops hearing of keys before any is
+   * copied, so whatever one copy has heard, the copy of its sender has said.
+   *
+   * @return null if it was spoilt, as by a change of leader, and there is time for another try
+   */
+  private @Nullable List<Checkpoints.Taken> cut(int shards, long lastTryAt) {
+    // The rehearsal waits for leaders and flushes their stores, so that the pause need not.
+    List<Checkpoints.Taken> rehearsed =
+        Futures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
+    try {
+      askAgain(rehearsed, Checkpoints.PAUSE, Pauses.UNUSED_MILLIS);
+      return askAgain(rehearsed, Checkpoints.TAKE, PATIENCE_MILLIS);
+    } catch (CompletionException e) {
+      if (ClusterClock.monotonicMillis() >= lastTryAt) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private CompletableFuture<Checkpoints.Taken> rehearse(int shard) {
+    var take = new Checkpoints.Take(id, shard);
+    return peers.askLeader(shard, Checkpoints.REHEARSE, () -> take, 0, PATIENCE_MILLIS);
+  }
+
+  /** Asks the leaders that took these checkpoints, and waits for them all. */
+  private <A> List<A> askAgain(
+      List<Checkpoints.Taken> rehearsed, Question<Checkpoints.Take, A> question, long millis) {
+    var answers = new ArrayList<CompletableFuture<A>>();
+    for (Checkpoints.Taken taken : rehearsed) {
+      var take = new Checkpoints.Take(id, taken.shard());
+      answers.add(peers.ask(taken.coordinator(), question, take, millis));
+    }
+    return Futures.all(answers).join();
+  }
+
+  private void write(
+      List<Checkpoints.Taken> checkpoints,
+      MetadataCopy copy,
+      String token,
+      long now,
+      ZipOutputStream zip)
       throws IOException {
-    // All are taken before any is read, so that the shards are as close in time as they can be.
-    List<Checkpoints.Taken> checkpoints =
-        Futures.all(
-                IntStream.range(0, copy.requireTopology().shards()).mapToObj(this::take).toList())
-            .join();
     if (!copy.isCurrent()) {
       throw new UnavailableException("This node cannot be sure that it has the latest catalog.");
     }
@@ -66,11 +114,6 @@ public final class Backup {
       }
     }
     zip.finish();
-  }
-
-  private CompletableFuture<Checkpoints.Taken> take(int shard) {
-    var take = new Checkpoints.Take(id, shard);
-    return peers.askLeader(shard, Checkpoints.TAKE, () -> take, 0, PATIENCE_MILLIS);
   }
 
   private void copy(Checkpoints.Taken taken, String file, long size, OutputStream out)

@@ -38,6 +38,8 @@ public final class Checkpoints implements AutoCloseable {
   /** Says that a backup is still being read, or that it is over. */
   record Interest(String backup, boolean over) {}
 
+  static final Question<Take, Taken> REHEARSE = new Question<>("rehearse", Take.class, Taken.class);
+  static final Question<Take, Take> PAUSE = new Question<>("pause", Take.class, Take.class);
   static final Question<Take, Taken> TAKE = new Question<>("checkpoint", Take.class, Taken.class);
   static final Question<Read, Piece> READ = new Question<>("piece", Read.class, Piece.class);
   static final Topic<Interest> INTEREST = new Topic<>("backup", Interest.class);
@@ -62,16 +64,34 @@ public final class Checkpoints implements AutoCloseable {
     this.shards = shards;
     this.directory = directory;
     Trees.delete(directory);
+    var pauses = new Pauses(shards);
+    peers.answer(REHEARSE, this::confirmAndTake);
     peers.answer(
-        TAKE, take -> shards.confirm(take.shard()).thenApplyAsync(_ -> take(take), thread));
+        PAUSE,
+        take -> {
+          pauses.begin(take);
+          return CompletableFuture.completedFuture(take);
+        });
+    peers.answer(TAKE, take -> pauses.during(take, () -> confirmAndTake(take)));
     peers.answer(READ, read -> CompletableFuture.supplyAsync(() -> read(read), thread));
-    peers.listen(INTEREST, (_, interest) -> thread.execute(() -> note(interest)));
+    peers.listen(
+        INTEREST,
+        (_, interest) -> {
+          if (interest.over()) {
+            pauses.giveUp(interest.backup());
+          }
+          thread.execute(() -> note(interest));
+        });
     thread.scheduleWithFixedDelay(this::sweep, 1, 1, TimeUnit.MINUTES);
   }
 
   @Override
   public void close() {
     thread.close();
+  }
+
+  private CompletableFuture<Taken> confirmAndTake(Take take) {
+    return shards.confirm(take.shard()).thenApplyAsync(_ -> take(take), thread);
   }
 
   private Taken take(Take take) {

@@ -1,6 +1,7 @@
 /**
  * Copies a running cluster into one file, and unpacks such a file for a new cluster. Each shard is
- * consistent in itself, and holds all that was shown before the backup began.
+ * consistent in itself, and holds all that was shown before the backup began. The shards agree on
+ * shared keys.
  */
 @NullMarked
 package dev.forkline.coordinator.backup;
