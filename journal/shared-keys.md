@@ -23,3 +23,31 @@ a second hop.
 The holder's shard therefore keeps the write, even after its workflow has ended, until the key's
 shard has recorded the receipt. `model/keys.pml` with `BUG_FORGET_RECEIPT` shows the second page that
 is sent otherwise.
+
+## A backup must be a cut
+
+A backup used to copy each shard at its own moment, and a check from outside found 6 of 60 keys
+written twice after a restore. Both orders are unsafe.
+
+| Copied first | The restored cluster |
+| --- | --- |
+| The key's shard | The key is open, and the holder has already forgotten its write. The grant is handed back, and the next claimant sends again. |
+| The holder's shard | The holder's write is open, and the key has passed to another. Both may send. |
+
+| Option | Why not, or why |
+| --- | --- |
+| Put a restored open key in doubt | It misses a key that was granted after its shard was copied, and the second order. A doubt would also have no write for `resolve` to settle. |
+| Rebuild keys from the holders at restore | A step's record does not name its key, and a founder unpacks only its own shards. |
+| Copy workflows first, and keys in a second pass | That is the second order, always. |
+| Mark messages that are sent after a copy, as Chandy and Lamport do | Less waiting, but the mark must survive a change of leader, so it enters the log and the core. |
+| Every shard stops hearing of keys, then each is copied and hears again | Chosen. What a copy has heard was sent before any copy was made, so the backup is a state that lost messages could have led to. The core and the stored format are unchanged. |
+
+A pause lives in one leader's memory. So a copy counts only if its pause was still on afterwards, and
+the same term can still commit; otherwise the backup starts again, for up to 30 s. A resume waits too,
+since it carries committed steps into another shard. `model/backup.pml` checks the rule, and
+`BackupOfKeysTest` forces both orders.
+
+Shared writes wait during the pause, so a throwaway checkpoint first finds the leaders and flushes
+their stores. A pause ends after 5 s if nobody asks for its copy, and 30 s after that at the latest.
+With 24 shards, 3 coordinators and 25 keyed workflows a second on a busy machine, six backups took 0.34 to
+0.55 s. The slowest workflow during each took 0.14 to 0.18 s, against 0.15 to 0.17 s just before it.

@@ -8,6 +8,10 @@
 #ifndef FLOWS
 #define FLOWS 3
 #endif
+/* A workflow's shard has its number, and the key's is the last. backup.pml pauses their mail. */
+#ifndef HEARS
+#define HEARS(shard) true
+#endif
 #define BIT(n) (1 << (n))
 #define NOBODY FLOWS
 
@@ -27,26 +31,26 @@ active [FLOWS] proctype workflow() {
 end:
   do
   /* The workflow's shard. */
-  :: atomic { flow[w] == CLAIMING && (granted & BIT(w)) -> flow[w] = WRITING }
-  :: atomic { flow[w] == CLAIMING && (shared & BIT(w)) -> assert(applied); flow[w] = OVER }
+  :: atomic { HEARS(w) && flow[w] == CLAIMING && (granted & BIT(w)) -> flow[w] = WRITING }
+  :: atomic { HEARS(w) && flow[w] == CLAIMING && (shared & BIT(w)) -> assert(applied); flow[w] = OVER }
   :: atomic { flow[w] == CLAIMING -> flow[w] = OVER } /* cancelled */
   :: atomic { flow[w] == WRITING && !(applied & BIT(w)) -> /* perhaps in doubt, for any time */
        assert(!running); applied = applied | BIT(w); running = running | BIT(w) }
   :: atomic { flow[w] == WRITING && (applied & BIT(w)) -> flow[w] = APPLIED; receipts = receipts | BIT(w) }
   :: atomic { flow[w] == WRITING && !(applied & BIT(w)) -> flow[w] = OVER; freed = freed | BIT(w) }
-  :: atomic { flow[w] == APPLIED && (recorded & BIT(w)) -> flow[w] = OVER }
+  :: atomic { HEARS(w) && flow[w] == APPLIED && (recorded & BIT(w)) -> flow[w] = OVER }
 #ifdef BUG_FORGET_RECEIPT
   :: atomic { flow[w] == APPLIED -> flow[w] = OVER }
 #endif
-  :: atomic { flow[w] == OVER && (granted & BIT(w)) -> freed = freed | BIT(w) }
+  :: atomic { HEARS(w) && flow[w] == OVER && (granted & BIT(w)) -> freed = freed | BIT(w) }
   :: atomic { (running & BIT(w)) -> running = running & ~BIT(w) }
   /* The key's shard. This workflow's claim may arrive at any time. */
-  :: atomic { holder == NOBODY || (hasReceipt && !(running & BIT(holder))) ->
+  :: atomic { HEARS(FLOWS) && (holder == NOBODY || (hasReceipt && !(running & BIT(holder)))) ->
        holder = w; hasReceipt = 0; granted = granted | BIT(w) }
-  :: atomic { hasReceipt -> shared = shared | BIT(w) }
-  :: atomic { (receipts & BIT(w)) ->
+  :: atomic { HEARS(FLOWS) && hasReceipt -> shared = shared | BIT(w) }
+  :: atomic { HEARS(FLOWS) && (receipts & BIT(w)) ->
        if :: OPEN_FOR(w) -> hasReceipt = 1 :: else fi; recorded = recorded | BIT(w) }
-  :: atomic { (freed & BIT(w)) && OPEN_FOR(w) -> holder = NOBODY }
+  :: atomic { HEARS(FLOWS) && (freed & BIT(w)) && OPEN_FOR(w) -> holder = NOBODY }
 #ifdef BUG_OPEN_KEY_EXPIRES
   :: atomic { OPEN_FOR(w) -> holder = NOBODY }
 #endif
