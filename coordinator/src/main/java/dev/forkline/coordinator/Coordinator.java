@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +97,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** Null if every replica on this node has caught up and votes; else what it waits for. */
   @Nullable String whyNotReady();
+
+  /** Counts the time that requests wait in front of this node as part of its load. */
+  void watchQueue(LongSupplier waitMillis);
 
   NodeStatus nodeStatus();
 

@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running coordinator, as its users see it: each request goes to the part whose job it is. */
@@ -68,6 +69,11 @@ final class Node implements Coordinator {
   @Override
   public @Nullable String whyNotReady() {
     return parts.whyNotReady();
+  }
+
+  @Override
+  public void watchQueue(LongSupplier waitMillis) {
+    parts.requestWaitMillis = waitMillis;
   }
 
   @Override

@@ -58,6 +58,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,6 +92,7 @@ final class Parts {
   final Host host;
   final Recovery recovery;
   private final Mover mover;
+  volatile LongSupplier requestWaitMillis = () -> 0;
   private volatile boolean stopping;
 
   static Parts start(NodeConfig config, Observer observer) throws IOException {
@@ -223,6 +225,9 @@ final class Parts {
 
   private Load load(Gauges gauges) {
     long lagMillis = Math.max(shards.lagMillis(), shards.workers().fullMillis());
+    long api = requestWaitMillis.getAsLong();
+    System.out.println("X " + System.currentTimeMillis() + " lag " + shards.lagMillis() + " full " + shards.workers().fullMillis() + " commit " + shards.commitDelayMillis() + " api " + api + " live " + shards.liveWorkflows() + " hold " + (doorman.refusing() != null ? 1 : 0));
+    if (Boolean.getBoolean("x.api")) lagMillis = Math.max(lagMillis, api);
     return gauges.read(lagMillis, shards.commitDelayMillis(), shards.liveWorkflows());
   }
 

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  */
 final class Comebacks {
   private static final long TURN_MILLIS = 5;
-  private static final long LONGEST_MILLIS = 10_000;
+  private static final long LONGEST_MILLIS = Integer.getInteger("x.back", 10_000);
 
   private final LongSupplier clockMillis;
   private long lastTurnAt = Long.MIN_VALUE;

@@ -88,8 +88,8 @@ final class Responder {
 
   /** Answers, from any thread, and then tells {@code done} the status. */
   void finish(@Nullable Answer answer, @Nullable Throwable failure, IntConsumer done) {
-    context.runOnContext(
-        _ -> {
+    onLoop(
+        () -> {
           if (ended) {
             return;
           }
@@ -108,6 +108,12 @@ final class Responder {
           done.accept(response.getStatusCode());
         });
   }
+
+  private void onLoop(Runnable r) {
+    if (Boolean.getBoolean("x.shed") && Thread.currentThread() == loop) r.run();
+    else context.runOnContext(_ -> r.run());
+  }
+  private final Thread loop = Thread.currentThread();
 
   private void endStream(boolean whole) {
     // Events have a last one of their own. A file that is cut short must not look complete.

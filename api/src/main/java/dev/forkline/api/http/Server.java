@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP/1.1 and HTTP/2, with or without TLS. */
 public final class Server implements AutoCloseable {
-  private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+  private static final int LOOPS = Integer.getInteger("x.loops", 1);
   private static final Duration GRACE = Duration.ofMillis(Coordinator.PATIENCE_MILLIS + 1_000);
 
   /** Told of each answer, for metrics. */
@@ -40,6 +40,7 @@ public final class Server implements AutoCloseable {
   public record Settings(Address address, @Nullable TlsFiles tls, ApiLimits.Patience patience) {}
 
   private final Vertx vertx;
+  private final LoopLag lag = new LoopLag();
   private final Parking parking = new Parking();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
@@ -52,7 +53,7 @@ public final class Server implements AutoCloseable {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience)).build();
+    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience, lag::millis)).build();
   }
 
   /** Returns once it listens. Routes are tried in order. */
@@ -80,6 +81,7 @@ public final class Server implements AutoCloseable {
       throw new IOException(
           "The API cannot listen on %s: %s".formatted(settings.address(), e.getCause()), e);
     }
+    coordinator.watchQueue(server.lag::millis);
     return server;
   }
 
@@ -105,6 +107,7 @@ public final class Server implements AutoCloseable {
   }
 
   private Future<HttpServer> listen(Settings settings, Router router) {
+    lag.watch(vertx);
     return vertx
         .createHttpServer(options(settings))
         .requestHandler(router)

@@ -27,13 +27,17 @@ final class WatchedTransport extends NioTransport implements Transport {
   private final ApiLimits.Patience patience;
   private final AtomicInteger connections = new AtomicInteger();
 
-  WatchedTransport(ApiLimits.Patience patience) {
+  private final java.util.function.LongSupplier lagMillis;
+  WatchedTransport(ApiLimits.Patience patience, java.util.function.LongSupplier lagMillis) {
+    this.lagMillis = lagMillis;
     this.patience = patience;
   }
 
   @Override
   public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
     super.configure(config, domainSocket, bootstrap);
+    if (Boolean.getBoolean("x.accept")) bootstrap.option(io.netty.channel.ChannelOption.RECVBUF_ALLOCATOR, new io.netty.channel.ServerChannelRecvByteBufAllocator()).option(io.netty.channel.ChannelOption.MAX_MESSAGES_PER_READ, 1);
+    if (Integer.getInteger("x.read", 0) > 0) bootstrap.childOption(io.netty.channel.ChannelOption.RECVBUF_ALLOCATOR, new io.netty.channel.FixedRecvByteBufAllocator(Integer.getInteger("x.read")).maxMessagesPerRead(1));
     bootstrap.handler(
         new ChannelInboundHandlerAdapter() {
           @Override
@@ -49,6 +53,12 @@ final class WatchedTransport extends NioTransport implements Transport {
               return; // A server that is stopping closes it instead.
             }
             watch.start();
+            if (Boolean.getBoolean("x.accept")) {
+              Channel l = context.channel();
+              l.config().setAutoRead(false);
+              long lag = lagMillis.getAsLong();
+              channel.eventLoop().schedule(() -> l.config().setAutoRead(true), lag > 50 ? Math.min(lag, 500) : 0, java.util.concurrent.TimeUnit.MILLISECONDS);
+            }
             connections.incrementAndGet();
             channel.closeFuture().addListener(_ -> connections.decrementAndGet());
           }

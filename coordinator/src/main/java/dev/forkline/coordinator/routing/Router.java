@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private final Peers peers;
   private final MetadataCopy metadata;
+  private final Rebuffs rebuffs = new Rebuffs(ClusterClock::monotonicMillis);
 
   public Router(Peers peers, MetadataCopy metadata) {
     this.peers = peers;
@@ -73,8 +74,23 @@ public final class Router {
         shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
   }
 
-  /** Our own second try may find what the first has made. To the client, that is no repeat. */
   private CompletableFuture<Reply> submit(int shard, Request.Submit submit, long patienceMillis) {
+    String leader = peers.leader(shard);
+    if (leader == null || !Boolean.getBoolean("x.shed")) {
+      return forward(shard, submit, patienceMillis);
+    }
+    var flow = new Rebuffs.Flow(leader, submit.key().namespace(), submit.runbook());
+    Reply refusal = rebuffs.refusal(flow);
+    if (refusal != null) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    CompletableFuture<Reply> reply = forward(shard, submit, patienceMillis);
+    reply.thenAccept(answer -> rebuffs.answered(flow, answer));
+    return reply;
+  }
+
+  /** Our own second try may find what the first has made. To the client, that is no repeat. */
+  private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
     return peers
         .askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis)

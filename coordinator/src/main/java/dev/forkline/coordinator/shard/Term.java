@@ -212,7 +212,7 @@ final class Term {
     }
     boolean roundWanted = !awaitingRound.isEmpty() && inFlight == null;
     Urgency urgency = roundWanted ? Urgency.URGENT : running.urgency();
-    long cutAt = pace.dueAt(urgency, now);
+    long cutAt = Math.max(pace.dueAt(urgency, now), now + commitTime.restMillis(ClusterClock.monotonicMillis()));
     if (cutAt <= now) {
       append(running.cut());
       cutAt = Pace.NEVER;
