@@ -225,10 +225,8 @@ final class Parts {
 
   private Load load(Gauges gauges) {
     long lagMillis = Math.max(shards.lagMillis(), shards.workers().fullMillis());
-    long api = requestWaitMillis.getAsLong();
-    System.out.println("X " + System.currentTimeMillis() + " lag " + shards.lagMillis() + " full " + shards.workers().fullMillis() + " commit " + shards.commitDelayMillis() + " api " + api + " live " + shards.liveWorkflows() + " hold " + (doorman.refusing() != null ? 1 : 0));
-    if (Boolean.getBoolean("x.api")) lagMillis = Math.max(lagMillis, api);
-    return gauges.read(lagMillis, shards.commitDelayMillis(), shards.liveWorkflows());
+    long queuedMillis = Math.max(shards.commitDelayMillis(), requestWaitMillis.getAsLong());
+    return gauges.read(lagMillis, queuedMillis, shards.liveWorkflows());
   }
 
   private boolean isFitToLead() {

@@ -39,12 +39,13 @@ final class Dispatcher {
 
   void dispatch(Route route, RoutingContext routing) {
     HttpServerRequest request = routing.request();
-    var responder = new Responder(request, parking, comebacks, patience.idle());
+    String namespace = routing.pathParam("namespace");
+    var responder =
+        new Responder(request, parking, () -> comebacks.nextSeconds(namespace), patience.idle());
     var answered = new CompletableFuture<Boolean>();
     CompletableFuture<Answer> answer;
     try {
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-      String namespace = routing.pathParam("namespace");
       Token token =
           route.access() == Access.NONE
               ? null

@@ -25,17 +25,22 @@ final class Responder {
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   private final Context context = requireNonNull(Vertx.currentContext());
+  private final Thread loop = Thread.currentThread();
   private final HttpServerResponse response;
   private final ConnectionWatch watch;
   private final Parking parking;
-  private final Comebacks comebacks;
+  private final LongSupplier busySeconds;
   private final Duration idle;
   private volatile @Nullable CompletableFuture<?> wait;
   private volatile boolean gone;
+
+  /** The end of a stream must not overtake its parts. */
+  private volatile boolean streaming;
+
   private boolean ended;
 
-  Responder(HttpServerRequest request, Parking parking, Comebacks comebacks, Duration idle) {
-    this.comebacks = comebacks;
+  Responder(HttpServerRequest request, Parking parking, LongSupplier busySeconds, Duration idle) {
+    this.busySeconds = busySeconds;
     this.parking = parking;
     this.idle = idle;
     response = request.response();
@@ -68,6 +73,7 @@ final class Responder {
    * Adds to an answer of unknown length. It is cancelled if the client does not take it in time.
    */
   CompletableFuture<?> stream(String type, Buffer part) {
+    streaming = true;
     var taken = new CompletableFuture<Boolean>();
     context.runOnContext(
         _ -> {
@@ -101,7 +107,7 @@ final class Responder {
           if (response.headWritten()) {
             endStream(failure == null);
           } else if (failure != null) {
-            refuse(response, failure, comebacks::nextSeconds);
+            refuse(response, failure, busySeconds);
           } else {
             write(requireNonNull(answer));
           }
@@ -109,11 +115,14 @@ final class Responder {
         });
   }
 
-  private void onLoop(Runnable r) {
-    if (Boolean.getBoolean("x.shed") && Thread.currentThread() == loop) r.run();
-    else context.runOnContext(_ -> r.run());
+  /** Answers given while their connection is being read leave in one write. */
+  private void onLoop(Runnable task) {
+    if (Thread.currentThread().equals(loop) && !streaming) {
+      task.run();
+    } else {
+      context.runOnContext(_ -> task.run());
+    }
   }
-  private final Thread loop = Thread.currentThread();
 
   private void endStream(boolean whole) {
     // Events have a last one of their own. A file that is cut short must not look complete.

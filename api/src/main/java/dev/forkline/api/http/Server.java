@@ -28,7 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Listens for HTTP/1.1 and HTTP/2, with or without TLS. */
 public final class Server implements AutoCloseable {
-  private static final int LOOPS = Integer.getInteger("x.loops", 1);
+  /**
+   * However few the cores. A full machine shares them out by the thread, and one loop among the
+   * threads of every Raft group gets too little even to refuse a storm.
+   */
+  private static final int LOOPS = 4;
+
   private static final Duration GRACE = Duration.ofMillis(Coordinator.PATIENCE_MILLIS + 1_000);
 
   /** Told of each answer, for metrics. */
@@ -53,7 +58,11 @@ public final class Server implements AutoCloseable {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience, lag::millis)).build();
+    vertx =
+        Vertx.builder()
+            .with(options)
+            .withTransport(new WatchedTransport(patience, lag::millis))
+            .build();
   }
 
   /** Returns once it listens. Routes are tried in order. */

@@ -10,13 +10,23 @@ class ComebacksTest {
   private final Comebacks comebacks = new Comebacks(() -> now);
 
   @Test
-  void aCrowdIsSpreadOverTenSecondsAndALaterClientWaitsOne() {
-    long[] seconds = LongStream.generate(comebacks::nextSeconds).limit(5_000).toArray();
+  void aCrowdIsSpreadOverThirtySecondsAndALaterClientWaitsOne() {
+    long[] seconds =
+        LongStream.generate(() -> comebacks.nextSeconds("storm")).limit(9_000).toArray();
 
-    assertThat(seconds).isSorted().startsWith(1).endsWith(10);
+    assertThat(seconds).isSorted().startsWith(1).endsWith(30);
     assertThat(LongStream.of(seconds).filter(wait -> wait == 3)).hasSize(200);
 
-    now += 10_000;
-    assertThat(comebacks.nextSeconds()).isOne();
+    now += 30_000;
+    assertThat(comebacks.nextSeconds("storm")).isOne();
+  }
+
+  @Test
+  void aNamespaceDoesNotWaitBehindAnothersCrowd() {
+    for (int i = 0; i < 9_000; i++) {
+      comebacks.nextSeconds("storm");
+    }
+
+    assertThat(comebacks.nextSeconds("calm")).isOne();
   }
 }

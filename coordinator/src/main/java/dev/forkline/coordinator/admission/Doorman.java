@@ -71,6 +71,11 @@ public final class Doorman implements Admission {
     return noRoom || !throttle.admits(namespace, !last.isLight(), now) ? last.cause() : null;
   }
 
+  /** Whether the node is short of something, and so does nothing that it can do without. */
+  public boolean isStrained() {
+    return strained;
+  }
+
   /** Why some new workflows are refused now, or null. */
   public @Nullable String refusing() {
     return throttle.isHolding() ? load.cause() : null;

@@ -29,9 +29,8 @@ public final class Gauges {
   }
 
   /** Adds the heap and the disk to what the leaders say of themselves. */
-  public Load read(long lagMillis, long commitDelayMillis, int liveWorkflows) {
-    return new Load(
-        heap(), data.toFile().getUsableSpace(), lagMillis, commitDelayMillis, liveWorkflows);
+  public Load read(long lagMillis, long queuedMillis, int liveWorkflows) {
+    return new Load(heap(), data.toFile().getUsableSpace(), lagMillis, queuedMillis, liveWorkflows);
   }
 
   private double heap() {

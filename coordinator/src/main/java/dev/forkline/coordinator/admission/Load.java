@@ -5,11 +5,12 @@ package dev.forkline.coordinator.admission;
  *
  * @param heap the share of the heap that collections could not free
  * @param lagMillis how long events are waiting for leaders, or calls for workers
- * @param commitDelayMillis how much longer commits take than the disks and the network need
+ * @param queuedMillis how much longer commits take than the disks and the network need, or how long
+ *     requests wait for the API
  * @param liveWorkflows in the shards that the node leads
  */
 public record Load(
-    double heap, long diskFreeBytes, long lagMillis, long commitDelayMillis, int liveWorkflows) {
+    double heap, long diskFreeBytes, long lagMillis, long queuedMillis, int liveWorkflows) {
   static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0);
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;
@@ -21,7 +22,7 @@ public record Load(
   }
 
   long delayMillis() {
-    return isLight() ? lagMillis : Math.max(lagMillis, commitDelayMillis);
+    return isLight() ? lagMillis : Math.max(lagMillis, queuedMillis);
   }
 
   boolean lacksRoomToGuess() {

@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class Throttle {
   /** The factor is one at this delay. A lower one costs capacity, as batches get small. */
-  private static final double TARGET_MILLIS = Integer.getInteger("x.target", 150);
+  private static final double TARGET_MILLIS = 150;
 
   /** With no delay, the factor is one plus this. */
   private static final double GAIN = 0.75;

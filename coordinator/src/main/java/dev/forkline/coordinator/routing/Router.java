@@ -76,7 +76,7 @@ public final class Router {
 
   private CompletableFuture<Reply> submit(int shard, Request.Submit submit, long patienceMillis) {
     String leader = peers.leader(shard);
-    if (leader == null || !Boolean.getBoolean("x.shed")) {
+    if (leader == null) {
       return forward(shard, submit, patienceMillis);
     }
     var flow = new Rebuffs.Flow(leader, submit.key().namespace(), submit.runbook());

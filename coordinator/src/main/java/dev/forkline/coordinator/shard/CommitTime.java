@@ -18,7 +18,8 @@ final class CommitTime {
     beganAt = now;
   }
 
-  synchronized void ended(long now) {
+  /** Returns this commit's excess. */
+  synchronized long ended(long now) {
     lastMillis = now - beganAt;
     beganAt = NONE;
     if (now >= spellEndsAt) {
@@ -27,24 +28,17 @@ final class CommitTime {
       quickest = NONE;
     }
     quickest = Math.min(quickest, lastMillis);
-    usualExcess += (Math.min(400, lastMillis - Math.min(quickest, quickestBefore)) - usualExcess) / 4;
-    rest = (long) Math.clamp(K * (usualExcess - 20), 0, Integer.getInteger("x.cap", 200));
-    restUntil = now + rest;
-  }
-
-  private static final int K = Integer.getInteger("x.linger", 0);
-  private double usualExcess;
-  private long rest;
-  private long restUntil;
-
-  synchronized long restMillis(long now) {
-    return rest == 0 ? 0 : restUntil - now;
+    return excess(lastMillis);
   }
 
   /** Of the commit that is under way or the last one, if that ended since the previous call. */
   synchronized long takeExcessMillis(long now) {
     long took = Math.max(lastMillis, beganAt == NONE ? 0 : now - beganAt);
     lastMillis = 0;
-    return Math.max(0, took - Math.min(quickest, quickestBefore)) + (took > 0 ? rest : rest + (long) usualExcess * Long.signum(rest));
+    return excess(took);
+  }
+
+  private long excess(long tookMillis) {
+    return Math.max(0, tookMillis - Math.min(quickest, quickestBefore));
   }
 }

@@ -1,11 +1,11 @@
 package dev.forkline.coordinator.shard;
 
+import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.guard.Gate;
-import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Planner;
 
@@ -16,7 +16,7 @@ public record Services(
     ClusterClock clock,
     WorkerPool workers,
     Catalog catalog,
-    Admission admission,
+    Doorman admission,
     Gate gate,
     Planner planner,
     Observer observer) {}

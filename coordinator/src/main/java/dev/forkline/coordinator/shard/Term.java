@@ -212,7 +212,7 @@ final class Term {
     }
     boolean roundWanted = !awaitingRound.isEmpty() && inFlight == null;
     Urgency urgency = roundWanted ? Urgency.URGENT : running.urgency();
-    long cutAt = Math.max(pace.dueAt(urgency, now), now + commitTime.restMillis(ClusterClock.monotonicMillis()));
+    long cutAt = pace.dueAt(urgency, now);
     if (cutAt <= now) {
       append(running.cut());
       cutAt = Pace.NEVER;
@@ -235,7 +235,8 @@ final class Term {
 
   private void appended(@Nullable Throwable failure, List<CompletableFuture<ShardStore>> waiting) {
     inFlight = null;
-    commitTime.ended(ClusterClock.monotonicMillis());
+    long queuedMillis = commitTime.ended(ClusterClock.monotonicMillis());
+    pace.committed(queuedMillis, node.admission().isStrained(), tick());
     if (failure == null) {
       handle(new Event.Committed());
       waiting.forEach(confirmed -> confirmed.complete(store));

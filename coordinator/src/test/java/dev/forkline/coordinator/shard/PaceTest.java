@@ -40,6 +40,32 @@ class PaceTest {
   }
 
   @Test
+  void aStrainedLeaderRestsWhileItsRoundsQueue() {
+    commitOften(70, true);
+    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isBetween(1_099L, 1_100L);
+
+    commitOften(5_000, true);
+    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isEqualTo(1_200);
+    assertThat(pace.dueAt(Urgency.LAZY, 1_000)).isEqualTo(1_200);
+
+    commitOften(10, true);
+    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isLessThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void anUnevenDiskAloneCausesNoRest() {
+    commitOften(300, false);
+
+    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isLessThanOrEqualTo(1_000);
+  }
+
+  private void commitOften(long queuedMillis, boolean strained) {
+    for (int round = 0; round < 50; round++) {
+      pace.committed(queuedMillis, strained, 1_000);
+    }
+  }
+
+  @Test
   void laterLazyFactsDoNotPutTheBatchOff() {
     assertThat(pace.dueAt(Urgency.LAZY, 1_000)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
     assertThat(pace.dueAt(Urgency.LAZY, 1_090)).isEqualTo(1_000 + Pace.LAZY_MILLIS);
