@@ -58,11 +58,7 @@ public final class Server implements AutoCloseable {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    vertx =
-        Vertx.builder()
-            .with(options)
-            .withTransport(new WatchedTransport(patience, lag::millis))
-            .build();
+    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience)).build();
   }
 
   /** Returns once it listens. Routes are tried in order. */
