@@ -990,7 +990,7 @@ components:
       description: The catalog is at one of its limits.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Busy:
-      description: The cluster takes no new workflow just now.
+      description: The cluster takes no new workflow just now. An earlier try may have been taken.
       headers: {Retry-After: {schema: {type: integer}}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Unavailable:

@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Comebacks {
   private static final long TURN_MILLIS = 5;
-  private static final long LONGEST_MILLIS = 30_000;
+
+  /** Well within the 30 s after which the Java client and the command line give up. */
+  private static final long LONGEST_MILLIS = 20_000;
 
   private final LongSupplier clockMillis;
   private final Map<@Nullable String, Long> lastTurns = new HashMap<>();
@@ -21,7 +23,7 @@ final class Comebacks {
     this.clockMillis = clockMillis;
   }
 
-  /** From 1 to 30. */
+  /** From 1 to 20. */
   synchronized long nextSeconds(@Nullable String namespace) {
     long now = clockMillis.getAsLong();
     long last = Math.max(lastTurns.getOrDefault(namespace, now), now);

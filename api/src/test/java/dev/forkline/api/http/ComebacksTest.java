@@ -10,14 +10,14 @@ class ComebacksTest {
   private final Comebacks comebacks = new Comebacks(() -> now);
 
   @Test
-  void aCrowdIsSpreadOverThirtySecondsAndALaterClientWaitsOne() {
+  void aCrowdIsSpreadOverTwentySecondsAndALaterClientWaitsOne() {
     long[] seconds =
         LongStream.generate(() -> comebacks.nextSeconds("storm")).limit(9_000).toArray();
 
-    assertThat(seconds).isSorted().startsWith(1).endsWith(30);
+    assertThat(seconds).isSorted().startsWith(1).endsWith(20);
     assertThat(LongStream.of(seconds).filter(wait -> wait == 3)).hasSize(200);
 
-    now += 30_000;
+    now += 20_000;
     assertThat(comebacks.nextSeconds("storm")).isOne();
   }
 
