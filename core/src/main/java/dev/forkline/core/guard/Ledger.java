@@ -52,7 +52,7 @@ final class Ledger {
     buckets.fill(local.quota(), roll.holders(), now);
     if (roll.hear(node, sender, report, now)) {
       buckets.heard(report.tokens());
-      finder.observe(report.signs(), roll.atTool(), roll.guesses(), now);
+      finder.observe(report.signs(), roll.atTool(), roll.guesses(), local.quota(), now);
       refusals.observe(report.signs(), roll.atTool(), now);
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;

@@ -37,7 +37,7 @@ final class LimitFinder {
   }
 
   /** Takes in one gate's report. {@code open} and {@code guesses} are the whole cluster's. */
-  void observe(Signs signs, int open, int guesses, long now) {
+  void observe(Signs signs, int open, int guesses, Quota quota, long now) {
     guessedAt = guesses > FEW_GUESSES * open ? now : guessedAt;
     if (suspicion == null && signs.answered() > 0) {
       answered.add(signs.answered(), now);
@@ -47,7 +47,7 @@ final class LimitFinder {
     for (Sample sample : signs.samples()) {
       Spell spell = slowdown.add(sample, baseline);
       if (spell != null && spell.slow() && spell.open() >= FEW_CALLS) {
-        onSlow(spell, now);
+        onSlow(spell, quota, now);
       } else if (spell != null) {
         onCalm(spell, now);
       }
@@ -82,7 +82,7 @@ final class LimitFinder {
    */
   private void conclude(Suspicion passed, long now) {
     boolean shrunk = ceiling.limit(now) < SHRUNK * passed.before.limit(now);
-    if (passed.outlastedGuesses || (shrunk && now - restoredAt > AGAIN_MILLIS)) {
+    if (passed.wasSlowByItself() || (shrunk && now - restoredAt > AGAIN_MILLIS)) {
       ceiling = passed.before;
       restoredAt = passed.outlastedGuesses ? restoredAt : now;
     } else if (now - refusedAt > AGAIN_MILLIS) {
@@ -91,7 +91,7 @@ final class LimitFinder {
     suspicion = null;
   }
 
-  private void onSlow(Spell spell, long now) {
+  private void onSlow(Spell spell, Quota quota, long now) {
     double delay = Math.max(0, baseline.delay(spell.level()));
     if (suspicion == null) {
       suspicion = new Suspicion(ceiling.copy(), now);
@@ -101,9 +101,9 @@ final class LimitFinder {
     double estimate = spell.open() / (1 + delay);
     double known = suspicion.before.limit(now);
     if (known > 0 && estimate >= SHRUNK * known) {
-      suspicion.fitsKnownLimit();
+      suspicion.fitsKnownLimit(now);
     }
-    if (suspicion.clears(spell, delay, now)) {
+    if (suspicion.clears(spell, delay, quota, now)) {
       baseline = baseline.slowerBy(delay);
       ceiling = suspicion.before;
       suspicion = null;

@@ -22,6 +22,11 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return concurrency > 0 && 2 * open <= concurrency;
   }
 
+  /** If calls usually take longer than this, a little more load makes some of them time out. */
+  long nearTimeoutMillis() {
+    return timeoutMillis / 3;
+  }
+
   /** When a call that was let through at {@code startedAt} no longer counts, answered or not. */
   long overAt(long startedAt) {
     return startedAt + timeoutMillis + GRACE_MILLIS;

@@ -12,12 +12,12 @@ final class Slowdown {
   private static final double SLACK = 0.3;
 
   private static final double ENOUGH = 16;
-  private static final double MOST_FROM_ONE = 3;
+  private static final double MOST_FROM_ONE = 8;
 
   /** How far off a young baseline is allowed to be, in its standard errors. */
   private static final double DOUBT = 2.5;
 
-  private static final int SAMPLES_TO_JUDGE = 16;
+  private static final int SAMPLES_TO_JUDGE = 8;
 
   /** A run of samples, and whether they were slow. */
   record Spell(boolean slow, int count, double open, double sum, double squares) {

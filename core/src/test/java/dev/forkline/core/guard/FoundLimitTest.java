@@ -94,6 +94,28 @@ class FoundLimitTest {
   }
 
   @Test
+  void callsThatAllTakeUntilTheirTimeOutNeverBecomeNormal() {
+    site.latency = _ -> site.about(1_000, 0.5);
+    offer(30, 30);
+
+    site.latency = _ -> 30_000;
+    offer(60, 30);
+
+    assertThat(offer(240, 30)).isZero();
+  }
+
+  @Test
+  void aSmallToolKeepsItsLimitThoughItsQueueOutlastsTheGuesses() {
+    site.queueBeyond(55, () -> site.about(4_000, 0.5));
+    offer(120, 10);
+
+    for (int second = 0; second < 600; second++) {
+      offer(1, 10);
+      assertThat(site.open).hasSizeLessThan(130);
+    }
+  }
+
+  @Test
   void aToolThatHasShrunkIsBelieved() {
     site.queueBeyond(220, () -> site.about(1_000, 0.5));
     offer(30, 30);
