@@ -22,6 +22,11 @@ public interface Gate {
     return false;
   }
 
+  /** Whether a read that has timed out may be sent again now. If not, it asks again later. */
+  default boolean takesRetry(Target target, long now) {
+    return true;
+  }
+
   /** Counts a call that an earlier leader started, and that is still open. */
   default Permit adopted(Target target, long now) {
     return adopted(

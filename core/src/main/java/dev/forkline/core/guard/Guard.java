@@ -59,6 +59,11 @@ public final class Guard implements Gate {
   }
 
   @Override
+  public boolean takesRetry(Target target, long now) {
+    return gate(target, target.tool()).takesRetry(now);
+  }
+
+  @Override
   public boolean expectsRoom(Target target) {
     return gate(target, target.tool()).expectsRoom();
   }

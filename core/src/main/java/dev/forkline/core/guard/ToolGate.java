@@ -29,6 +29,7 @@ final class ToolGate {
   private final Tenancy tenancy = new Tenancy();
   private final Lingering lingering = new Lingering();
   private final Purse purse = new Purse();
+  private final RetryBudget retries = new RetryBudget();
   private final Trust trust = new Trust();
   private final Auction auction = new Auction();
   private final Symptoms symptoms = new Symptoms();
@@ -108,6 +109,11 @@ final class ToolGate {
 
   synchronized boolean expectsRoom() {
     return cramped;
+  }
+
+  /** A declared limit already bounds what retries can add. */
+  synchronized boolean takesRetry(long now) {
+    return quota.concurrency() > 0 || retries.spend(now);
   }
 
   /** With no budget the guard is off, and only what the tool declares still holds. */
@@ -206,6 +212,8 @@ final class ToolGate {
       lingering.orphan(quota.overAt(pass.grantedAt), seats.revision());
     } else if (outcome instanceof Outcome.NotApplied refusal && refusal.throttled()) {
       onThrottled(pass, now);
+    } else if (outcome instanceof Outcome.Succeeded) {
+      retries.answered(took, quota);
     }
     if (open() >= tenancy.slots(quota) || lanes.queued() > 0) {
       hurry(); // Another node is waiting for this slot, or may have an older workflow than ours.

@@ -23,6 +23,9 @@ final class Call implements Outlook.Call {
 
   private static final int MAX_ASKS_FOR_ROOM = 3;
 
+  /** How often a read that has timed out asks the gate whether it may go again. */
+  private static final long ASK_TO_RETRY_MILLIS = 2000;
+
   private final Reads reads;
   private final Context context;
   private final Step step;
@@ -49,6 +52,10 @@ final class Call implements Outlook.Call {
 
   private long retryUntil = Alarms.NEVER;
   private long freshFrom = Long.MIN_VALUE;
+
+  /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
+  private boolean timedOut;
+
   private boolean inTurn;
   private boolean retired;
 
@@ -66,6 +73,7 @@ final class Call implements Outlook.Call {
       inTurn = true;
       this.freshFrom = freshFrom;
       retryAt = allowedAt;
+      timedOut = false;
       if (winner != null && winner.sentAt < freshFrom) {
         winner = null;
         output = null;
@@ -87,6 +95,9 @@ final class Call implements Outlook.Call {
       leaveQueue();
       return;
     }
+    if (timedOut && context.now() >= retryAt) {
+      askToRetry(context.now());
+    }
     if (context.now() < retryAt) {
       leaveQueue();
       reads.wakeAt(retryAt);
@@ -102,6 +113,15 @@ final class Call implements Outlook.Call {
         retryAt = context.now() + Backoff.RECHECK_MILLIS;
         reads.wakeAt(retryAt);
       }
+    }
+  }
+
+  /** The last attempt needs no leave, so a step fails no later and on no less evidence. */
+  private void askToRetry(long now) {
+    if (now >= retryUntil || context.node.gate().takesRetry(reads.target(tool, version), now)) {
+      timedOut = false;
+    } else {
+      retryAt = Math.min(retryUntil, now + ASK_TO_RETRY_MILLIS);
     }
   }
 
@@ -194,6 +214,7 @@ final class Call implements Outlook.Call {
       retryAt = allowedAt;
       return;
     }
+    timedOut = failed.tookMillis >= tool.timeoutMillis();
     retryAt = Backoff.retryAt(failed.id, failures, retryAfterMillis, now, retryUntil);
     if (retryAt == Alarms.NEVER) {
       win(failed, null, reason + " (gave up after " + tries + " attempts)");

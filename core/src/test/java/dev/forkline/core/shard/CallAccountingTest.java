@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
 import org.junit.jupiter.api.Test;
 
@@ -168,6 +169,36 @@ class CallAccountingTest {
     assertThat(story.permits.open).isOne();
     story.pass(3_000);
     assertThat(story.reads).containsExactly(read);
+  }
+
+  @Test
+  void readThatTimedOutIsSentAgainWhenTheGateTakesIt() {
+    story.submit("a");
+    story.permits.takingRetries = false;
+    timeOut();
+    story.pass(1000);
+    assertThat(story.reads).hasSize(1);
+    assertThat(story.permits.open).isZero();
+
+    story.permits.takingRetries = true;
+    story.pass(2000);
+    assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  void readThatTheGateNeverTakesAgainGetsALastAttemptAndFailsOnTime() {
+    story.submit("a");
+    story.permits.takingRetries = false;
+    timeOut();
+    story.pass(5000);
+    assertThat(story.reads).hasSize(2);
+    timeOut();
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  private void timeOut() {
+    var outcome = new Outcome.Unknown("no reply", 0);
+    story.report(new FromWorker.ReadEnded(story.reads.getLast().call().id(), outcome, 30_000));
   }
 
   @Test

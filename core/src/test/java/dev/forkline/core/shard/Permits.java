@@ -16,6 +16,7 @@ final class Permits implements Gate {
   /** While true, confirmed calls queue. */
   boolean full;
 
+  boolean takingRetries = true;
   boolean tookOver;
 
   /** Permits that have not ended, queued or granted. */
@@ -41,6 +42,11 @@ final class Permits implements Gate {
       queue.add(onGrant);
     }
     return permit;
+  }
+
+  @Override
+  public boolean takesRetry(Target target, long now) {
+    return takingRetries;
   }
 
   @Override

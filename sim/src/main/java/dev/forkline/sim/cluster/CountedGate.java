@@ -47,6 +47,11 @@ final class CountedGate implements Gate {
   }
 
   @Override
+  public boolean takesRetry(Target target, long now) {
+    return gate.takesRetry(target, now);
+  }
+
+  @Override
   public boolean expectsRoom(Target target) {
     return gate.expectsRoom(target);
   }

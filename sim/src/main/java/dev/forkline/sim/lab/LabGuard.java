@@ -76,6 +76,11 @@ final class LabGuard implements Gate, Exchange.Cluster {
   }
 
   @Override
+  public boolean takesRetry(Target target, long now) {
+    return guard.takesRetry(target, now);
+  }
+
+  @Override
   public boolean expectsRoom(Target target) {
     return guard.expectsRoom(target);
   }

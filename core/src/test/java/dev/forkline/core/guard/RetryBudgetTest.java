@@ -1,0 +1,38 @@
+package dev.forkline.core.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RetryBudgetTest {
+  private static final Quota QUOTA = new Quota(0, 0, 0, 30_000);
+
+  private final RetryBudget budget = new RetryBudget();
+
+  @Test
+  void aToolThatAnswersNothingGetsOneBurstAndThenATrickle() {
+    assertThat(spendAll(0)).isEqualTo(50);
+    assertThat(spendAll(10_000)).isEqualTo(5);
+  }
+
+  @Test
+  void quickAnswersBringABacklogBackAndSlowOnesHoldItOff() {
+    spendAll(0);
+    for (int i = 0; i < 10; i++) {
+      budget.answered(1_000, QUOTA);
+    }
+    assertThat(spendAll(0)).isEqualTo(20);
+    for (int i = 0; i < 10; i++) {
+      budget.answered(20_000, QUOTA);
+    }
+    assertThat(spendAll(0)).isEqualTo(5);
+  }
+
+  private int spendAll(long now) {
+    int retries = 0;
+    while (budget.spend(now)) {
+      retries++;
+    }
+    return retries;
+  }
+}
