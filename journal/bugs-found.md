@@ -53,6 +53,9 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A founder with a damaged `founding` file exited at every start. After a power cut, every shard then waited for it. | `forkline faults --disks` |
 | `SyncTest` once missed the planted bug that acknowledges before the sync: on a quiet disk, every background sync ended in time. It now also looks at which thread syncs. | `bin/check-planted` |
 | A held runbook took a shared key, and so stopped the page of a runbook that was not held. Handing the key back was only reasoned about: a late copy of the grant could then send twice. | An independent check of holds |
+| A backup's shards could disagree on a shared key, so a restored cluster sent its write again. | An independent check of restores; `BackupOfKeysTest` found the opposite order |
+| A deleted runbook or tool could not be held, though its workflows still wrote. | An independent check of holds |
+| At a small tool that queues, guesses pushed every call past its time-out, and the guard took that for normal. Workflows failed. [One case is left](finding-limits.md#small-tools-which-no-benchmark-had). | `forkline lab`, on new workloads |
 | A first submission got 200 instead of 201 when its leader changed. | The contract tests |
 | The slot of a call that was handed to a new leader was used again: 5 calls on a limit of 4. | The guard's random lease test |
 | The guard never polled a restarted node, let random 429s choke a tool, took a cold start for a queue, and took steady or sudden overload for normal. | The guard's stories |

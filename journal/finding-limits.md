@@ -123,3 +123,38 @@ A first run without declared limits had only 5 cores. It was still working off i
 the fall, with p99 up to 1.09 times `parallel`'s, and 2,905 429s, nearly all in that minute. So on a cluster that is short of CPU, guessing can cost time.
 
 `storm` on the same seed and 10 cores: p50 17.43 s against 19.35 s, which is 1.11; p99 0.96 times; calls 1.09 times. No run had a mismatch.
+
+## Small tools, which no benchmark had
+
+Every run above had tools with thousands of slots. Prometheus has 20. So we ran nine new workloads in the lab at 0.2% of peak, where `logs` holds
+50 to 95 calls. One never ended, because the lab's reads had no time-out. With one, **guessing made workflows fail that `parallel` finished**.
+The queue at `logs` passed 30 s, and the retries kept it there until `retry_for` was over. Printing the guard's state every 4 s showed five faults.
+
+| Fault | Fix, in `bc10d27` and `ec7551c` |
+| --- | --- |
+| Calls that all time out take equally long at any load. The tool was cleared as "just slower", 30 s became normal, and guesses poured in. | No trial and no clearing past a third of the time-out |
+| A nearly full tool needs a minute to work off the guesses' queue. That looked like a slow spell of its own, so the right limit was thrown away. | Only a mild spell gives the old limit back |
+| A trial began after 10 s, with the guesses still open, and held the tool at three times its capacity for 70 s. | It waits for the guesses to go, and for as long as the delay fits a known limit |
+| At ten calls a second, the first 16 samples already held the queue, and an alarm needed eight more. | Judge from 8, and let a very slow sample count for more |
+| Retries alone kept the queue past the time-out. | `RetryBudget` |
+
+We first blamed the trial alone. Delaying it, and ending it when latency rose, changed nothing: 0.53 to 0.80 on `incident`, with one failure in four.
+Judging from 4 samples did no better than 8 on a warm tool, and `FoundLimitTest` then missed 10 times in 20 seeds, against 6 with 8 samples and 3 before.
+The new misses are a slower tool that takes over a minute to get its guesses back, which is the safe side. Those variants were switches, and not commits.
+
+The table gives p50, times shorter than a serial run that never queues. Seeds 11 to 14 were not used for tuning, and no limit is declared. The first row is
+`forkline lab incident --share 0.002 --coordinators 3 --set capacity.factor=1.2 --set capacity.declared=false --set warmup=300 --set measure=240`.
+
+| Workload; capacity | `parallel` | Before | After |
+| --- | --- | --- | --- |
+| `incident`; 1.2 | 1.14, 1.29, 1.26, 1.29 | Failed, 0.54, failed, failed | **0.91, 1.20**, 1.34, 1.43 |
+| The same, from 90 to 210 s after a cold start | 1.25, 1.24, 1.20, 1.30 | Failed, 0.71, 0.79, 0.81 | **1.14, 1.17, 1.16, 1.27** |
+| `chain`; 1.1 | 0.62, 0.84, 0.83, 0.93 | 0.60, 0.81, 0.61, 0.72 | 0.61, 0.82, 0.83, 0.97 |
+| `storm`; 2 | 0.74, 0.68, 0.71, 0.64 | 0.70, failed, failed, 0.61 | 0.75, **failed**, 0.74, 0.67 |
+| The same, with a burst in the cluster's first second | 0.68, 0.71, 0.69, 0.79 | All failed | **0.44, 0.12, 0.13, 0.15** |
+
+Roomy tools gave the same figures to the last digit. `outage` at 3% of peak lost up to 2% at p50.
+
+**A burst at a small tool whose limit has never been met is still worse than not guessing.** Its first guesses open 570 calls on 95 slots in 16 s, before any
+slow answer is back. Two cures were only reasoned about. A window on guesses that grows with the answers would take the gain from every burst at a roomy tool.
+Queueing confirmed calls near the time-out would make a hung tool's steps fail far later than `retry_for`, and so delay a page that carries on after the error.
