@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code forkline bench}. Exits with 1 on any mismatch, and with 2 if it could not run. */
+/** {@code forkline bench}. Exits with 1 unless every check passed, or 2 if it could not run. */
 @Command(
     name = "bench",
     mixinStandardHelpOptions = true,
@@ -128,7 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
       if (json != null) {
         Documents.JSON.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
       }
-      return report.mismatches() == 0 ? 0 : 1;
+      return report.passed() ? 0 : 1;
     }
   }
 }

@@ -86,6 +86,20 @@ class BenchCommandTest {
   }
 
   @Test
+  void aSettledDoubtIsAuditedWhileTheRunGoesOn() {
+    assertThat(bench("chain", Flaw.SETTLED_DOUBT, Map.of())).isZero();
+    assertThat(output.toString()).contains(" unchecked=0 in_doubt=1 mismatches=0");
+  }
+
+  @Test
+  void aWorkflowThatCannotBeCheckedFailsTheRunAndIsNoMismatch() {
+    assertThat(bench("chain", Flaw.DROPPED_HISTORY, Map.of())).isOne();
+    assertThat(output.toString())
+        .containsPattern("UNCHECKED w-.*: 410 ")
+        .contains("RESULT FAILED", " unchecked=1 in_doubt=0 mismatches=0");
+  }
+
+  @Test
   void aStormPassesOnlyIfEachGroupPagesOnce() {
     assertThat(bench("storm", Flaw.NONE, Map.of("bursts.at", "5"))).isZero();
     assertThat(output.toString()).containsPattern("writes shared +[1-9]");

@@ -17,6 +17,7 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,11 @@ final class StandIn implements AutoCloseable {
     DOUBLED_WRITE,
     EARLY_WRITE,
     IGNORED_KEY,
-    OFTEN_UNAVAILABLE
+    OFTEN_UNAVAILABLE,
+    /** The first workflow is shown in doubt once. No other ends until it is asked for again. */
+    SETTLED_DOUBT,
+    /** The same, but by then its history is gone. */
+    DROPPED_HISTORY
   }
 
   final Map<String, Map<?, ?>> documents = new ConcurrentHashMap<>();
@@ -49,6 +55,8 @@ final class StandIn implements AutoCloseable {
   private final Map<String, CompletableFuture<Map<String, Object>>> keys =
       new ConcurrentHashMap<>();
   private final AtomicInteger requests = new AtomicInteger();
+  private final AtomicReference<String> doubted = new AtomicReference<>("");
+  private final CompletableFuture<Boolean> askedAgain = new CompletableFuture<>();
   private final Vertx vertx = Vertx.vertx();
   private final HttpClient client = vertx.createHttpClient(new PoolOptions().setHttp1MaxSize(2000));
   private final Workload workload;
@@ -94,8 +102,21 @@ final class StandIn implements AutoCloseable {
       }
       response.setStatusCode(created ? 201 : 200).end();
     } else {
-      requireNonNull(workflows.get(path))
-          .thenAccept(state -> response.end(Buffer.buffer(Documents.write(state))));
+      requireNonNull(workflows.get(path)).thenAccept(state -> show(path, state, response));
+    }
+  }
+
+  private void show(String path, Map<String, Object> state, HttpServerResponse response) {
+    var body = Buffer.buffer(Documents.write(state));
+    if (flaw != Flaw.SETTLED_DOUBT && flaw != Flaw.DROPPED_HISTORY) {
+      response.end(body);
+    } else if (doubted.compareAndSet("", path)) {
+      response.end("{\"status\": \"in_doubt\", \"steps\": []}");
+    } else if (path.equals(doubted.get())) {
+      response.setStatusCode(flaw == Flaw.DROPPED_HISTORY ? 410 : 200).end(body);
+      askedAgain.complete(true);
+    } else {
+      askedAgain.thenRun(() -> response.end(body));
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,9 +52,15 @@ public final class Auditor {
     return audit.check(state);
   }
 
-  /** Once every workflow is audited: shared replies that no workflow got from the tool. */
-  public List<String> keysWithoutSender() {
-    return sendingsByKey.keySet().stream().filter(key -> !keysWithSender.contains(key)).toList();
+  /**
+   * Once the audits are over: shared replies that no workflow got from the tool, each with the
+   * workflow that was said to have sent it.
+   */
+  public Map<String, String> keysWithoutSender() {
+    var senders = new TreeMap<String, String>();
+    sendingsByKey.forEach((key, sending) -> senders.put(key, sending.call().workflow()));
+    senders.keySet().removeAll(keysWithSender);
+    return senders;
   }
 
   private Map<String, Sending> sendings(Arrival arrival, WorkflowState state) {

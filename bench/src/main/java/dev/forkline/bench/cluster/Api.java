@@ -47,7 +47,8 @@ public final class Api {
       }
       boolean passing = answer.status() == 429 || answer.status() == 503;
       if (!passing || Micros.now() > deadline) {
-        throw new IOException(method + " " + path + ": " + answer.describe());
+        var problem = method + " " + path + ": " + answer.describe();
+        throw answer.status() == 410 ? new HistoryDropped(problem) : new IOException(problem);
       }
       retries.increment();
       // After a 503 another node may do better at once. A 429 speaks for them all.

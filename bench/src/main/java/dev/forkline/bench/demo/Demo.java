@@ -105,13 +105,13 @@ public final class Demo {
   }
 
   private boolean showChecks(List<ModeReport> reports) {
-    var mismatches = reports.stream().flatMap(each -> each.checks().examples().stream()).toList();
-    mismatches.forEach(mismatch -> out.println("MISMATCH " + mismatch));
-    if (mismatches.isEmpty()) {
+    reports.stream().flatMap(each -> each.checks().lines()).forEach(out::println);
+    boolean passed = reports.stream().allMatch(each -> each.checks().passed());
+    if (passed) {
       out.printf(
           "All %d workflows committed what a serial run would, and no write was made twice.%n",
           reports.stream().mapToLong(each -> each.checks().checked()).sum());
     }
-    return mismatches.isEmpty();
+    return passed;
   }
 }

@@ -31,6 +31,7 @@ public final class Http implements AutoCloseable {
   private static final int EVENT_LOOPS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
 
+  private static final int MAX_CONNECTIONS = 128;
   private static final int CONNECT_MILLIS = 10_000;
   private static final int SILENCE_MILLIS = 90_000;
 
@@ -65,17 +66,20 @@ public final class Http implements AutoCloseable {
     if (authority != null) {
       options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
     }
-    watching = builder(options, this::closeWhenSilent).build();
-    patient = builder(options, _ -> {}).build();
+    watching = builder(options, MAX_CONNECTIONS, this::closeWhenSilent).build();
+    // One connection, kept however long it is idle. A server out of files would accept no other.
+    var lasting = new HttpClientOptions(options).setHttp2KeepAliveTimeout(0);
+    patient = builder(lasting, 1, _ -> {}).build();
   }
 
-  private HttpClientBuilder builder(HttpClientOptions options, Handler<HttpConnection> setUp) {
+  private HttpClientBuilder builder(
+      HttpClientOptions options, int maxConnections, Handler<HttpConnection> setUp) {
     return vertx
         .httpClientBuilder()
         .with(options)
         // Each request hears of a failure by itself, so the connection need not log it.
         .withConnectHandler(connection -> setUp.handle(connection.exceptionHandler(_ -> {})))
-        .with(new PoolOptions().setHttp2MaxSize(128).setEventLoopSize(EVENT_LOOPS));
+        .with(new PoolOptions().setHttp2MaxSize(maxConnections).setEventLoopSize(EVENT_LOOPS));
   }
 
   /** Gives up on a server that stalls for a few seconds, so that the caller can try another. */
@@ -85,7 +89,7 @@ public final class Http implements AutoCloseable {
     return send(watching, method, url, headers, body);
   }
 
-  /** Waits out a stall. For a request that cannot be repeated, or that only one server can take. */
+  /** Waits out a stall. For a request that only one server can take. */
   public Answer sendPatiently(HttpMethod method, String url, @Nullable Object body)
       throws IOException {
     return send(patient, method, url, Map.of(), body);

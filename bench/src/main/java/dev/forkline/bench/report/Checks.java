@@ -1,16 +1,33 @@
 package dev.forkline.bench.report;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What the audit found, over the warm-up too.
  *
  * @param examples the first few mismatches
+ * @param unchecked the checks that could not be made, which fail a run as a mismatch does
+ * @param uncheckedExamples why, for the first few
  * @param inDoubtAfterLostReply the doubts that a tool caused by losing a write's reply
  */
 public record Checks(
     long checked,
     long mismatches,
     List<String> examples,
+    long unchecked,
+    List<String> uncheckedExamples,
     long inDoubt,
-    long inDoubtAfterLostReply) {}
+    long inDoubtAfterLostReply) {
+
+  public boolean passed() {
+    return mismatches == 0 && unchecked == 0;
+  }
+
+  /** The examples, as a report prints them. */
+  public Stream<String> lines() {
+    return Stream.concat(
+        examples.stream().map(example -> "MISMATCH " + example),
+        uncheckedExamples.stream().map(example -> "UNCHECKED " + example));
+  }
+}

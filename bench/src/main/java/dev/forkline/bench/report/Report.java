@@ -63,6 +63,15 @@ public record Report(Settings settings, List<ModeReport> modes, @Nullable Probes
     return checks().mapToLong(Checks::mismatches).sum();
   }
 
+  @JsonProperty("unchecked")
+  public long unchecked() {
+    return checks().mapToLong(Checks::unchecked).sum();
+  }
+
+  public boolean passed() {
+    return checks().allMatch(Checks::passed);
+  }
+
   Stream<Checks> checks() {
     return Stream.concat(
         modes.stream().map(ModeReport::checks),

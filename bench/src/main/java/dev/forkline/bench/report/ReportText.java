@@ -25,7 +25,7 @@ public final class ReportText {
         text.heading(),
         text.modes(),
         WindowsText.of(report),
-        text.probes() + text.comparisons() + text.mismatches() + text.summary());
+        text.probes() + text.comparisons() + text.failures() + text.summary());
   }
 
   private String heading() {
@@ -86,6 +86,7 @@ public final class ReportText {
     figure("generator lag p99, ms", "%.1f", f -> 1e3 * f.lag().p99());
     figure("workflows measured", "%d", Figures::workflows);
     row("workflows checked", mode -> "" + mode.checks().checked());
+    row("could not be checked", mode -> "" + mode.checks().unchecked());
     row("in doubt", mode -> "" + mode.checks().inDoubt());
     row("  as a tool lost a reply", mode -> "" + mode.checks().inDoubtAfterLostReply());
     row("mismatches", mode -> "" + mode.checks().mismatches());
@@ -159,18 +160,14 @@ public final class ReportText {
     return last.measured().ceiling().p50() / last.measured().waits().p50();
   }
 
-  private String mismatches() {
-    return report
-        .checks()
-        .flatMap(checks -> checks.examples().stream())
-        .map(example -> "MISMATCH " + example + "\n")
-        .collect(joining());
+  private String failures() {
+    return report.checks().flatMap(Checks::lines).map(line -> line + "\n").collect(joining());
   }
 
   private String summary() {
     var run = report.settings();
     var figures = last.measured();
-    var line = new StringBuilder(report.mismatches() == 0 ? "RESULT ok" : "RESULT FAILED");
+    var line = new StringBuilder(report.passed() ? "RESULT ok" : "RESULT FAILED");
     line.append(
         format(
             " workload=%s seed=%d share=%.3f time_scale=%s",
@@ -195,8 +192,9 @@ public final class ReportText {
             last.cost().cpuMillisByRole().isEmpty() ? Double.NaN : last.cost().cpuMillisPerStep()));
     line.append(
         format(
-            " checked=%d in_doubt=%d mismatches=%d",
+            " checked=%d unchecked=%d in_doubt=%d mismatches=%d",
             report.checks().mapToLong(Checks::checked).sum(),
+            report.unchecked(),
             report.checks().mapToLong(Checks::inDoubt).sum(),
             report.mismatches()));
     return line.toString();

@@ -5,6 +5,7 @@ import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Workload;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ public final class Tally {
   private final Map<Long, Counts> windows = new TreeMap<>();
   private final long[] speculativeCallsBySecond;
   private final List<String> examples = new ArrayList<>();
+  private final Map<String, String> unchecked = new LinkedHashMap<>();
   private long checked;
   private long mismatches;
   private long doubts;
@@ -54,12 +56,15 @@ public final class Tally {
         outcome.verdict().committed().stream().filter(call -> second(call.ended()) >= 0).count();
   }
 
-  /** Calls that reached a tool after their workflow had been audited. */
+  /** Calls that no audit saw: they came after their workflow's, or it had none. */
   public synchronized void addLate(String workflow, List<CallRecord> calls) {
     countsFor(workflow).forEach(counts -> counts.add(calls));
     countByTimeOfCall(calls);
-    if (calls.stream().anyMatch(CallRecord::applied)) {
+    var written = calls.stream().filter(CallRecord::applied).map(CallRecord::step).toList();
+    if (!written.isEmpty() && !isUnchecked(workflow)) {
       mismatch(workflow, "a write took effect that no audited step accounts for");
+    } else if (written.stream().distinct().count() < written.size()) {
+      mismatch(workflow, "a write took effect more than once");
     }
   }
 
@@ -70,8 +75,29 @@ public final class Tally {
     }
   }
 
+  /** The benchmark could not get what a check needs. That says nothing of the cluster's answer. */
+  public synchronized void unchecked(String subject, String why) {
+    unchecked.put(subject, why);
+  }
+
+  public synchronized boolean isUnchecked(String workflow) {
+    return unchecked.containsKey(workflow);
+  }
+
   public synchronized Checks checks() {
-    return new Checks(checked, mismatches, List.copyOf(examples), doubts, doubtsAfterLostReply);
+    var reasons =
+        unchecked.entrySet().stream()
+            .limit(MAX_EXAMPLES)
+            .map(each -> each.getKey() + ": " + each.getValue())
+            .toList();
+    return new Checks(
+        checked,
+        mismatches,
+        List.copyOf(examples),
+        unchecked.size(),
+        reasons,
+        doubts,
+        doubtsAfterLostReply);
   }
 
   /** Committed steps whose tool answered during the measured time, whenever they had arrived. */

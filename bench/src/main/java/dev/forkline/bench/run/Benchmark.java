@@ -68,7 +68,7 @@ public final class Benchmark {
     var local = cleanup.start(() -> new LocalCluster(own.scratch()));
     log.println("Starting a cluster in " + local.dir());
     runRound(modes, local.up(own.coordinators(), own.workers(), own.port()), cleanup);
-    if (reports.stream().anyMatch(report -> report.checks().mismatches() > 0)) {
+    if (reports.stream().anyMatch(report -> !report.checks().passed())) {
       local.keepFiles();
       log.println("The cluster's logs and data stay in " + local.dir());
     }

@@ -1,5 +1,6 @@
 package dev.forkline.bench.run;
 
+import dev.forkline.bench.cluster.HistoryDropped;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.report.Tally;
@@ -8,25 +9,34 @@ import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
 import java.io.IOException;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** One mode's workflows, each followed by a virtual thread from its submission to its audit. */
 public final class Trial {
+  /** A cluster keeps an ended workflow's history for a minute, however small its disk budget. */
+  private static final int MAX_SECONDS_BETWEEN_LOOKS = 30;
+
   private final Plan plan;
   private final String mode;
   private final List<Lane> lanes;
   private final Consumer<Outcome> observer;
   private final AtomicInteger live = new AtomicInteger();
-  private final Queue<Seen> doubts = new ConcurrentLinkedQueue<>();
+  private final ExecutorService doubts = Executors.newVirtualThreadPerTaskExecutor();
+  private final CountDownLatch onlyDoubtsLeft = new CountDownLatch(1);
 
   private record Seen(Arrival arrival, long due, long began, long ended) {}
+
+  private interface Check {
+    void run() throws IOException, ExecutionException, InterruptedException;
+  }
 
   Trial(Plan plan, String mode, List<Lane> lanes, Consumer<Outcome> observer) {
     this.plan = plan;
@@ -59,40 +69,26 @@ public final class Trial {
   }
 
   void follow(Arrival arrival, long due, Tally tally) {
-    long began = Micros.now();
     live.incrementAndGet();
-    try {
-      submit(arrival, deadline(due));
-      var state = lane(arrival).await(arrival, deadline(due));
-      var seen = new Seen(arrival, due, began, Micros.now());
-      if (state.inDoubt()) {
-        doubts.add(seen);
-      } else {
-        audit(seen, state, false, tally);
-      }
-    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
-      tally.mismatch(arrival.id(), e.toString());
-    } finally {
-      live.decrementAndGet();
-    }
+    attempt(arrival, tally, () -> run(arrival, due, tally));
+    live.decrementAndGet();
   }
 
   /** Audits what had to wait for the end of the run. */
   void finish(Tally tally) {
-    try {
-      // A late outcome can settle a doubt and let the workflow go on, so these are asked again.
-      for (var seen : doubts) {
-        var state = lane(seen.arrival()).await(seen.arrival(), deadline(Micros.now()));
-        audit(seen, state, true, tally);
+    onlyDoubtsLeft.countDown();
+    doubts.close();
+    for (var lane : lanes) {
+      try {
+        lane.tools().leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLate);
+      } catch (IOException e) {
+        tally.unchecked("late writes in " + lane.namespace(), e.toString());
       }
-      for (var lane : lanes) {
-        lane.tools().leftovers(plan.prefix() + "-").forEach(tally::addLate);
-        for (var key : lane.auditor().keysWithoutSender()) {
-          tally.mismatch(key, "workflows share a write that none of them made");
+      for (var key : lane.auditor().keysWithoutSender().entrySet()) {
+        if (!tally.isUnchecked(key.getValue())) {
+          tally.mismatch(key.getKey(), "workflows share a write that none of them made");
         }
       }
-    } catch (IOException e) {
-      tally.mismatch("the last checks", e.toString());
     }
   }
 
@@ -100,6 +96,44 @@ public final class Trial {
   void stopTools() throws IOException {
     for (var lane : lanes) {
       lane.tools().stop();
+    }
+  }
+
+  private static void attempt(Arrival arrival, Tally tally, Check check) {
+    try {
+      check.run();
+    } catch (HistoryDropped e) {
+      tally.unchecked(arrival.id(), e.toString());
+    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
+      tally.mismatch(arrival.id(), e.toString());
+    }
+  }
+
+  private void run(Arrival arrival, long due, Tally tally)
+      throws IOException, ExecutionException, InterruptedException {
+    long began = Micros.now();
+    submit(arrival, deadline(due));
+    var state = lane(arrival).await(arrival, deadline(due));
+    var seen = new Seen(arrival, due, began, Micros.now());
+    if (state.inDoubt()) {
+      doubts.execute(
+          () -> attempt(arrival, tally, () -> audit(seen, awaitSettling(arrival), true, tally)));
+    } else {
+      audit(seen, state, false, tally);
+    }
+  }
+
+  /**
+   * The state of a workflow that was in doubt, once it has ended or the run has. A late outcome can
+   * settle the doubt at any time, and the end of the run may be too late to read the history.
+   */
+  private WorkflowState awaitSettling(Arrival arrival) throws IOException, InterruptedException {
+    for (int seconds = 1; ; seconds = Math.min(2 * seconds, MAX_SECONDS_BETWEEN_LOOKS)) {
+      boolean last = onlyDoubtsLeft.await(seconds, TimeUnit.SECONDS);
+      var state = lane(arrival).await(arrival, deadline(Micros.now()));
+      if (last || !state.inDoubt()) {
+        return state;
+      }
     }
   }
 
@@ -114,10 +148,15 @@ public final class Trial {
     }
   }
 
-  private void audit(Seen seen, WorkflowState state, boolean doubted, Tally tally)
-      throws IOException {
+  private void audit(Seen seen, WorkflowState state, boolean doubted, Tally tally) {
     var arrival = seen.arrival();
-    var calls = lane(arrival).tools().take(arrival.id());
+    List<CallRecord> calls;
+    try {
+      calls = lane(arrival).tools().take(arrival.id(), deadline(Micros.now()));
+    } catch (IOException e) {
+      tally.unchecked(arrival.id(), e.toString());
+      return;
+    }
     var verdict = lane(arrival).auditor().audit(arrival, state, calls);
     var outcome =
         new Outcome(arrival, seen.due(), seen.began(), seen.ended(), doubted, calls, verdict);

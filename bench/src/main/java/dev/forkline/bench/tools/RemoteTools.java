@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One simulation on a tool server, as the load generator controls it. */
 public final class RemoteTools {
-  private static final TypeReference<List<CallRecord>> RECORD = new TypeReference<>() {};
+  private static final long ONCE = 0;
+  private static final double PAUSE_SECONDS = 0.5;
   private static final TypeReference<Map<String, List<CallRecord>>> RECORDS =
       new TypeReference<>() {};
 
@@ -24,31 +25,52 @@ public final class RemoteTools {
   }
 
   public void start(Setup setup) throws IOException {
-    ask(HttpMethod.PUT, "", setup);
+    ask(HttpMethod.PUT, "", setup, ONCE);
   }
 
   public String url(String tool) {
     return base + "/tools/" + tool;
   }
 
-  public List<CallRecord> take(String workflow) throws IOException {
-    return Documents.JSON.readValue(ask(HttpMethod.POST, "/records/" + workflow, null), RECORD);
+  /** The workflow's calls. The server keeps them until they have arrived here. */
+  public List<CallRecord> take(String workflow, long deadline) throws IOException {
+    var answer = ask(HttpMethod.GET, "/records/" + workflow, null, deadline);
+    var record = Documents.JSON.readValue(answer, WorkflowRecord.class);
+    ask(HttpMethod.POST, "/receipts/" + workflow, record.receipt(), deadline);
+    return record.calls();
   }
 
   /** Calls that came after their workflow's record was taken, or for no workflow of ours. */
-  public Map<String, List<CallRecord>> leftovers(String prefix) throws IOException {
-    return Documents.JSON.readValue(ask(HttpMethod.POST, "/leftovers/" + prefix, null), RECORDS);
+  public Map<String, List<CallRecord>> leftovers(String prefix, long deadline) throws IOException {
+    var answer = ask(HttpMethod.GET, "/leftovers/" + prefix, null, deadline);
+    return Documents.JSON.readValue(answer, RECORDS);
   }
 
   public void stop() throws IOException {
-    ask(HttpMethod.DELETE, "", null);
+    ask(HttpMethod.DELETE, "", null, ONCE);
   }
 
-  private byte[] ask(HttpMethod method, String path, @Nullable Object body) throws IOException {
-    var answer = http.sendPatiently(method, base + path, body);
+  private byte[] ask(HttpMethod method, String path, @Nullable Object body, long deadline)
+      throws IOException {
+    var answer = send(method, base + path, body, deadline);
     if (!answer.ok()) {
       throw new IOException(method + " " + base + path + ": " + answer.describe());
     }
     return answer.body();
+  }
+
+  /** A server that is starved, or out of files, fails requests and then recovers. */
+  private Http.Answer send(HttpMethod method, String url, @Nullable Object body, long deadline)
+      throws IOException {
+    while (true) {
+      try {
+        return http.sendPatiently(method, url, body);
+      } catch (IOException e) {
+        if (Micros.now() > deadline) {
+          throw e;
+        }
+        Micros.sleep(PAUSE_SECONDS);
+      }
+    }
   }
 }

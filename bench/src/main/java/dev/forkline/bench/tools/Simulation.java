@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One set of tools: decides each attempt's outcome when it arrives, and keeps the record. */
@@ -20,15 +21,19 @@ final class Simulation {
   private final Map<String, Slots> slots = new HashMap<>();
   private final Map<String, History> histories = new ConcurrentHashMap<>();
   private final Map<String, CallRecord> writesByKey = new ConcurrentHashMap<>();
+  private final AtomicLong historiesBegun = new AtomicLong();
 
   record Request(Call call, String step, boolean speculative, @Nullable String idempotencyKey) {}
 
   /** An attempt in progress. The server calls {@code finish} at the record's end, then answers. */
   record Work(CallRecord record, Map<String, Object> answer, Runnable finish) {}
 
-  private static final class History {
+  private final class History {
+    final long number = historiesBegun.incrementAndGet();
     final List<CallRecord> calls = new ArrayList<>();
     final List<String> finishedWrites = new ArrayList<>(0);
+    int forgotten;
+    boolean removed;
   }
 
   private record Outcome(long started, long ended, int status, boolean applied, String requestId) {
@@ -54,6 +59,9 @@ final class Simulation {
     long argsHash = Draw.hash(call.args());
     var history = histories.computeIfAbsent(call.workflow(), _ -> new History());
     synchronized (history) {
+      if (history.removed) {
+        return accept(request, now); // Nobody would ever read this call there.
+      }
       var key = setup.workload().tool(call.tool()).deduplicates() ? request.idempotencyKey() : null;
       var first = key == null ? null : writesByKey.get(key);
       var outcome =
@@ -76,22 +84,39 @@ final class Simulation {
     return world.reply(call, work.answer(), work.record().requestId());
   }
 
-  /** Hands over a workflow's record. Calls that come later begin a new one. */
-  List<CallRecord> take(String workflow) {
-    var history = histories.remove(workflow);
+  /** Changes nothing, so a request for it that fails can be made again. */
+  WorkflowRecord recordOf(String workflow) {
+    var history = histories.get(workflow);
     if (history == null) {
-      return List.of();
+      return new WorkflowRecord(List.of(), new WorkflowRecord.Receipt(0, 0));
     }
     synchronized (history) {
-      return List.copyOf(history.calls);
+      int count = history.calls.size();
+      return new WorkflowRecord(
+          List.copyOf(history.calls.subList(history.forgotten, count)),
+          new WorkflowRecord.Receipt(history.number, count));
     }
   }
 
-  Map<String, List<CallRecord>> takeAll(String prefix) {
+  /** Forgets the calls that the receipt is for. Any that came since stay, as leftovers. */
+  void forget(String workflow, WorkflowRecord.Receipt receipt) {
+    var history = histories.get(workflow);
+    if (history != null && history.number == receipt.history()) {
+      synchronized (history) {
+        history.forgotten = Math.clamp(receipt.count(), history.forgotten, history.calls.size());
+        if (history.forgotten == history.calls.size()) {
+          history.removed = true;
+          histories.remove(workflow, history);
+        }
+      }
+    }
+  }
+
+  Map<String, List<CallRecord>> leftovers(String prefix) {
     var records = new HashMap<String, List<CallRecord>>();
     for (var workflow : histories.keySet()) {
       if (workflow.startsWith(prefix)) {
-        records.put(workflow, take(workflow));
+        records.put(workflow, recordOf(workflow).calls());
       }
     }
     return records;

@@ -20,8 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * <pre>
  * PUT, DELETE                 start the simulation of a {@link Setup}, or drop it
  * POST /tools/{tool}          a tool call
- * POST /records/{workflow}    take one workflow's record
- * POST /leftovers/{prefix}    take every record whose workflow id has this prefix
+ * GET /records/{workflow}     one workflow's record
+ * POST /receipts/{workflow}   forget the calls that a receipt is for
+ * GET /leftovers/{prefix}     the calls not forgotten, of every workflow whose id has this prefix
  * </pre>
  */
 final class ToolRoutes {
@@ -66,8 +67,12 @@ final class ToolRoutes {
     }
     switch (route) {
       case "POST tools" -> call(simulation, path[4], request, body);
-      case "POST records" -> send(response, 200, simulation.take(path[4]));
-      case "POST leftovers" -> send(response, 200, simulation.takeAll(path[4]));
+      case "GET records" -> send(response, 200, simulation.recordOf(path[4]));
+      case "POST receipts" -> {
+        simulation.forget(path[4], Documents.JSON.readValue(body, WorkflowRecord.Receipt.class));
+        send(response, 200, true);
+      }
+      case "GET leftovers" -> send(response, 200, simulation.leftovers(path[4]));
       case "DELETE" -> send(response, 200, simulations.remove(path[2], simulation));
       default -> refuse(response, 404, "no such route");
     }

@@ -41,14 +41,14 @@ class SimulationTest {
     assertThat(call("a", "ticket", first.ended() - 1).record().status()).isEqualTo(409);
     assertThat(call("a", "ticket", first.ended()).record().requestId())
         .isEqualTo(first.requestId());
-    assertThat(tools.take("a")).hasSize(3).filteredOn(CallRecord::applied).hasSize(1);
+    assertThat(tools.recordOf("a").calls()).hasSize(3).filteredOn(CallRecord::applied).hasSize(1);
   }
 
   @Test
   void scaleTakesEffectEachTimeWhateverTheKey() {
     call("a", "scale", 0);
     call("a", "scale", 0);
-    assertThat(tools.take("a")).filteredOn(CallRecord::applied).hasSize(2);
+    assertThat(tools.recordOf("a").calls()).filteredOn(CallRecord::applied).hasSize(2);
   }
 
   @Test
@@ -58,6 +58,31 @@ class SimulationTest {
     fixes.forEach(fix -> fix.finish().run());
     assertThat(passingProbes("w")).isGreaterThan(160);
     assertThat(passingProbes("other")).isLessThan(60);
+  }
+
+  @Test
+  void aRecordStaysUntilItsReceiptComes() {
+    call("a", "page", 0);
+    var lost = tools.recordOf("a");
+    assertThat(tools.recordOf("a").calls()).hasSize(1).isEqualTo(lost.calls());
+
+    tools.forget("a", lost.receipt());
+    assertThat(tools.leftovers("a")).isEmpty();
+  }
+
+  @Test
+  void noReceiptHidesAWriteThatCameAfterItsRecord() {
+    call("a", "page", 0);
+    var first = tools.recordOf("a").receipt();
+    var crossing = call("a", "page", 1).record();
+    tools.forget("a", first);
+    tools.forget("a", first);
+    assertThat(tools.leftovers("a").get("a")).containsExactly(crossing);
+
+    tools.forget("a", tools.recordOf("a").receipt());
+    var later = call("a", "page", 2).record();
+    tools.forget("a", first);
+    assertThat(tools.leftovers("a").get("a")).containsExactly(later);
   }
 
   private long passingProbes(String prefix) {
