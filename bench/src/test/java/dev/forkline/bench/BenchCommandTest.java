@@ -79,6 +79,12 @@ class BenchCommandTest {
   }
 
   @Test
+  void aWorkflowThatTakesTooLongFailsTheRunForThatAlone() {
+    assertThat(bench("chain", Flaw.NEVER_COMMITS, Map.of(), "--patience", "1")).isOne();
+    assertThat(output.toString()).contains("it is waiting with 0 of").doesNotContain("got a write");
+  }
+
+  @Test
   void aLostWriteReplyIsADoubtAndNoMismatch() {
     var lossy = Map.of("tools.page.loses", "0.3", "tools.ticket.loses", "0.5");
     assertThat(bench("incident", Flaw.NONE, lossy)).isZero();

@@ -43,6 +43,7 @@ final class StandIn implements AutoCloseable {
     EARLY_WRITE,
     IGNORED_KEY,
     OFTEN_UNAVAILABLE,
+    NEVER_COMMITS,
     /** The first workflow is shown in doubt once. No other ends until it is asked for again. */
     SETTLED_DOUBT,
     /** The same, but by then its history is gone. */
@@ -154,7 +155,9 @@ final class StandIn implements AutoCloseable {
         plan = oracle.run(arrival, shared);
       }
     }
-    return Map.of("status", "completed", "steps", entries, "output", plan.output());
+    return flaw == Flaw.NEVER_COMMITS
+        ? Map.of("status", "waiting", "steps", List.of())
+        : Map.of("status", "completed", "steps", entries, "output", plan.output());
   }
 
   private @Nullable Map<String, Object> enter(

@@ -7,11 +7,12 @@ import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Draw;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The audit of one workflow that has completed or is in doubt. */
+/** The audit of one workflow that has ended, is in doubt or has taken too long. */
 final class Audit {
   private final World world;
   private final Arrival arrival;
@@ -41,7 +42,9 @@ final class Audit {
     } else {
       checkEnd(state);
     }
-    checkWrites(allowed);
+    // One that is still running has failed the check above, and its next writes may be on their
+    // way.
+    checkWrites(state.open() ? expectedById.keySet() : allowed);
     int shared = (int) expected.calls().stream().filter(step -> !isOwn(step)).count();
     return new Verdict(expected, committed, shared, problems);
   }
@@ -108,7 +111,7 @@ final class Audit {
   }
 
   /** That each committed write was made at all is known by now, from its request id. */
-  private void checkWrites(List<String> allowedSteps) {
+  private void checkWrites(Collection<String> allowedSteps) {
     var effects = new HashMap<String, Integer>();
     for (var record : calls) {
       if (!world.workload().tool(record.tool()).writes()) {
