@@ -20,6 +20,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Origin origin;
   private final Channel channel;
   private boolean ready;
+  private boolean used;
   private boolean dropsUnsent;
   private @Nullable String failure;
   private @Nullable Exchange holder;
@@ -58,6 +59,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   ChannelFuture write(HttpRequest request) {
+    used = true;
     ChannelFuture written = channel.writeAndFlush(request);
     return written.addListener(
         _ -> {
@@ -76,6 +78,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, drop ? 0 : -1);
     }
+  }
+
+  boolean isUsed() {
+    return used;
   }
 
   boolean isClosed() {

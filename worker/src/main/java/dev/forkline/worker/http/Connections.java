@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connections that no call holds. A server may close a used connection at any instant, and a
  * write that crossed that close would be in doubt for nothing. So reads reuse connections, and a
- * write takes one that is new.
+ * write takes one that is new. A tool that is out of files accepts no new one until an old one
+ * closes, so none is kept while a write is stuck there.
  */
 final class Connections {
   private static final long MAX_IDLE_MILLIS = 15_000;
@@ -25,6 +26,7 @@ final class Connections {
   private static final long SWEEP_MILLIS = 250;
 
   private final Bootstrap bootstrap;
+  private final Backlogs backlogs;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Map<Origin, Deque<Parked>> idle = new HashMap<>();
@@ -32,8 +34,9 @@ final class Connections {
   private final Map<Origin, Long> warmUntil = new HashMap<>();
   private boolean sweeping;
 
-  Connections(Bootstrap bootstrap, EventLoop loop, LongSupplier clock) {
+  Connections(Bootstrap bootstrap, Backlogs backlogs, EventLoop loop, LongSupplier clock) {
     this.bootstrap = bootstrap;
+    this.backlogs = backlogs;
     this.loop = loop;
     this.clock = clock;
   }
@@ -62,6 +65,7 @@ final class Connections {
   void giveBack(Origin origin, Connection connection) {
     idle.computeIfAbsent(origin, _ -> new ArrayDeque<>())
         .addLast(new Parked(connection, clock.getAsLong() + MAX_IDLE_MILLIS));
+    makeWayIfStuck(origin);
     sweepSoon();
   }
 
@@ -71,6 +75,18 @@ final class Connections {
       warmUntil.put(origin, clock.getAsLong() + WARM_FOR_MILLIS);
       openSpare(origin);
       sweepSoon();
+    }
+  }
+
+  private void makeWayIfStuck(Origin origin) {
+    Deque<Parked> parked = idle.get(origin);
+    if (parked != null && backlogs.hasStuckWrite(origin, clock.getAsLong())) {
+      for (Parked each : parked) {
+        // With a reset. An ordinary close of every read's connection would use up our ports.
+        each.connection().dropUnsentOnClose(true);
+        each.connection().close();
+      }
+      parked.clear();
     }
   }
 
@@ -103,6 +119,7 @@ final class Connections {
 
   private void sweep() {
     sweeping = false;
+    idle.keySet().forEach(this::makeWayIfStuck);
     for (Deque<Parked> parked : idle.values()) {
       while (!parked.isEmpty() && expire(parked.getFirst())) {
         parked.removeFirst();

@@ -49,10 +49,12 @@ final class Exchange {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Connections connections;
+  private final Backlogs backlogs;
   private final Connection connection;
   private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private Stage stage = Stage.CONNECTING;
   private Future<?> timer;
+  private @Nullable Long placeInBacklog;
   private @Nullable Request unsent;
   private @Nullable Future<?> writing;
   private @Nullable HttpResponse head;
@@ -61,6 +63,7 @@ final class Exchange {
       Order order,
       Consumer<Ending> listener,
       Connections connections,
+      Backlogs backlogs,
       EventLoop loop,
       LongSupplier clock) {
     this.origin = order.origin();
@@ -72,6 +75,7 @@ final class Exchange {
     this.loop = loop;
     this.clock = clock;
     this.connections = connections;
+    this.backlogs = backlogs;
     this.connection = write ? connections.forWrite(origin) : connections.forRead(origin);
     this.timer = loop.schedule(this::timedOut, order.timeoutAt() - clock.getAsLong(), MILLISECONDS);
   }
@@ -100,6 +104,9 @@ final class Exchange {
       hangUp(new Ending.NoConnection("connecting took more than half of the time-out"));
     } else {
       stage = Stage.SENT;
+      if (!connection.isUsed()) {
+        placeInBacklog = backlogs.joined(origin, write, clock.getAsLong());
+      }
       writing = connection.write(request);
     }
   }
@@ -126,6 +133,7 @@ final class Exchange {
   }
 
   private void replied(HttpResponse reply) {
+    leaveBacklog(true);
     connection.release();
     if (write) {
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
@@ -156,7 +164,14 @@ final class Exchange {
     return writing != null && writing.isDone();
   }
 
+  private void leaveBacklog(boolean answered) {
+    if (placeInBacklog != null) {
+      backlogs.left(origin, placeInBacklog, answered);
+    }
+  }
+
   private void hangUp(Ending ending) {
+    leaveBacklog(false);
     connection.release();
     connection.close();
     end(ending);

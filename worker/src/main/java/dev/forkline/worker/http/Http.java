@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 public final class Http {
   private final EventLoop loop;
   private final LongSupplier clock;
+  private final Backlogs backlogs = new Backlogs();
   private final Connections connections;
   private final Trickle dialling;
 
@@ -16,12 +17,13 @@ public final class Http {
     this.loop = loop;
     this.clock = clock;
     this.dialling = new Trickle(loop);
-    this.connections = new Connections(bootstrap.clone(loop), loop, clock);
+    this.connections = new Connections(bootstrap.clone(loop), backlogs, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
   public void send(Order order, Consumer<Ending> listener) {
-    Runnable start = () -> new Exchange(order, listener, connections, loop, clock).start();
+    Runnable start =
+        () -> new Exchange(order, listener, connections, backlogs, loop, clock).start();
     onLoop(
         () -> {
           if (order.write() || connections.hasIdle(order.origin())) {
