@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connections {
   private static final long MAX_IDLE_MILLIS = 15_000;
-  private static final long MAX_SURPLUS_MILLIS = 1_000;
-  private static final int KEPT_IDLE = 8;
 
   /** Below the 2 s after which the least patient common servers close a silent connection. */
   private static final long MAX_SPARE_MILLIS = 1_000;
@@ -125,10 +123,6 @@ final class Connections {
     for (Deque<Parked> parked : idle.values()) {
       while (!parked.isEmpty() && expire(parked.getFirst())) {
         parked.removeFirst();
-      }
-      long surplusUntil = clock.getAsLong() + MAX_IDLE_MILLIS - MAX_SURPLUS_MILLIS;
-      while (parked.size() > KEPT_IDLE && parked.getFirst().until() < surplusUntil) {
-        parked.removeFirst().connection().close();
       }
     }
     idle.values().removeIf(Deque::isEmpty);
