@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.host.LocalHost;
 import dev.forkline.testkit.FreePorts;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -134,6 +136,11 @@ final class Cluster implements AutoCloseable {
     try (var paths = Files.walk(dir(node))) {
       return paths.filter(path -> path.toString().matches(".*/" + pattern)).sorted().toList();
     }
+  }
+
+  long logBytes(String node) {
+    var log = dir(node).resolve("group-0/log/" + new GroupDir(root, GROUP).uuid() + "/current");
+    return Arrays.stream(log.toFile().listFiles()).mapToLong(File::length).sum();
   }
 
   /** Copies the disk of a node that is stopped. */

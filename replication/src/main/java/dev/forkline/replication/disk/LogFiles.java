@@ -67,6 +67,15 @@ public final class LogFiles {
     return term;
   }
 
+  /** Roughly, since Ratis may be renaming or deleting a segment meanwhile. */
+  public long bytes() throws IOException {
+    return Disk.list(dir).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  public long freeBytes() {
+    return dir.toFile().getUsableSpace();
+  }
+
   /** After a truncation, a new segment may take the name of an old one. */
   public void forgetSegmentName() {
     namedSegment = null;

@@ -10,6 +10,10 @@ import java.util.List;
  */
 public record Manifest(Position position, byte[] configuration, List<Item> files) {
 
+  public long totalBytes() {
+    return files.stream().mapToLong(Item::size).sum();
+  }
+
   /** One of the machine's files, by its path inside the snapshot. */
   public record Item(String name, long size, long checksum) {}
 }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -16,6 +17,7 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -31,6 +33,7 @@ final class Applier extends BaseStateMachine {
   private final Owner owner;
   private final GroupDir.Opened files;
   private final Tuning tuning;
+  private final LongSupplier heldByAll;
   private final Parts parts = new Parts();
   private byte[] configuration = {};
   private long configurationTerm;
@@ -40,7 +43,8 @@ final class Applier extends BaseStateMachine {
   private volatile long readyTerm = -1;
   private volatile boolean halted;
 
-  Applier(Owner owner, GroupDir.Opened files, Tuning tuning) {
+  Applier(Owner owner, GroupDir.Opened files, Tuning tuning, LongSupplier heldByAll) {
+    this.heldByAll = heldByAll;
     this.owner = owner;
     this.files = files;
     this.tuning = tuning;
@@ -118,17 +122,31 @@ final class Applier extends BaseStateMachine {
     bytesToSnapshot = (long) (share * (double) tuning.snapshotEveryBytes());
   }
 
-  /** The log stays back to the snapshot before, so that a short absence costs no snapshot. */
   private void publish(Position position, byte[] members) {
     try {
       Snapshot before = files.snapshots().latest();
       files.snapshots().publish(position, members);
       if (before != null && !halted) {
-        division().getRaftLog().purge(files.snapshots().purgeable(before.position().index()));
+        purge(before);
       }
     } catch (IOException | RuntimeException e) {
       owner.failed(e);
     }
+  }
+
+  /**
+   * Every replica keeps its log back to the snapshot before the latest, since it may be the next to
+   * lead. A leader also keeps what a follower lacks, if that is worth its room.
+   */
+  private void purge(Snapshot before) throws IOException {
+    RaftLog log = division().getRaftLog();
+    var backlog = new Backlog(log.getNextIndex() - log.getStartIndex(), files.log().bytes());
+    long through = before.position().index();
+    if (backlog.isWorthKeeping(before.manifest().totalBytes(), files.log().freeBytes(), tuning)) {
+      through = Math.min(through, heldByAll.getAsLong());
+    }
+    // A request names the entry before its first, so the last that a follower holds must stay.
+    log.purge(files.snapshots().purgeable(through) - 1);
   }
 
   void awaitSnapshot() {

@@ -67,7 +67,7 @@ public final class Engine implements AutoCloseable {
     snapshots = files.snapshots();
     log = files.log();
     transport = new Transport(owner, snapshots);
-    applier = new Applier(owner, files, config.tuning());
+    applier = new Applier(owner, files, config.tuning(), transport::heldByAll);
     // With no members, Ratis waits for a leader to name them.
     Roster first = files.firstRoster();
     List<Member> members = first.includes(config.nodeId()) ? first.all() : List.of();

@@ -68,6 +68,13 @@ public final class Transport implements ServerFactory, RaftServerRpc {
     return senders.values().stream().filter(Sender::isRunning).toList();
   }
 
+  /** The last index that every follower has acknowledged; the largest long if it leads none. */
+  long heldByAll() {
+    return senders().stream()
+        .mapToLong(sender -> sender.getFollower().getMatchIndex())
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
