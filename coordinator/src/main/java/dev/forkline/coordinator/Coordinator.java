@@ -95,7 +95,10 @@ public interface Coordinator extends AutoCloseable {
   /** Completes once every node has the change, or knows that its copy is not current. */
   CompletableFuture<Verdict> change(Command command);
 
-  /** Null if every replica on this node has caught up and votes; else what it waits for. */
+  /**
+   * Null if every replica on this node has caught up and votes, and the node has taken on its share
+   * of a busy cluster's work; else what it waits for.
+   */
   @Nullable String whyNotReady();
 
   /** Counts the time that requests wait in front of this node as part of its load. */

@@ -11,6 +11,7 @@ import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
 import dev.forkline.coordinator.membership.Allegiance;
 import dev.forkline.coordinator.membership.Bystanders;
+import dev.forkline.coordinator.membership.Invitations;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
@@ -91,6 +92,7 @@ final class Parts {
   final Listing listing;
   final Host host;
   final Recovery recovery;
+  private final Invitations invitations;
   private final Mover mover;
   volatile LongSupplier requestWaitMillis = () -> 0;
   private volatile boolean stopping;
@@ -162,7 +164,9 @@ final class Parts {
                         : shards.machine(log)));
     Bystanders.answer(mesh, host);
     recovery = new Recovery(mesh, host);
-    mover = own(new Mover(host, mesh, metadata, shards::liveWorkflows, hearing::isDeaf));
+    invitations = new Invitations(mesh, metadata, shards);
+    mover =
+        own(new Mover(host, mesh, metadata, shards::liveWorkflows, invitations, hearing::isDeaf));
     ExecutorService reports = own(Threads.pool("status", 1));
     mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
 
@@ -219,6 +223,7 @@ final class Parts {
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
+    pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> doorman.update(load(gauges)));
   }
@@ -230,7 +235,7 @@ final class Parts {
   }
 
   private boolean isFitToLead() {
-    return preloader.isWarm() && !hearing.isDeaf() && whyNotReady() == null;
+    return preloader.isWarm() && !hearing.isDeaf() && whyNotCaughtUp() == null;
   }
 
   private int members() {
@@ -271,6 +276,11 @@ final class Parts {
   }
 
   @Nullable String whyNotReady() {
+    String behind = whyNotCaughtUp();
+    return behind != null ? behind : invitations.waitingFor();
+  }
+
+  private @Nullable String whyNotCaughtUp() {
     String closed = stopping ? "This coordinator is stopping." : doorman.closedFor();
     return closed != null
         ? closed

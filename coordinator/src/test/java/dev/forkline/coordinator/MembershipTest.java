@@ -54,6 +54,27 @@ class MembershipTest {
   }
 
   @Test
+  void busyShardsReturnToARestartedCoordinator() throws IOException {
+    try (var cluster = TestCluster.start(directory, 3, 3)) {
+      for (int i = 0; i < 120; i++) {
+        cluster.ask(TestCluster.submission("waiting-" + i, "ask-first"));
+      }
+      cluster.stop("c0");
+      Node restarted = cluster.start("c0");
+      awaitBalance(cluster, 3);
+
+      TestCluster.await(
+          "c0 to lead a busy shard",
+          () ->
+              restarted.nodeStatus().replicas().stream()
+                      .anyMatch(shard -> shard.work() != null && shard.work().workflows() >= 20)
+                  ? null
+                  : restarted.nodeStatus());
+      cluster.awaitReady();
+    }
+  }
+
+  @Test
   void oneCoordinatorGrowsToSixAndLosesItsFounder() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 6)) {
       Node door = cluster.start("c1");

@@ -113,6 +113,12 @@ public final class ShardStore implements Store, AutoCloseable {
     return read(open -> open.liveRows().toList());
   }
 
+  /** How many workflows are live; none if it is closed. It never blocks. */
+  public int liveCount() {
+    Tables open = tables;
+    return open == null ? 0 : open.live.size();
+  }
+
   /** The size of the files in use. */
   public long diskBytes() {
     return read(open -> open.database.diskBytes());

@@ -56,6 +56,7 @@ public final class Mover implements AutoCloseable {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final IntUnaryOperator liveWorkflows;
+  private final Invitations invitations;
   private final BooleanSupplier deaf;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
@@ -69,7 +70,9 @@ public final class Mover implements AutoCloseable {
       Mesh mesh,
       MetadataCopy metadata,
       IntUnaryOperator liveWorkflows,
+      Invitations invitations,
       BooleanSupplier deaf) {
+    this.invitations = invitations;
     this.deaf = deaf;
     this.liveWorkflows = liveWorkflows;
     this.host = host;
@@ -126,7 +129,7 @@ public final class Mover implements AutoCloseable {
     Assignment wanted = topology.group(group);
     String heir = heir(status, wanted);
     if (heir != null) {
-      handOver(log, heir);
+      handOver(log, heir, wanted);
       return;
     }
     Set<String> members = status.members().stream().map(Member::id).collect(Collectors.toSet());
@@ -140,16 +143,19 @@ public final class Mover implements AutoCloseable {
   }
 
   /**
-   * The heir may have only just started, so it gets time to warm up on one busy shard at a time. A
-   * shard that stands still here gains nothing by waiting.
+   * A busy shard waits for its heir's invitation, or for its turn if it must leave this node. One
+   * that stands still here gains nothing by waiting.
    */
-  private void handOver(Log log, String heir) {
+  private void handOver(Log log, String heir, Assignment wanted) {
     long now = ClusterClock.monotonicMillis();
-    if (now >= nextHandOverAt || deaf.getAsBoolean()) {
-      boolean busy = liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS;
-      nextHandOverAt = busy ? now + BUSY_HAND_OVER_MILLIS : now;
-      step(log.group(), log.transferLeadership(heir));
+    if (liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS && !deaf.getAsBoolean()) {
+      boolean stays = wanted.members().contains(mesh.self());
+      if (stays ? !invitations.isInvited(log.group()) : now < nextHandOverAt) {
+        return;
+      }
+      nextHandOverAt = now + BUSY_HAND_OVER_MILLIS;
     }
+    step(log.group(), log.transferLeadership(heir));
   }
 
   private @Nullable String heir(GroupStatus status, Assignment wanted) {

@@ -110,6 +110,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return work == null ? 0 : work.workflows();
   }
 
+  /** In this node's replica of a shard, whether or not it leads. */
+  public int storedLiveWorkflows(int shard) {
+    return replicas.containsKey(shard) ? stores.shard(shard).liveCount() : 0;
+  }
+
   /** The store of a shard that this node has just proved to lead. */
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);

@@ -1,0 +1,23 @@
+package dev.forkline.coordinator.membership;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/** Whether this process has had CPU to spare since the last look. One thread looks. */
+final class Headroom {
+  private static final double MAX_BUSY_SHARE = 0.7;
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private long lookedAtNanos = System.nanoTime();
+  private long usedNanos = system.getProcessCpuTime();
+
+  boolean look() {
+    long now = System.nanoTime();
+    long used = system.getProcessCpuTime();
+    double busyCores = (double) (used - usedNanos) / (double) (now - lookedAtNanos);
+    lookedAtNanos = now;
+    usedNanos = used;
+    return busyCores < MAX_BUSY_SHARE * system.getAvailableProcessors();
+  }
+}
