@@ -184,7 +184,7 @@ to drop a connection after 1.25 s without an answer to its pings. So every slow 
 | 10 s | the same 6, now warm | 1,070 to 1,240 | 15 s |
 | 5 s (`a05e2ff`) | 3 new ones | 460 to 630 | 17 s |
 
-Only the benchmark was changed. **The server has no defence against such clients**, and the Java client was not tried.
+Only the benchmark was changed. **The server had no defence against such clients**, and the Java client was not tried. It has [some now](admission.md#the-queue-in-front-of-the-api), measured on one machine only.
 
 ## 14. Power loss and partitions
 
