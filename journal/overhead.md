@@ -82,7 +82,8 @@ and the benchmark's probes run first, as they do by default, which warms the JVM
 | 6 | Started cold at the full rate, the cluster collapsed. Workers that were dialling missed their heartbeats, and their reads restarted on the others. | Connections open 32 at a time, `e46e581`. Three tool servers instead of two, `98bd348`. | Before: 25 silences, 64,000 live, a tool server out of files. After both: no silence, and it caught up within a minute. |
 
 The collapsed run also counted 254 mismatches, and one workflow had not ended when we stopped it, so it printed no report.
-We think that requests to the tool server failed once it had no files left. **We did not confirm that.**
+A tool server with no files left failed 127 of a burst of the rig's requests when we tried it later, and each such failure counts twice
+([benchmark-rig.md](benchmark-rig.md#mismatches-that-were-the-rigs)).
 
 Step 2's planner change helps only runbooks that cannot be guessed, such as this test's. The rest helps any load.
 
@@ -171,5 +172,8 @@ They were overloaded while cold, with 46,000 to 529,000 retries each.
 
 We then started four cold `incident` clusters at once, on 8 cores each. In three, the tool server ran out of its 20,000 files. One of those had 476 doubts for 17 lost replies,
 and the other two had not reported when we stopped them. The fourth kept its files, and had 15 doubts for 15. So the extra doubts very likely come from a tool server that accepts no connections.
-None of the four showed a mismatch, so **the mismatches are unexplained**, though we suspect the same cause. Either way, a cold cluster that catches up opens several times its usual number
-of connections to a tool that declares no limit.
+None of the four showed a mismatch.
+
+We reproduced both later. A failed request for a workflow's record gave two mismatches and one unchecked workflow, which fits 516 and 258
+([benchmark-rig.md](benchmark-rig.md#mismatches-that-were-the-rigs)). The extra doubts were Forkline's own: its reads held the tool's files while its writes
+waited unread ([tool-connections.md](tool-connections.md#a-tool-that-runs-out-of-files)). The lost messages themselves cannot be had again.

@@ -24,6 +24,45 @@ worker keeps one unused connection, and replaces it each second, before a server
 That gain is not measured. Writes say `Connection: close` and let the tool close first, so that the
 worker's ports are not held in `TIME_WAIT`.
 
+## A tool that runs out of files
+
+A cold `incident` cluster had 392 doubts where the tools lost 64 replies. We starved one, lowered the tool server's file limit, and counted its sockets every 3 s.
+
+1. A cluster that catches up really has several times its usual calls open. Some of the rise came late and fast, which we take for guessing coming back on for every waiting workflow.
+2. The tool runs out of files. Its kernel still completes connections, up to 4,097 of them, and they wait unread.
+3. Reads reuse their connections, or keep them idle for 15 s, so few files come free. At one moment the tool had 8,272 idle connections of 8,909 files, with that queue full.
+4. Every write takes a new connection. It is sent into the queue, times out, and is in doubt.
+
+So the rule that protects a write from a closing connection put it behind every read. The runs below had 4 cores for everything, seed 952, a tenth of peak, 150 s of arrivals
+and 9,000 files. Other work loaded the machine unevenly, so the waits say little. The tools lost 30 to 32 replies in each.
+
+| Option | Doubts | p50, s |
+| --- | --- | --- |
+| None, at `c2e2663` | 1,822 | 34 |
+| Keep no idle connection while any write has waited 7.5 s, and close them normally. Not committed. | 475 | 122 |
+| That, and close all but 8 after 1 s idle. Not committed. | 116 | 39 |
+| **Keep none while a write has waited 3 s and no later connection has been answered; reset them** (`c3906e4`) | 40, 31 | 27, 21 |
+| That, and close all but 8 after 1 s idle (`2534d31`) | 31, 313 | 13, 70 |
+
+The first try also fires for a write that is merely slow, and each close holds a port for a minute. Tools accept in order, so a reply on a later connection tells slow from stuck.
+The short idle time showed no gain through the noise, and makes a healthy worker dial more, so we took it out. We only reasoned about three more.
+Sending writes on used connections brings back the race above. Holding writes back while one is stuck delays pages to a tool that is only slow. No default cap on connections suits every tool.
+
+With enough CPU, and a tool that is simply too small, the result is clear:
+
+| Load | Files | Replies lost, before; after | Doubts before | After | p50 before; after, s |
+| --- | --- | --- | --- | --- | --- |
+| 3% of peak for 90 s, seed 1 | 1,600 | 5; 4 | 1,352 | 4 | 63; 48 |
+| The same, seed 2 | 1,600 | 16; 13 | 1,558 | 13 | 58; 46 |
+| 10% for 30 s, seed 3 | 1,200 | 8; 8 | 1,265 | 10 | 147; 152 |
+
+It is no cure for any overload. On 2 cores with 1,500 files, the old worker had 7,714 and 8,149 doubts. The new one had 838 open when we stopped it after 600 s, but **8,279 workflows were
+still live**, where the old runs had reported by then. A workflow in doubt makes no more calls, which explains part of that; dialling for every read on full cores may be the rest.
+
+The first run again, cold on 8 cores with 20,000 files, had 57 doubts for 57 lost replies, and all 50,118 workflows were right. It held at most 8,860 files, so it did not test the change.
+
+The first step is untouched: the tool still runs out of files. The guard could take failed connections for a sign of a full tool, as it does a 429.
+
 ## MCP
 
 The Java SDK's HTTP transport sends through the JDK's client, and reports most statuses only as the
