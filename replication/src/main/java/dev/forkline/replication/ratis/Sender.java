@@ -98,6 +98,9 @@ final class Sender extends LogAppenderBase {
   private boolean exchange() throws IOException {
     try {
       var request = nextRequest();
+      if (request == null && !answering) {
+        return lostTouch(); // A snapshot that was pinned for the dead would outstay its successor.
+      }
       if (request == null) {
         sendSnapshot();
         return true;
