@@ -12,9 +12,11 @@ import dev.forkline.replication.host.LocalHost;
 import dev.forkline.testkit.FreePorts;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,6 +137,11 @@ final class Cluster implements AutoCloseable {
   List<Path> files(String node, String pattern) throws IOException {
     try (var paths = Files.walk(dir(node))) {
       return paths.filter(path -> path.toString().matches(".*/" + pattern)).sorted().toList();
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return files(node, pattern); // A running node deleted it during the walk.
+      }
+      throw e;
     }
   }
 
