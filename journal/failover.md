@@ -31,6 +31,39 @@ It now compiles the catalog's runbooks before it calls itself fit, and each othe
 
 The second row's windows were 4 s longer, which flatters its p99 and not its slowest.
 
+## A rolling restart at half load
+
+At peak, a [rolling restart](scale.md#11-faults-in-that-hour) still refused 1.2% of submissions. We reproduced it on one busy machine: 3 coordinators, each pinned to
+2 cores and about 45% busy, and two more cores for the workers, the tools and `bench incident --rate 300`. After 55 s each got SIGTERM in turn, as soon as the one before was ready.
+
+CPU by thread showed why. A node spent about 10 s catching up, with its cores full and only a tenth of them for the compiler. It then called itself ready, so
+the next node stopped, and it got six or more shards within 3 s. Its leaders lagged by 0.7 s, once. That was enough: the throttle of a new process has seen almost no
+workflows, so it went on refusing for 20 s, with CPU to spare.
+
+Now the receiver sets the pace (`7d56fdd`). It asks for one busy shard at a time, while it uses under 70% of its cores, and is ready when it carries them all.
+Pacing by the givers cannot do that: among six coordinators, a node's four shards may be with four others.
+
+| Run alternately, seeds 11 to 13 | Old, `23de4c1` | New |
+| --- | --- | --- |
+| 429s from the first stop on | 10,048, 10,394, 10,013 | 0, 0, 0 |
+| Submissions taken in that time | 22,798, 22,953, 22,599 | 37,031, 36,232, 36,066 |
+| p99 of the worst 15 s; it is 17 s at rest | 32.8, 26.9, 33.5 s | 18.6, 18.9, 17.8 s |
+| From a node's start until it is ready | 12 to 17 s | 27 to 34 s |
+| The whole restart | 54, 54, 53 s | 92, 97, 94 s |
+
+The new runs were longer, to cover the slower restart. No run had a mismatch. The 429s count a client's repeats, and leave out the first minute, when all
+three were cold at once: two of the new runs had 6,717 and 914 then. The limits of 70%, 5 s and 45 s were the first that we tried. We did not run the pacing without the later readiness:
+that run was lost to a wrong script.
+
+One more run at `371fe94`, which has the later changes to admission, had no 429 in 33,113 submissions. It was stopped before its audit. A node counted one 400 that the client
+did not report. Two connections broke during that run, so we take it for a body that was cut off.
+
+**A node that stops still answers its open long polls with 503.** We had taken those for leader changes, but a poll follows its leader, and no node that kept running gave one.
+An early 200 would break the promise of `wait`, and waiting for the polls would hold up each stop for as long as the longest. So we left it.
+
+We also trained an ahead-of-time cache of 95 MB (`-XX:AOTCacheOutput`) under this load, and gave it to the old build. That run is void: the machine's load rose to 99, and the two nodes
+that had not restarted refused work too. So its gain is unknown. It would need a training run under load for each release and JDK.
+
 ## Ratis's timer looks once a time-out
 
 A follower sleeps for 0.5 to 0.75 s, and then sees whether its leader has been silent that long. So the slowest of a node's shards waited for two sleeps.

@@ -135,9 +135,9 @@ For a coordinator, we took the 3,300 workflows of its four shards that were live
 The client in these runs left a silent node after about 1.25 s. It now waits 5 s (section 13), which those who talk to a paused node will feel.
 
 **The return cost more than the kill.** The cold JVM got its shards back at once. The first time, the cluster gave about 9,500 answers of 429 in 20 s, and the p99 of
-the worst 30 s was 20.7 s. Handing shards back one by one might help, and was not tried.
+the worst 30 s was 20.7 s. It now [takes them one by one](failover.md#a-rolling-restart-at-half-load).
 
-**Restart time was not flat.** Both times the node served its API after 3.3 s, so the difference lies in catching up. We did not find why. Its history had the same size,
+**Restart time was not flat.** Both times the node served its API after 3.3 s, so the difference lies in catching up. The [likely cause](storage.md#catching-up-from-the-log) was found later. Its history had the same size,
 being at the budget, and it held ten times the ids. Three minutes later, after a SIGTERM and no wait, the same node was ready in 10 s.
 
 | 60 of 600 workers | Confirmed reads restarted | After, p50 / p99 / most, s | Writes in doubt |
@@ -152,7 +152,7 @@ A seventh coordinator joined, and the cluster was balanced 38 s after its start.
 
 All six were then restarted in turn within 85 s, each as soon as the one before it was ready, which took 9 to 14 s. No workflow failed. But **requests were refused**:
 a client that never retries got 429 for 426 of 35,122 submissions, and 503, "ask another", for 9 of 34,681 long polls. No connection broke in mid-request.
-The p99 of the worst 30 s was 31.7 s, since several JVMs were cold at once. A pause between the restarts should help, and was not tried.
+The p99 of the worst 30 s was 31.7 s, since several JVMs were cold at once. Readiness now waits for the node to carry its shards.
 
 ## 12. Capacity on 3, 6, 12 and 24 coordinators
 

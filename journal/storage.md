@@ -69,6 +69,25 @@ Two attempts failed, both found by a test that leaves one live workflow in each 
 2. **That share, rounded down** (`3aba92e`). With few files it came to none, so the round freed nothing, and the next dropped more: 458 workflows fell to 121 while the disk stayed at
    4.4 MB. It is now rounded up (`d9902a2`).
 
+## Catching up from the log
+
+At peak, a killed coordinator was [ready in 19 s once, and 38 s later on](scale.md#11-faults-in-that-hour). A shard logs about 3 MB a second there, and a leader kept 48 to 128 MiB, whatever its
+followers held. So 20 s away was just enough to lose some shards' place in the log, and those were sent their whole store. We take that, and not the number of ids, for the cause. That hour's logs were not checked.
+
+A leader now keeps what a follower lacks, until the log is as large as the store (`1645949`). Replicas' files differ, so sending only the missing files is no option.
+
+3 coordinators of 2 cores had 3 shards, and `bench incident --modes parallel --rate 100` with replies four times the usual size. One was killed, and started 25 s later. Old and new ran alternately.
+
+| Store on each node | Old, `23de4c1`: ready, s | Snapshots sent | New: caught up, s | Ready, with [its shard back](failover.md#a-rolling-restart-at-half-load), s | Snapshots sent |
+| --- | --- | --- | --- | --- | --- |
+| 0.65 GB, one run | 5.5 | 3 | 8.7 | 13.1 | 0 |
+| 4.5 GB | 16.5, 9.9, 12.4 | 3 each | not taken, 8.6, 9.5 | 13.5, 13.2, 14.4 | 0 |
+
+The time is now flat, but **with the small store it is longer**. On loopback without TLS a snapshot moved at about 600 MB a second, which is quicker than applying the same bytes.
+A real network is slower, and the default budget is 20 GiB, so we kept the rule. It was not run on separate machines. These runs were stopped once the node was ready, with no audit.
+
+The first version purged through the follower's last entry. A request names the entry before its first, so the follower still got a snapshot if a segment ended there. Its test found that.
+
 ## Known limits
 
 - A dropped file stays on disk until the next snapshot, which also links it. A restart before then brings expired data back until the next round.
