@@ -84,6 +84,15 @@ The final check, at a load average of 60 to 180 on 22 cores. Unless it says othe
 | `e66676e` | 7 | partitions | 420 s, at 110 a second with 6 workers | 48,842 | 47 | Nothing |
 | `e66676e` | 103 | clocks, disks; the same 7 kinds, dealt by the rig of `c2e2663` | 240 s | 10,129 | 28 | Nothing. The `founding` file was damaged again, on two nodes, and both went on. |
 
+After the changes to backups, overload, catching up and the pacing of retries, at a load average of about 20 to 60 on 20 cores.
+All had 6 workers, and exercised all 59 rules. Each was run once.
+
+| Commit | Seed | Options | Load for | Workflows | Faults | Found |
+| --- | --- | --- | --- | --- | --- | --- |
+| `9bf83ab` | 7 | partitions | 720 s at 110 | 83,562 | 89 | Nothing |
+| `9bf83ab` | 8201 | clocks, disks | 300 s at 40 | 12,705 | 39 | Nothing, with 1 power cut |
+| `9bf83ab` | 8202 | five replicas, partitions | 240 s at 40 | 10,151 | 31 | Nothing |
+
 On separate machines, with power cuts and partitions from outside:
 
 | Build | Verdict |
@@ -111,6 +120,15 @@ all of them had 6,387 workflows and 73 faults. An earlier pass, in parts, found 
 | The first founder's files deleted, emptied, cut, zeroed or with a bit flipped, 38 times in the two passes. It had no snapshot yet. | Nothing |
 | The founder wiped or rolled back while the only other replica with the newest steps was paused; `recover` after two crashes | Nothing |
 
+At `9bf83ab`, another pass had 6,531 workflows and 103 faults. Only the rules for bugs 11 and 13 failed, in 6 of 65 writes and 1 of 1 alerts.
+A further script hung a read tool past its `timeout` of 2 s, under 400 workflows at a time:
+
+| The tool | `retry_for` | Result | With a coordinator killed and restarted |
+| --- | --- | --- | --- |
+| Recovers after 30 s, or 25 s with the kill | 10 min | All completed within 3.4 s of that | Within 4.6 s |
+| Recovers after 22 s | 25 s | All completed within 3.5 s of that | Not run |
+| Stays hung | 20 s | All failed 22 to 24 s after their first attempt, and sent no write | After 20 to 39 s: a new leader seems to count `retry_for` afresh |
+
 ## Bugs in Forkline
 
 1. An approve or resolve that took effect was answered 409, when the shard's leader changed under it.
@@ -129,10 +147,12 @@ all of them had 6,387 workflows and 73 faults. An earlier pass, in parts, found 
    Since `a22ae5f` the node goes on without the file. That was checked by emptying it, with all nodes killed.
 10. A restored cluster wrote a shared key again, though the first write had taken effect before the backup began and its workflow was restored
     as completed. It takes a reply that arrives while the shards are being copied: 6 and 3 of 60 such keys, in two runs.
+    It is fixed since `d1a0c5f`: at `9bf83ab`, none of 60 was written again.
 11. A workflow that runs again after a restore sends the old cluster's `Idempotency-Key` with new arguments. A tool that deduplicates gives its
-    old reply, which is committed beside them. The documents had not said so.
+    old reply, which is committed beside them. The documents had not said so. That was settled in the documents: [tools](../docs/tools.md) now does.
 12. A held workflow took its shared key, so another runbook's write waited for the release, shown only as `running`. Since `9f87a2e` it does not ask for the key.
 13. An alert that was still firing started a second workflow once its route named another runbook. The documents had promised that a repeat starts nothing.
+    The behaviour stays, and the documents are to change. At `912d80b`, [the API's page](../docs/api.md#alertmanager) did not yet name the exception.
 
 ## Mistakes of the rig
 
