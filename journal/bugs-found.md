@@ -56,6 +56,12 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | A backup's shards could disagree on a shared key, so a restored cluster sent its write again. | An independent check of restores; `BackupOfKeysTest` found the opposite order |
 | A deleted runbook or tool could not be held, though its workflows still wrote. | An independent check of holds |
 | At a small tool that queues, guesses pushed every call past its time-out, and the guard took that for normal. Workflows failed. [One case is left](finding-limits.md#small-tools-which-no-benchmark-had). | `forkline lab`, on new workloads |
+| The API's loop was starved of CPU, and took connections oldest first. Impatient clients kept an overloaded cluster down. | Overloading a small cluster |
+| Reads kept a tool's last files, while writes waited unread on new connections: 1,352 doubts for 5 lost replies. | `forkline bench`, started cold |
+| The benchmark needed a new connection to a tool server that was out of files, and counted each failure as two mismatches. | Starving the same run |
+| The benchmark audited doubts last, and stopped at a 410, so 3,100 workflows went unaudited. | The hour at peak |
+| A leader pinned a snapshot for a dead follower, and it outstayed its successor. The cause was read from the code. | A control of `bin/check-planted` |
+| **Not fixed.** After a power cut of every coordinator, workers dropped their links to two of them for 4 to 8 s. We suspect an old list of members, sent while the metadata replays. | `forkline faults`, on separate machines |
 | A first submission got 200 instead of 201 when its leader changed. | The contract tests |
 | The slot of a call that was handed to a new leader was used again: 5 calls on a limit of 4. | The guard's random lease test |
 | The guard never polled a restarted node, let random 429s choke a tool, took a cold start for a queue, and took steady or sudden overload for normal. | The guard's stories |

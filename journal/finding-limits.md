@@ -153,7 +153,19 @@ The table gives p50, times shorter than a serial run that never queues. Seeds 11
 | `storm`; 2 | 0.74, 0.68, 0.71, 0.64 | 0.70, failed, failed, 0.61 | 0.75, **failed**, 0.74, 0.67 |
 | The same, with a burst in the cluster's first second | 0.68, 0.71, 0.69, 0.79 | All failed | **0.44, 0.12, 0.13, 0.15** |
 
-Roomy tools gave the same figures to the last digit. `outage` at 3% of peak lost up to 2% at p50.
+Roomy tools gave the same figures to the last digit. `outage` at 3% of peak lost up to 2% at p50. At 0.06% of peak, with seeds 21 to 24, p50 beat `parallel`'s in all 24 runs:
+`incident` (capacity 1.3), `storm` and `chain` (1.5) with limits declared, and `incident` (2), `rejoin` (1.3) and `chain` (1.6) without.
+
+On real processes the gain is less sure. `23de4c1` and `8142260` ran alternately, with seeds 5111, 5112, 5121, 5122, 5131 and 5132:
+`forkline bench incident --share 0.002 --capacity 1.2 --declare-limits false --warmup 80 --measure 90 --patience 80 --workers 3`.
+
+| | p50 wait, s | Workflows that outlasted 80 s, going by the count of mismatches |
+| --- | --- | --- |
+| `parallel`, after | 15.1, 14.8, 13.0, 14.8, 14.2, 13.7 | None |
+| Before | Over 80, over 80, 33.3, 27.8, 31.8, 27.0 | 353, 301, 54, 0, 7, 0 |
+| After | **23.2, 24.6**, 13.2, 14.3, 14.5, **21.5** | None |
+
+We take the three slow runs for the cold start's queue, which such a tool works off slowly. We did not trace them.
 
 **A burst at a small tool whose limit has never been met is still worse than not guessing.** Its first guesses open 570 calls on 95 slots in 16 s, before any
 slow answer is back. Two cures were only reasoned about. A window on guesses that grows with the answers would take the gain from every burst at a roomy tool.
