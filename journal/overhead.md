@@ -177,3 +177,19 @@ None of the four showed a mismatch.
 We reproduced both later. A failed request for a workflow's record gave two mismatches and one unchecked workflow, which fits 516 and 258
 ([benchmark-rig.md](benchmark-rig.md#mismatches-that-were-the-rigs)). The extra doubts were Forkline's own: its reads held the tool's files while its writes
 waited unread ([tool-connections.md](tool-connections.md#a-tool-that-runs-out-of-files)). The lost messages themselves cannot be had again.
+
+### The last comparison
+
+`912d80b` and the baseline ran the same way on seeds 5301 to 5303, with 3 workers, a warm-up of 150 s and `--patience 90`. [The benchmarks](../docs/benchmarks.md) have the waits.
+Only the first three messages of a failed run were kept.
+
+| Run that failed | Mismatches | Those messages |
+| --- | --- | --- |
+| Baseline: `incident`, seeds 5301 and 5303, and its serial run | 57; 2,497; 35,992 | The old rig's failed requests for a record |
+| Baseline: serial `chain` | 782 | Workflows still running after 90 s |
+| `912d80b`: serial `incident`, seed 5303 | 2,379 | Workflows still running after 90 s, which had arrived in the first 7 s |
+
+That last run had 5 cores, and took 1.33 times as long as its tools. The machine waited 87 s for its host's processors, against 3 to 35 s in the other rounds.
+We suspected the new pacing of retries, so we ran that seed twice more with each of `23de4c1` and `912d80b`, side by side on 5 cores each of another machine.
+All four passed, with a p50 of 18.06 to 18.07 s and a p99 of 33.0 s. That shows no difference on a machine that keeps up, and **says nothing of one that does not**.
+Against those, the speculative run of that seed is 2.23 / 1.99 times shorter.
