@@ -1,5 +1,6 @@
 package dev.forkline.core.port;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public interface Catalog {
    */
   default boolean pausesWrites() {
     return false;
+  }
+
+  /** The newest of the {@link Formats} that every node of the cluster reads. It only rises. */
+  default int format() {
+    return Formats.NEWEST;
   }
 
   /** The strictest of the settings for the cluster, the namespace, the runbook and the tool. */

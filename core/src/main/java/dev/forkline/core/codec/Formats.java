@@ -1,0 +1,15 @@
+package dev.forkline.core.codec;
+
+/** The formats of what a cluster stores and sends. Each holds all of the one before it. */
+public final class Formats {
+  /** Release 0.1. */
+  public static final int FIRST = 1;
+
+  /** Release 0.2. */
+  public static final int SECOND = 2;
+
+  /** The newest that this build reads. */
+  public static final int NEWEST = SECOND;
+
+  private Formats() {}
+}
