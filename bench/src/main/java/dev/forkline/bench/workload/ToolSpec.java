@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param fails the share of attempts that do nothing and answer 503
  * @param loses the share of attempts that do their work and then break the connection
  * @param timeout the seconds that Forkline gives an attempt; 0 leaves its default
+ * @param alike the share of a latency's variance that all attempts at one call have in common
+ * @param stalls the share of attempts that stall, whatever the other attempts at their call do
  */
 public record ToolSpec(
     String effect,
@@ -24,9 +26,14 @@ public record ToolSpec(
     boolean refuses,
     double fails,
     double loses,
-    int timeout) {
+    int timeout,
+    Double alike,
+    double stalls) {
 
   public ToolSpec {
+    alike = alike == null ? 0.75 : alike;
+    require(alike >= 0 && alike <= 1, "alike must be from 0 to 1");
+    require(stalls >= 0 && stalls <= 1, "stalls must be from 0 to 1");
     require("read".equals(effect) || "write".equals(effect), "effect must be read or write");
     require(median > 0 && sigma >= 0, "median must be more than 0, and sigma 0 or more");
     require(fails + loses < 1, "some attempts must succeed");

@@ -16,7 +16,18 @@ import java.util.stream.Collectors;
 /** Reads a workload: its file, laid over the workload that it extends, under any overrides. */
 public final class WorkloadFiles {
   public static final List<String> BUILT_IN =
-      List.of("chain", "rejoin", "incident", "outage", "storm", "noise", "learning", "overhead");
+      List.of(
+          "chain",
+          "rejoin",
+          "incident",
+          "outage",
+          "storm",
+          "noise",
+          "churn",
+          "steady",
+          "stalls",
+          "learning",
+          "overhead");
 
   private static final YAMLMapper YAML =
       YAMLMapper.builder().enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION).build();

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /** What the tools of a workload answer, and how long they take. Safe for any number of threads. */
 public final class World {
-  /** The share of a latency's variance that every attempt at one call has in common. */
-  private static final double FIXED_VARIANCE = 0.75;
+  private static final double SHORTEST_STALL_SECONDS = 10;
+  private static final double LONGEST_STALL_SECONDS = 30;
 
   private final Workload workload;
   private final Draw seed;
@@ -34,7 +34,7 @@ public final class World {
     var fixed = draw(call).and("latency");
     var own = fixed.and("attempt").and(number);
     double normal =
-        Math.sqrt(FIXED_VARIANCE) * fixed.normal() + Math.sqrt(1 - FIXED_VARIANCE) * own.normal();
+        Math.sqrt(tool.alike()) * fixed.normal() + Math.sqrt(1 - tool.alike()) * own.normal();
     double seconds =
         Math.clamp(
             tool.median() * Math.exp(tool.sigma() * normal),
@@ -43,6 +43,10 @@ public final class World {
     var outage = workload.outage();
     if (outage != null && periodOf(call, outage) == Period.DURING) {
       seconds *= outage.slowdown();
+    }
+    if (own.and("stalls").fraction() < tool.stalls()) {
+      double spread = LONGEST_STALL_SECONDS - SHORTEST_STALL_SECONDS;
+      seconds = SHORTEST_STALL_SECONDS + spread * own.and("stall").fraction();
     }
     double luck = own.and("fate").fraction();
     if (luck < tool.fails()) {

@@ -72,6 +72,22 @@ class WorkloadsTest {
   }
 
   @Test
+  void everyAttemptAtASteadyCallTakesTheSameTime() {
+    var world = world("steady");
+    var call = new Call("w", "logs", Map.of());
+    assertThat(world.attempt(call, 1).seconds()).isEqualTo(world.attempt(call, 0).seconds());
+  }
+
+  @Test
+  void oneAttemptInFiftyStalls() {
+    var world = world("stalls");
+    var call = new Call("w", "config", Map.of());
+    long stalled =
+        IntStream.range(0, DRAWS).filter(i -> world.attempt(call, i).seconds() >= 10).count();
+    assertThat((double) stalled / DRAWS).isCloseTo(0.02, within(0.006));
+  }
+
+  @Test
   void incidentStepsAreEightyPercentPredictableOnAverage() {
     var world = world("incident");
     var odds =

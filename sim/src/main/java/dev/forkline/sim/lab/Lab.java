@@ -117,7 +117,7 @@ public final class Lab {
 
   private void finish(Arrival arrival, Phase.Ended ended) {
     awaited--;
-    int calls = tools.takeCalls(arrival.id());
+    Usage used = tools.takeUsage(arrival.id());
     if (ended.status() != Status.COMPLETED) {
       throw new IllegalStateException(arrival.id() + " did not complete: " + ended.error());
     }
@@ -137,7 +137,7 @@ public final class Lab {
             waited,
             serial.seconds(),
             serial.ceilingSeconds(),
-            calls,
+            used,
             serial.calls().size()));
   }
 }

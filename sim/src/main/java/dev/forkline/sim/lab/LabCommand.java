@@ -80,7 +80,9 @@ public final class LabCommand implements Runnable {
     List<Setup> setups = workloads.stream().map(this::setup).toList();
     spec.commandLine()
         .getOut()
-        .println("workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused,guessed");
+        .println(
+            "workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused,guessed,"
+                + "mean,tool_time,hedges");
     setups.forEach(this::report);
   }
 
@@ -125,7 +127,7 @@ public final class LabCommand implements Runnable {
     var out = spec.commandLine().getOut();
     out.printf(
         Locale.ROOT,
-        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d%n",
+        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d,%.3f,%.3f,%.4f%n",
         workload,
         from,
         figures.workflows(),
@@ -135,7 +137,10 @@ public final class LabCommand implements Runnable {
         figures.calls(),
         met.queuedMillis / 1_000,
         met.refused,
-        met.guessed);
+        met.guessed,
+        figures.mean(),
+        figures.toolTime(),
+        figures.hedges());
     out.flush();
   }
 }

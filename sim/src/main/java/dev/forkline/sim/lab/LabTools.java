@@ -21,7 +21,10 @@ final class LabTools {
   private static final class History {
     final Map<Call, Integer> attempts = new HashMap<>();
     final List<String> writes = new ArrayList<>();
+    final Map<Call, Long> openUntil = new HashMap<>();
     int refusals;
+    int hedges;
+    long busyMillis;
   }
 
   private final World world;
@@ -52,6 +55,10 @@ final class LabTools {
       return;
     }
     history.attempts.merge(call, 1, Integer::sum);
+    history.busyMillis += millis;
+    history.hedges += agenda.now() < history.openUntil.getOrDefault(call, 0L) ? 1 : 0;
+    history.openUntil.merge(
+        call, agenda.now() + Math.min(queued + millis, tool.timeoutMillis()), Math::max);
     if (queued + millis > tool.timeoutMillis() && !world.workload().tool(call.tool()).writes()) {
       agenda.after(tool.timeoutMillis(), () -> onEnd.accept(new Outcome.Unknown("time-out", 0)));
       return;
@@ -77,11 +84,13 @@ final class LabTools {
     return new Outcome.Succeeded(LabCatalog.json(reply), null);
   }
 
-  /** Forgets a workflow that has ended, and returns how many calls it made. */
-  int takeCalls(String workflow) {
+  /** Forgets a workflow that has ended, and returns what it took. */
+  Usage takeUsage(String workflow) {
     History history = histories.remove(workflow);
-    return history == null
-        ? 0
-        : history.refusals + history.attempts.values().stream().mapToInt(n -> n).sum();
+    if (history == null) {
+      return new Usage(0, 0, 0);
+    }
+    int calls = history.refusals + history.attempts.values().stream().mapToInt(n -> n).sum();
+    return new Usage(calls, history.hedges, history.busyMillis / 1e3);
   }
 }

@@ -7,4 +7,4 @@ package dev.forkline.sim.lab;
  * @param ceiling its wait with every guess right and no overhead
  */
 public record Sample(
-    double arrival, double waited, double serial, double ceiling, int calls, int serialCalls) {}
+    double arrival, double waited, double serial, double ceiling, Usage used, int serialCalls) {}
