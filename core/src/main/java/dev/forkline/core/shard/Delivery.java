@@ -242,13 +242,18 @@ final class Delivery {
    * The one place where a write leaves: after its intent, and so every earlier step, is durable.
    */
   private void dispatch(WorkerId worker, ToWorker.Release release) {
+    CallId call = release.call().id();
     // An earlier attempt's late success may have settled it while this intent was on its way.
     if (WriteMachine.isSettled(state.stage())) {
-      senders.onEnded(release.call().id(), new Outcome.NotSent(), 0);
-      return;
+      senders.onEnded(call, new Outcome.NotSent(), 0);
+    } else if (context.node.catalog().pausesWrites() || context.holds(order, tool)) {
+      // A commit can take seconds, in which a hold may have been answered.
+      senders.onEnded(call, new Outcome.NotSent(), 0);
+      change(machine -> machine.withhold(call, context.now()));
+    } else {
+      context.send(worker, release);
+      senders.onDispatched(call);
     }
-    context.send(worker, release);
-    senders.onDispatched(release.call().id());
   }
 
   void reportToKeyShard() {

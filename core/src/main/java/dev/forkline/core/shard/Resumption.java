@@ -37,6 +37,11 @@ final class Resumption {
       return Requests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
+    if (progress.stop() != null && !steps.isEmpty() && wasCutShort(steps.getLast())) {
+      return Requests.conflict(
+          "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
+              .formatted(steps.getLast().id()));
+    }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
     }
@@ -52,6 +57,11 @@ final class Resumption {
 
     return new Reply.Elsewhere(
         new Request.Inherit(submit, from, program, steps, progress.items()), null);
+  }
+
+  /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */
+  private static boolean wasCutShort(StepRecord step) {
+    return step.error() != null && step.error().endsWith(" items: " + WriteTurn.STOPPED);
   }
 
   /** "inc-1" becomes "inc-1:r1", and that "inc-1:r2". */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *           -> Failed     refused or out of time, and never doubted
  *           -> Withdrawn, InDoubt  as from Due
  * InDoubt   -> Due, Withdrawn  a person, or the last silent sender, says it was not applied
+ *           -> InDoubt    a silent sender reports a refusal, which becomes the reason
  * any three -> Applied    any attempt succeeded, or a person says so
  * </pre>
  */
@@ -94,6 +95,11 @@ final class WriteMachine {
     return maybeApplied || !senders.isEmpty();
   }
 
+  /** Whether every attempt is known to have done nothing, with none written off by force. */
+  private boolean isRefuted() {
+    return !isUnsure() && (resolved == null || !resolved.forced());
+  }
+
   /** The last moment at which another attempt may be sent without risking a second effect. */
   private long lastSafeAt() {
     if (!isUnsure()) {
@@ -160,15 +166,23 @@ final class WriteMachine {
           retry(call, reason, pause, now);
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides -> sendAt(now, "its worker did not send it");
-      case Outcome.Rejected(var reason, boolean conflict) when current -> {
+      case Outcome.Rejected(var reason, boolean conflict) when decides -> {
         if (conflict && attempts > 1 && tool.deduplicatesMillis() > 0) {
           retry(call, reason, 0, now);
         } else {
-          giveUp(reason);
+          giveUp(current ? reason : "its tool's refusal came late: " + reason);
         }
       }
       case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
     }
+  }
+
+  /** Takes back an attempt that was logged, but never handed to its worker. */
+  void withhold(CallId call, long now) {
+    if (attempts == 1) {
+      retryUntil = 0; // A hold can last longer than the tool's retry time, which has not begun.
+    }
+    onOutcome(call, new Outcome.NotSent(), now);
   }
 
   /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
@@ -201,11 +215,16 @@ final class WriteMachine {
     }
   }
 
-  /** Looks again at a due write: a queue or a hold may have outlasted the tool's window. */
+  /**
+   * Looks again at a write that has not moved. A queue or a hold may have outlasted the tool's
+   * window, and a workflow that must stop need not wait for a person if every attempt was refused.
+   */
   void review(long now) {
     if (stage instanceof Write.Stage.Due(long at, String reason)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
+    } else if (stage instanceof Write.Stage.InDoubt && halted && !detached && isRefuted()) {
+      stage = new Write.Stage.Withdrawn();
     }
   }
 

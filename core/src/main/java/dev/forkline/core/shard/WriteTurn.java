@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * time, and each is logged before the next.
  */
 final class WriteTurn implements Turn {
+  static final String STOPPED = "it was stopped";
+
   private final Run run;
   private final Entry entry;
   private final Step step;
@@ -73,7 +75,8 @@ final class WriteTurn implements Turn {
         return verdict;
       }
       if (!(verdict instanceof Verdict.Confirmed(StepRecord item, _))) {
-        return all(StepRecord.Result.FAILED, "it was stopped");
+        // A stop is no error of the step's, so on_error does not apply: items are still owed.
+        return new Verdict.Confirmed(all(StepRecord.Result.FAILED, STOPPED).record().ending());
       }
       if (item.result() == StepRecord.Result.FAILED) {
         return all(StepRecord.Result.FAILED, item.error());
@@ -200,7 +203,7 @@ final class WriteTurn implements Turn {
   }
 
   /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */
-  private Verdict all(StepRecord.Result result, @Nullable String error) {
+  private Verdict.Confirmed all(StepRecord.Result result, @Nullable String error) {
     var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
     var outputs = new ArrayList<Json>();
     String sharedFrom = null;

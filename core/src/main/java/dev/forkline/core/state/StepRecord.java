@@ -25,6 +25,11 @@ public record StepRecord(
     return result == Result.FAILED && !carriedOn;
   }
 
+  /** The same, as a step that its workflow does not carry on from. */
+  public StepRecord ending() {
+    return new StepRecord(id, result, args, output, error, sharedFrom, resolved, false, timing);
+  }
+
   /** The size of its JSON values. */
   public long bytes() {
     return (args == null ? 0L : args.size()) + (output == null ? 0L : output.size());

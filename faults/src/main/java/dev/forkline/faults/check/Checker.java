@@ -94,7 +94,7 @@ public final class Checker {
       new GuessRules(history, cohort).check();
       new ReadRules(history, run, faults).check();
       new WriteRules(history, cohort, run, faults).check();
-      new HoldRules(history, run, holds).check();
+      new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();
       new DoubtRules(history, cohort, run, faults).check();
     }

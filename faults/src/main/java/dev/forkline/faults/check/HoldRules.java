@@ -1,17 +1,25 @@
 package dev.forkline.faults.check;
 
 import dev.forkline.faults.record.Call;
+import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
 import dev.forkline.faults.record.Rule;
 import java.util.List;
 
-/** Promise 2: an attempt that could first be released during a hold arrives after the hold. */
-record HoldRules(History history, SerialRun run, List<Hold> holds) {
+/**
+ * Promise 2: only an attempt that was on its way when a hold was answered arrives during the hold.
+ * That goes for every call, be it a step's, a notice or a resend.
+ */
+record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> faults) {
+  /** From a leader, through a worker, to the tool. */
+  private static final long WAY_MICROS = 1_000_000;
+
   void check() {
+    history.calls().forEach(this::checkWasOnItsWay);
     for (Turn turn : run.own()) {
       long releasable = turn.came();
       for (Call attempt : history.calls(turn.step().id())) {
-        checkAttempt(attempt, releasable);
+        checkWasReleasable(attempt, releasable);
         if (attempt.status() == 429) {
           releasable = attempt.replied();
         }
@@ -19,7 +27,27 @@ record HoldRules(History history, SerialRun run, List<Hold> holds) {
     }
   }
 
-  private void checkAttempt(Call attempt, long releasable) {
+  /** A stalled log is no excuse: an intent that commits during the hold must not leave. */
+  private void checkWasOnItsWay(Call attempt) {
+    for (Hold hold : holds) {
+      if (hold.covers(attempt.tool(), attempt.arrived())) {
+        boolean delayed =
+            faults.stream()
+                .anyMatch(
+                    fault ->
+                        fault.delaysCalls()
+                            && fault.overlaps(hold.began(), hold.began() + WAY_MICROS));
+        history.check(
+            Rule.HOLD_STOPS_WRITES,
+            delayed || attempt.arrived() <= hold.began() + WAY_MICROS,
+            attempt,
+            "arrived long after the answer to",
+            hold);
+      }
+    }
+  }
+
+  private void checkWasReleasable(Call attempt, long releasable) {
     for (Hold hold : holds) {
       if (hold.covers(attempt.tool(), releasable) && attempt.arrived() >= releasable) {
         history.check(

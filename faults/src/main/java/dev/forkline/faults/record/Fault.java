@@ -17,6 +17,11 @@ public record Fault(
     return kind.equals(SLOW_TOOLS);
   }
 
+  /** Whether it can keep a call that has left its leader from its tool. */
+  public boolean delaysCalls() {
+    return losesWorkers || slowsTools() || kind.endsWith("PARTITION") || kind.startsWith("ISOLATE");
+  }
+
   public boolean overlaps(long from, long to) {
     return began <= to && from <= ended;
   }

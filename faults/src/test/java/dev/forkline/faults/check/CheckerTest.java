@@ -60,12 +60,25 @@ class CheckerTest {
   }
 
   @Test
-  void aWriteWhoseTurnCameBeforeAHoldMayArriveDuringIt() {
+  void aWriteThatWasOnItsWayMayArriveDuringAHold() {
     record
         .calls("bounce")
         .map(call -> call.path("arrived").asLong())
         .toList()
         .forEach(arrived -> record.add(new Hold(Tool.RESTART.id(), arrived - 1, arrived + 1)));
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isZero();
+  }
+
+  @Test
+  void aLostCoordinatorDoesNotExcuseAWriteThatArrivesLongIntoAHold() {
+    var call = record.calls("bounce").findFirst().orElseThrow();
+    long answered = call.path("arrived").asLong() + 1_000_000_000;
+    call.put("arrived", answered + 2_000_000).put("replied", answered + 2_000_001);
+    record.add(new Hold(Tool.RESTART.id(), answered, Long.MAX_VALUE));
+    record.add(COORDINATOR_KILLED);
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isOne();
+
+    record.add(new Fault("PAUSE_WORKER", "w0", 0, Long.MAX_VALUE, true, false));
     assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isZero();
   }
 

@@ -119,6 +119,9 @@ final class Term {
       if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
       }
+      if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
+        cluster.oracle.released(release.call());
+      }
       if (effect instanceof Effect.Send(_, ToWorker.Release _) || effect instanceof Effect.Tell) {
         cluster.nemesis.atBoundary(node);
       }

@@ -39,6 +39,9 @@ final class Course {
   /** By the tools' own times, the next step's turn cannot have come sooner than this. */
   long earliestTurn;
 
+  /** Whether a cancel or a deadline has stopped its last step between two items. */
+  boolean cutShort;
+
   Course(
       Submission submission,
       Script script,
@@ -90,7 +93,7 @@ final class Course {
   boolean hasFailedStep() {
     return !steps.isEmpty()
         && steps.getLast().result() == StepRecord.Result.FAILED
-        && !script.steps().get(steps.size() - 1).continuesOnError();
+        && (cutShort || !script.steps().get(steps.size() - 1).continuesOnError());
   }
 
   boolean isEnded() {

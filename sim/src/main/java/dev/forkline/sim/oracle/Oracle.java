@@ -84,6 +84,11 @@ public final class Oracle {
         workflow);
   }
 
+  /** A leader takes its last look at a write. Its node may freeze before it is dispatched. */
+  public void released(ToolCall write) {
+    writes.checkNotHeld(write);
+  }
+
   /** A leader hands a write to a worker. */
   public void dispatched(ToolCall write, WorkerId worker) {
     writes.checkDispatch(write, worker);

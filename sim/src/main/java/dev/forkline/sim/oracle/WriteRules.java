@@ -12,9 +12,9 @@ import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import dev.forkline.sim.world.World;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 
 /** Rules 2 and 5, the table of outcomes, and cancels, from a write's intent to its effect. */
 final class WriteRules {
@@ -23,7 +23,7 @@ final class WriteRules {
   private final World world;
   private final History history;
   private final List<Change> changes = new ArrayList<>();
-  private final Map<String, Long> heldSince = new HashMap<>();
+  private final Set<String> held = new HashSet<>();
 
   WriteRules(World world, History history) {
     this.world = world;
@@ -32,9 +32,9 @@ final class WriteRules {
 
   void held(String tool, boolean everywhere) {
     if (everywhere) {
-      heldSince.put(tool, world.now());
+      held.add(tool);
     } else {
-      heldSince.remove(tool);
+      held.remove(tool);
     }
   }
 
@@ -100,8 +100,6 @@ final class WriteRules {
           course.steps.size() == ScriptStep.indexOf(deed.order.id().step()) && !course.isEnded(),
           "rule 2: a write is released only in its step's turn",
           deed);
-      long since = heldSince.getOrDefault(Tool.of(deed.order.tool()).name(), Long.MAX_VALUE);
-      require(since >= course.earliestTurn, "a held write is not released", deed);
     }
     deed.intents.add(intent);
     history.deedsByAttempt.put(intent.call(), deed);
@@ -122,6 +120,10 @@ final class WriteRules {
         "rule 2: a write leaves just as its intent says",
         deed);
     return deed;
+  }
+
+  void checkNotHeld(ToolCall write) {
+    require(!held.contains(Tool.of(write.tool()).name()), "a held write is not released", write);
   }
 
   void checkSent(Exchange write) {

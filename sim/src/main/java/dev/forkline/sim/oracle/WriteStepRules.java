@@ -108,11 +108,12 @@ record WriteStepRules(World world, History history) {
     }
     boolean stopped = item > 0 && new EndRules(world).mayStop(course);
     String error = String.valueOf(record.error());
+    boolean refused =
+        deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error));
     require(
-        stopped
-            || (deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error))),
-        "rule 4: a write fails only when refused, or out of retries",
-        course);
+        stopped || refused, "rule 4: a write fails only when refused, or out of retries", course);
+    require(refused || !record.carriedOn(), "rule 4: a stop is never carried on from", course);
+    course.cutShort = !refused;
   }
 
   private boolean explains(Exchange write, Deed deed, String error) {
