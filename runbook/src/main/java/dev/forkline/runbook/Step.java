@@ -16,7 +16,8 @@ public final class Step {
       boolean continuesOnError,
       boolean continuesOnDoubt,
       long idempotencyWindowMillis,
-      @Nullable Poll poll) {}
+      @Nullable Poll poll,
+      CallLimits.Declared limits) {}
 
   private final int index;
   private final Outline outline;
@@ -95,6 +96,11 @@ public final class Step {
 
   public @Nullable Poll poll() {
     return rules.poll();
+  }
+
+  /** How long it waits for this definition of its tool. */
+  public CallLimits limits(Tool tool) {
+    return rules.limits().at(tool);
   }
 
   /** What it asks for in this scope. Never throws. */

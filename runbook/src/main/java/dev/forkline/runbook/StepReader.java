@@ -18,6 +18,8 @@ final class StepReader {
           "if",
           "tool",
           "args",
+          "timeout",
+          "retry_for",
           "for_each",
           "until",
           "every",
@@ -47,12 +49,14 @@ final class StepReader {
     int[] conditionReads = reads.stream().toArray();
     Action action = action();
     Poll poll = poll();
+    boolean optional = "continue".equals(step.get("on_error").oneOf(List.of("fail", "continue")));
     var rules =
         new Step.Rules(
-            "continue".equals(step.get("on_error").oneOf(List.of("fail", "continue"))),
+            optional,
             "continue".equals(step.get("on_doubt").oneOf(List.of("wait", "continue"))),
             step.get("idempotency_window").positiveMillis(0),
-            poll);
+            poll,
+            new CallLimits.Declared(step, optional));
     return new Step(
         index, outline, condition, conditionReads, action, reads.stream().toArray(), rules);
   }
@@ -70,6 +74,8 @@ final class StepReader {
     step.forbid(
         "is only for a step that calls a tool",
         "args",
+        "timeout",
+        "retry_for",
         "for_each",
         "until",
         "idempotency_key",

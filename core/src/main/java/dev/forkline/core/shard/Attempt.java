@@ -31,6 +31,12 @@ final class Attempt {
   /** Its worker is out of touch. A result may still come, but nobody waits for it. */
   boolean lost;
 
+  /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
+  boolean overdue;
+
+  /** Rings at the step's own time-out, if that is shorter than the tool's. */
+  Alarms.@Nullable Alarm timeout;
+
   Attempt(
       CallId id,
       WorkerId worker,

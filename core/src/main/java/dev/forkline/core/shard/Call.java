@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
@@ -30,6 +31,7 @@ final class Call implements Outlook.Call {
   private final Context context;
   private final Step step;
   private final Tool tool;
+  private final CallLimits limits;
   private final Version version;
 
   /** Open attempts, and finished ones whose worker holds a result. */
@@ -52,6 +54,10 @@ final class Call implements Outlook.Call {
 
   private long retryUntil = Alarms.NEVER;
   private long freshFrom = Long.MIN_VALUE;
+  private long queuedAt;
+
+  /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
+  private @Nullable Attempt abandoned;
 
   /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
   private boolean timedOut;
@@ -64,6 +70,7 @@ final class Call implements Outlook.Call {
     this.context = context;
     this.step = step;
     this.tool = tool;
+    limits = step.limits(tool);
     this.version = version;
   }
 
@@ -105,14 +112,34 @@ final class Call implements Outlook.Call {
     }
     if (ticket == null) {
       ticket = context.queue(reads.target(tool, version), reads.startedAt(), this::require);
+      queuedAt = context.now();
     }
-    if (ticket.isGranted()) {
+    if (!ticket.isGranted()) {
+      limitWaitBehindItself();
+    } else {
+      excuseQueueing();
       Gate.Permit permit = ticket.use();
       ticket = null;
       if (!send(Attempt.Kind.CONFIRMED, false, permit)) {
         retryAt = context.now() + Backoff.RECHECK_MILLIS;
         reads.wakeAt(retryAt);
       }
+    }
+  }
+
+  private void excuseQueueing() {
+    if (limits.excusesQueueing() && retryUntil != Alarms.NEVER && abandoned == null) {
+      retryUntil += context.now() - queuedAt;
+    }
+  }
+
+  /** A retry that queues behind the attempt that it replaces would undo the step's time-out. */
+  private void limitWaitBehindItself() {
+    if (abandoned != null && context.now() >= retryUntil) {
+      giveUp(abandoned, limits.timeoutReason());
+      reads.wake();
+    } else if (abandoned != null) {
+      reads.wakeAt(retryUntil);
     }
   }
 
@@ -153,7 +180,7 @@ final class Call implements Outlook.Call {
     var attempt =
         new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
     add(attempt);
-    reads.dispatch(attempt, step, tool);
+    reads.dispatch(attempt, step, limits.tool());
     return true;
   }
 
@@ -169,8 +196,33 @@ final class Call implements Outlook.Call {
     leaveQueue();
   }
 
+  /** Starts the step's own time-out for an attempt that left at this time. */
+  void onLeft(Attempt attempt, long at) {
+    if (limits.stopsWaitingFirst() && attempt.repliedAt == 0) {
+      attempt.timeout = context.alarms.make(() -> onOverdue(attempt));
+      attempt.timeout.ringBy(at + limits.timeoutMillis());
+    }
+  }
+
+  private void onOverdue(Attempt attempt) {
+    if (attempt.repliedAt == 0) {
+      attempt.repliedAt = context.now();
+      attempt.tookMillis = limits.timeoutMillis();
+      onEnded(attempt, new Outcome.Unknown(limits.timeoutReason(), 0));
+      attempt.overdue = true;
+      abandoned = attempt;
+    }
+  }
+
   void onEnded(Attempt attempt, Outcome outcome) {
-    if (retired || winner != null) {
+    if (attempt.timeout != null) {
+      attempt.timeout.clear();
+    }
+    if (attempt.equals(abandoned)) {
+      abandoned = null;
+      queuedAt = context.now();
+    }
+    if (retired || winner != null || attempt.overdue) {
       return;
     }
     if (attempt.sentAt >= freshFrom) {
@@ -207,18 +259,22 @@ final class Call implements Outlook.Call {
     // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
     boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && open() == 0;
     if (counts && retryUntil == Alarms.NEVER) {
-      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + tool.retryForMillis();
+      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + limits.retryForMillis();
     }
-    allowedAt = now + Math.min(retryAfterMillis, tool.retryForMillis());
+    allowedAt = now + Math.min(retryAfterMillis, limits.retryForMillis());
     if (inTurn && !counts) {
       retryAt = allowedAt;
       return;
     }
-    timedOut = failed.tookMillis >= tool.timeoutMillis();
+    timedOut = failed.tookMillis >= limits.timeoutMillis();
     retryAt = Backoff.retryAt(failed.id, failures, retryAfterMillis, now, retryUntil);
     if (retryAt == Alarms.NEVER) {
-      win(failed, null, reason + " (gave up after " + tries + " attempts)");
+      giveUp(failed, reason);
     }
+  }
+
+  private void giveUp(Attempt last, String reason) {
+    win(last, null, reason + " (gave up after " + tries + " attempts)");
   }
 
   void onLost(Attempt attempt) {

@@ -98,6 +98,11 @@ final class Delivery {
     return senders;
   }
 
+  /** The step's own time-out has passed for the released attempt. */
+  void stopWaiting(String reason) {
+    change(machine -> machine.onOverdue(reason, context.now()));
+  }
+
   void halt() {
     change(machine -> machine.halt(context.now()));
   }

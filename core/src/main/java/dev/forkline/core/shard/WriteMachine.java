@@ -193,6 +193,14 @@ final class WriteMachine {
     }
   }
 
+  /** Its step waits no longer for the released attempt. That is still open, so stays a sender. */
+  void onOverdue(String reason, long now) {
+    if (stage instanceof Write.Stage.Released released) {
+      doubted = true;
+      retry(released.attempt().call(), reason, 0, now);
+    }
+  }
+
   private void retry(CallId failed, String reason, long retryAfterMillis, long now) {
     long at = Backoff.retryAt(failed, attempts, retryAfterMillis, now, retryUntil);
     if (at == Alarms.NEVER && !halted) {

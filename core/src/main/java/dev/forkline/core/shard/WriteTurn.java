@@ -11,6 +11,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
@@ -104,7 +105,7 @@ final class WriteTurn implements Turn {
       }
       if (delivery == null) {
         Write.Order order =
-            prefix.order(step.id(), item, prefix.tool(step), demand.items().get(item));
+            prefix.order(step.id(), item, limits().tool(), demand.items().get(item));
         if (order.sharedKey() != null) {
           if (claim == null) {
             claim = new KeyClaim(entry.context(), run, order, step.idempotencyWindowMillis());
@@ -148,7 +149,25 @@ final class WriteTurn implements Turn {
         : inDoubt(doubt, order.args(), doubt.write().workflow().id(), entry.timing());
   }
 
+  private CallLimits limits() {
+    return step.limits(run.prefix().tool(step));
+  }
+
+  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
+  private void applyTimeout(Delivery delivery) {
+    CallLimits limits = limits();
+    if (limits.stopsWaitingFirst() && delivery.state().stage() instanceof Write.Stage.Released r) {
+      long endsAt = entry.context().endOf(r.at(), r.at() + limits.timeoutMillis());
+      if (entry.context().now() >= endsAt) {
+        delivery.stopWaiting(limits.timeoutReason());
+      } else {
+        run.wakeAt(endsAt);
+      }
+    }
+  }
+
   private Verdict pollDelivery(Delivery delivery) {
+    applyTimeout(delivery);
     Write.State state = delivery.state();
     Json args = delivery.order().args();
     long now = entry.context().now();

@@ -24,6 +24,10 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Steps extends StepStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Ordering extends OrderingStories {}
 
   @Nested

@@ -1,0 +1,143 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Tool;
+import org.junit.jupiter.api.Test;
+
+class StepLimitsTest {
+  private static final Outcome ERROR = new Outcome.Unknown("HTTP 500", 0);
+
+  private static Story started(String step) {
+    var story = new Story("steps: [{id: first, " + step + "}, {id: tell, tool: chat}]");
+    story.submit("a");
+    return story;
+  }
+
+  /** Fails every attempt at once, and says how long the next step was held back. */
+  private static long millisUntilItGivesUp(Story story) {
+    long millis = 0;
+    for (; story.writes.isEmpty() && story.status("a") == Status.RUNNING; millis += 100) {
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(100);
+    }
+    return millis;
+  }
+
+  @Test
+  void anOptionalReadIsRetriedFor15SecondsUnlessItsStepOrToolSaysOtherwise() {
+    assertThat(millisUntilItGivesUp(started("tool: owners, on_error: continue")))
+        .isBetween(15_000L, 15_200L);
+    assertThat(millisUntilItGivesUp(started("tool: logs, on_error: continue")))
+        .isBetween(5_000L, 5_200L);
+    assertThat(millisUntilItGivesUp(started("tool: logs, on_error: continue, retry_for: 40s")))
+        .isBetween(40_000L, 40_200L);
+    assertThat(millisUntilItGivesUp(started("tool: owners, retry_for: 0s"))).isEqualTo(100);
+    assertThat(millisUntilItGivesUp(started("tool: owners"))).isBetween(600_000L, 600_200L);
+  }
+
+  @Test
+  void theDefaultCutsNoOpenAttempt() {
+    var story = started("tool: owners, on_error: continue");
+    story.end(story.reads.getLast(), ERROR);
+    story.pass(25_000);
+    story.reply("first", "7");
+
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("7"));
+  }
+
+  @Test
+  void theDefaultLeavesOutAWaitAtTheToolsLimit() {
+    var story = started("tool: owners, on_error: continue");
+    story.permits.full = true;
+    story.end(story.reads.getLast(), ERROR);
+    story.pass(60_000);
+    story.permits.full = false;
+    story.admit();
+
+    assertThat(millisUntilItGivesUp(story)).isBetween(14_700L, 15_200L);
+  }
+
+  @Test
+  void aShorterTimeoutVoidsALateReplyAndFreesNoPlace() {
+    var story = started("tool: owners, timeout: 1s");
+    story.pass(999);
+    assertThat(story.reads).hasSize(1);
+    story.pass(300);
+    assertThat(story.reads).hasSize(2);
+    assertThat(story.permits.open).isEqualTo(2);
+    assertThat(Tool.of(story.reads.getFirst().call().tool()).timeoutMillis()).isEqualTo(30_000);
+
+    story.end(story.reads.getFirst(), Story.success("'late'"));
+    assertThat(story.permits.open).isEqualTo(1);
+    story.reply("first", "'prompt'");
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("'prompt'"));
+  }
+
+  @Test
+  void aRetryDoesNotWaitBehindItsOwnAttemptPastItsTime() {
+    var story = started("tool: owners, timeout: 1s, on_error: continue");
+    story.permits.full = true;
+    story.pass(15_000);
+
+    assertThat(story.get("a").steps().getFirst().error()).startsWith("no reply within 1000 ms");
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void aLongerTimeoutGoesToTheWorker() {
+    var story = started("tool: owners, timeout: 2m");
+    story.pass(119_000);
+
+    assertThat(story.reads).hasSize(1);
+    assertThat(Tool.of(story.reads.getFirst().call().tool()).timeoutMillis()).isEqualTo(120_000);
+    assertThat(story.permits.open).isEqualTo(1);
+  }
+
+  @Test
+  void aNewLeaderTakesNoReplyThatWasTooSlowForItsStep() {
+    var story = started("tool: owners, timeout: 1s");
+    ToWorker.Read slow = story.reads.getFirst();
+    story.failOver(
+        new FromWorker.HeldRead(
+            slow.call().id(), slow.version(), false, 1500, Story.success("1"), 1400));
+
+    assertThat(story.get("a").steps()).isEmpty();
+    assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  void aWritePastItsStepsTimeoutIsInDoubtUntilItsReply() {
+    var story = started("tool: page, timeout: 1s");
+    story.pass(500);
+    story.failOver();
+    story.pass(500);
+    assertThat(story.doubt("a").senderStopped()).isFalse();
+    assertThat(story.permits.open).isEqualTo(1);
+
+    story.endWrite(Story.success("'paged'"));
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("'paged'"));
+    assertThat(story.writes).extracting(w -> w.call().step()).containsExactly("first", "tell");
+  }
+
+  @Test
+  void aDeduplicatedWriteIsResentOnlyForItsStepsRetryTime() {
+    var story = started("tool: ticket, timeout: 1s, retry_for: 2s");
+    story.pass(3500);
+
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.writes).hasSize(2);
+    assertThat(story.writes.stream().map(w -> w.call().idempotencyKey()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void anOptionalWriteKeepsItsToolsRetryTime() {
+    var story = started("tool: chat, on_error: continue");
+
+    assertThat(Tool.of(story.writes.getFirst().call().tool()).retryForMillis()).isEqualTo(600_000);
+  }
+}
