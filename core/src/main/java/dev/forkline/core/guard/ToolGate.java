@@ -22,6 +22,11 @@ final class ToolGate {
 
   private static final long DEMAND_MILLIS = 2_000;
 
+  /** Guesses may pass the most calls that the tool has answered at once by this factor. */
+  private static final double STEP = 1.25;
+
+  private static final int FIRST_CALLS = 4;
+
   final ToolId id;
   private final Seats seats;
   private final Runnable onNews;
@@ -37,6 +42,7 @@ final class ToolGate {
   private final Fading demand = new Fading(DEMAND_MILLIS);
   private volatile Quota quota;
   private int calls;
+  private int proven;
   private long numbers;
   private long throttledUntil;
   private long reportedAt;
@@ -129,6 +135,8 @@ final class ToolGate {
       return Throttle.RATE;
     } else if (now < throttledUntil) {
       return Throttle.FOUND_LIMIT;
+    } else if (!declared && open() + tenancy.elsewhere() >= STEP * proven + FIRST_CALLS) {
+      return Throttle.FOUND_LIMIT;
     }
     int places = tenancy.guessSlots(quota);
     if (places < Quota.UNLIMITED && !auction.wins(bid, places - open(), places)) {
@@ -214,6 +222,7 @@ final class ToolGate {
       onThrottled(pass, now);
     } else if (outcome instanceof Outcome.Succeeded) {
       retries.answered(took, quota);
+      proven = Math.max(proven, pass.openWhenGranted);
     }
     if (open() >= tenancy.slots(quota) || lanes.queued() > 0) {
       hurry(); // Another node is waiting for this slot, or may have an older workflow than ours.

@@ -16,10 +16,11 @@ class FoundLimitTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.5, 1.2})
-  void aHealthyToolIsNotThrottledByAColdStartOrARamp(double sigma) {
+  void aHealthyToolTakesEveryGuessSoonAfterAColdStartOrARamp(double sigma) {
     site.latency = _ -> site.about(2_000, sigma);
 
     for (int rate : List.of(100, 5, 20, 300, 10)) {
+      offer(20, rate);
       assertThat(offer(20, rate)).isEqualTo(1);
     }
 
