@@ -40,7 +40,7 @@ public final class LogFiles {
 
   private final Path dir;
   private final Path damaged;
-  private volatile @Nullable Path namedSegment;
+  private @Nullable OpenSegment namedSegment;
   private boolean setAsideBefore;
 
   LogFiles(Path dir, Path damaged) {
@@ -48,12 +48,24 @@ public final class LogFiles {
     this.damaged = damaged;
   }
 
-  /** Ratis syncs a new segment's bytes but not its name. Call this before each of its syncs. */
-  public void syncSegmentName() throws IOException {
-    Path known = namedSegment;
-    if (known == null || !Files.exists(known)) {
-      namedSegment = Disk.list(dir).stream().filter(LogFiles::isOpen).findAny().orElse(null);
+  /**
+   * Ratis syncs a new segment's bytes but not its name. Call this before each of its syncs, from
+   * the thread that writes the log.
+   */
+  public synchronized void syncSegmentName() throws IOException {
+    if (namedSegment == null || !namedSegment.isInPlace()) {
+      releaseSegment();
       Disk.sync(dir);
+      var open = Disk.list(dir).stream().filter(LogFiles::isOpen).findAny();
+      namedSegment = open.isPresent() ? OpenSegment.hold(open.get()) : null;
+    }
+  }
+
+  /** Call this once Ratis has closed the log. */
+  public synchronized void releaseSegment() throws IOException {
+    if (namedSegment != null) {
+      namedSegment.close();
+      namedSegment = null;
     }
   }
 
@@ -74,11 +86,6 @@ public final class LogFiles {
 
   public long freeBytes() {
     return dir.toFile().getUsableSpace();
-  }
-
-  /** After a truncation, a new segment may take the name of an old one. */
-  public void forgetSegmentName() {
-    namedSegment = null;
   }
 
   /**

@@ -203,12 +203,6 @@ final class Applier extends BaseStateMachine {
     }
   }
 
-  @Override
-  public CompletableFuture<Void> truncate(long index) {
-    files.log().forgetSegmentName();
-    return CompletableFuture.completedFuture(null);
-  }
-
   private RaftServer.Division division() throws IOException {
     return getServer().join().getDivision(getGroupId());
   }

@@ -288,6 +288,7 @@ public final class Engine implements AutoCloseable {
       LockSupport.parkNanos(1_000_000);
     }
     applier.awaitSnapshot();
+    log.releaseSegment();
   }
 
   /**
