@@ -34,6 +34,13 @@ public interface Host extends AutoCloseable {
   /** From now on, reaches this node at this address, whatever the groups' logs say. */
   void setAddress(Member member);
 
+  /**
+   * How long a sync takes on this node's disk, busy or idle: the median of the last five, which are
+   * 0.2 s apart. While one hangs or they fail, the figure keeps rising. It never waits for the
+   * disk.
+   */
+  long syncMillis();
+
   /** Hands each group that this node leads to another replica, waiting a few seconds at most. */
   void handOff();
 

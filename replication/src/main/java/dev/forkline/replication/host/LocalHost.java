@@ -11,6 +11,7 @@ import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.GroupDir.Tombstone;
+import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.wire.Dialer;
 import dev.forkline.replication.wire.Listener;
@@ -41,6 +42,7 @@ public final class LocalHost implements Host {
   private final Listener listener;
   private final Dialer dialer;
   private final Network network;
+  private final SyncTimer syncs;
   private boolean closed;
 
   /**
@@ -65,6 +67,7 @@ public final class LocalHost implements Host {
       throw e;
     }
     dialer = new Dialer(config);
+    syncs = SyncTimer.start(config.dataDir().resolve("sync-timer"));
     network =
         interference.apply(
             (to, group, request, timeout) ->
@@ -152,6 +155,11 @@ public final class LocalHost implements Host {
   }
 
   @Override
+  public long syncMillis() {
+    return syncs.millis();
+  }
+
+  @Override
   public void handOff() {
     var handOffs = replicas.values().stream().map(Replica::handOff);
     CompletableFuture.allOf(handOffs.toArray(CompletableFuture[]::new))
@@ -174,6 +182,7 @@ public final class LocalHost implements Host {
     replicas.values().forEach(replica -> replica.close(false));
     replicas.clear();
     dialer.close();
+    syncs.close();
     IOUtils.cleanup(null, lock);
   }
 }
