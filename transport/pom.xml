@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.forkline</groupId>
-      <artifactId>forkline-runbook</artifactId>
+      <artifactId>forkline-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -101,6 +101,9 @@ public interface Coordinator extends AutoCloseable {
    */
   @Nullable String whyNotReady();
 
+  /** What keeps the cluster from this release's format, in words for an operator; or null. */
+  @Nullable String whyNotUpgraded();
+
   /** Counts the time that requests wait in front of this node as part of its load. */
   void watchQueue(LongSupplier waitMillis);
 

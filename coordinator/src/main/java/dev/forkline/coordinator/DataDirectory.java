@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.forkline.coordinator.backup.Manifest;
 import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.format.DataFormat;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataReplica;
 import dev.forkline.coordinator.placement.Contact;
@@ -32,6 +33,7 @@ final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lock;
+  private final DataFormat format;
 
   DataDirectory(Path root) throws IOException {
     // It will hold every input and output, so a new one is for its owner alone.
@@ -45,7 +47,7 @@ final class DataDirectory implements AutoCloseable {
       throw new IOException("Another coordinator is using " + root + ". Stop it first.");
     }
     try {
-      DataFormat.claim(root.resolve("format"));
+      format = new DataFormat(root.resolve("format"));
     } catch (IOException e) {
       lock.close();
       throw e;
@@ -54,6 +56,10 @@ final class DataDirectory implements AutoCloseable {
 
   Path root() {
     return root;
+  }
+
+  DataFormat format() {
+    return format;
   }
 
   /** Logs and snapshots: all that a restart needs. */
@@ -97,7 +103,7 @@ final class DataDirectory implements AutoCloseable {
   void found(String self, Founding founding) throws IOException {
     Topology topology = founding.topology();
     requireFounder(self, topology);
-    found(self, new Metadata(1, topology, CatalogState.INITIAL), null);
+    found(self, Metadata.founding(topology, CatalogState.INITIAL), null);
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
@@ -145,6 +151,7 @@ final class DataDirectory implements AutoCloseable {
 
   private void found(String self, Metadata founding, @Nullable Path snapshots) throws IOException {
     Topology topology = founding.topology();
+    format.raiseTo(founding.format());
     Sealed.write(foundingFile(), founding);
     for (int group : topology.groups().keySet()) {
       if (topology.group(group).isHeldBy(self)) {

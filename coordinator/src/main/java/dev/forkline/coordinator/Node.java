@@ -72,6 +72,11 @@ final class Node implements Coordinator {
   }
 
   @Override
+  public @Nullable String whyNotUpgraded() {
+    return parts.upgrade.waitingFor();
+  }
+
+  @Override
   public void watchQueue(LongSupplier waitMillis) {
     parts.requestWaitMillis = waitMillis;
   }

@@ -6,6 +6,8 @@ import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.backup.Checkpoints;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.format.ClusterFormat;
+import dev.forkline.coordinator.format.Upgrade;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
@@ -82,6 +84,8 @@ final class Parts {
   private final DataDirectory data;
   private final Preloader preloader;
 
+  final ClusterFormat format;
+  final Upgrade upgrade;
   final Mesh mesh;
   final MetadataCopy metadata;
   final Speculator speculator;
@@ -120,10 +124,12 @@ final class Parts {
 
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     Network network = own(network(config));
+    format = new ClusterFormat(data.format(), network);
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     var allegiance = new Allegiance(data.allegiance(), mesh);
-    metadata = own(new MetadataCopy(mesh, founding, this::take));
+    metadata = own(new MetadataCopy(mesh, founding, format::get, this::take));
+    upgrade = new Upgrade(mesh, metadata, network::peers);
     Catalog catalog = doorman.guarding(metadata.catalog(), metadata::isCurrent);
     speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
@@ -135,6 +141,7 @@ final class Parts {
                     new Services(
                         mesh,
                         metadata,
+                        format,
                         clock,
                         workers,
                         catalog,
@@ -222,6 +229,7 @@ final class Parts {
 
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
+    pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
@@ -256,7 +264,7 @@ final class Parts {
   }
 
   private void take(Metadata copy) {
-
+    format.reached(copy.format());
     doorman.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
     follow(copy);
     preloader.take(copy.catalog());

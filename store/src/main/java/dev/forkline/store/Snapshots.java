@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * RocksDB checksums what it reads, but takes a manifest that was cut short for an older state.
  */
 final class Snapshots {
-  /** Covers {@link Keys} and this label. Each value also carries {@link Codec#FORMAT}. */
+  /** Covers {@link Keys} and this label. Each value also carries {@link Codec#formatOf its own}. */
   static final int FORMAT = 1;
 
   static final String LABEL = "FORKLINE";

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   /** Why the channel has not become a link; null once it has. */
   static final AttributeKey<@Nullable String> TROUBLE = AttributeKey.valueOf("trouble");
 
+  /** Who has proved to be at the other end; null until then. */
+  static final AttributeKey<@Nullable Peer> PEER = AttributeKey.valueOf("peer");
+
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final int MAX_FRAME_BYTES = 2_048;
   private static final long TIMEOUT_MILLIS = 10_000;
@@ -37,20 +41,29 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private final Side side;
   private final Peer self;
   private final String token;
+  private final IntSupplier neededFormat;
   private final Link.Handler handler;
   private byte[] ownHello = {};
   private byte[] peerHello = {};
   private @Nullable Peer claimed;
 
-  private Handshake(Side side, Peer self, String token, Link.Handler handler) {
+  private Handshake(
+      Side side, Peer self, String token, IntSupplier neededFormat, Link.Handler handler) {
     this.side = side;
     this.self = self;
     this.token = token;
+    this.neededFormat = neededFormat;
     this.handler = handler;
   }
 
-  static void begin(Channel channel, Side side, Peer self, String token, Link.Handler handler) {
-    var handshake = new Handshake(side, self, token, handler);
+  static void begin(
+      Channel channel,
+      Side side,
+      Peer self,
+      String token,
+      IntSupplier neededFormat,
+      Link.Handler handler) {
+    var handshake = new Handshake(side, self, token, neededFormat, handler);
     channel.attr(TROUBLE).set("it closed the connection; check \"tls\" at both ends");
     channel.pipeline().addLast(handshake.frames, handshake);
   }
@@ -65,7 +78,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
         };
     var timer = context.executor().schedule(giveUp, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> timer.cancel(false));
-    ownHello = Hello.write(self);
+    ownHello = Hello.write(self, neededFormat.getAsInt());
     send(context, ownHello);
   }
 
@@ -93,6 +106,12 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   }
 
   private void open(ChannelHandlerContext context, Peer peer) throws GeneralSecurityException {
+    // Before the check, so that a rise of the format either is seen here or finds this link.
+    context.channel().attr(PEER).set(peer);
+    if (peer.format() < neededFormat.getAsInt()) {
+      refuse(context, "it runs a release older than the cluster's format, so upgrade it");
+      return;
+    }
     if (side == Side.LISTENER) {
       send(context, proof(Side.LISTENER));
     }

@@ -1,5 +1,6 @@
 package dev.forkline.transport;
 
+import dev.forkline.core.codec.Formats;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -20,6 +21,8 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class Network implements AutoCloseable {
   private final EventLoopGroup threads;
   private final Bootstrap connections;
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private volatile int neededFormat = Formats.FIRST;
 
   /** With null for {@code tls}, it keeps to loopback. */
   public Network(Peer self, String token, @Nullable TlsFiles tls, int threadCount) {
@@ -87,6 +91,23 @@ public final class Network implements AutoCloseable {
     return dialer;
   }
 
+  /** Who is at the other end of each link. */
+  public List<Peer> peers() {
+    return channels.stream().map(Network::peerOf).filter(Objects::nonNull).toList();
+  }
+
+  /** Closes and refuses links to nodes that do not read this format. */
+  public void refuseOlderThan(int format) {
+    neededFormat = format;
+    // One by one, since the group's own close would also shut every later channel.
+    for (Channel channel : channels) {
+      Peer peer = peerOf(channel);
+      if (peer != null && peer.format() < format) {
+        channel.close();
+      }
+    }
+  }
+
   /** For other connections that are to share these threads. Its lookups never block them. */
   public Bootstrap bootstrap() {
     return connections.clone();
@@ -100,11 +121,15 @@ public final class Network implements AutoCloseable {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private static @Nullable Peer peerOf(Channel channel) {
+    return channel.attr(Handshake.PEER).get();
+  }
+
   private void accept(Channel channel, Link.Handler handler) {
     if (listening != null) {
       channel.pipeline().addLast(listening.newHandler(channel.alloc()));
     }
-    Handshake.begin(channel, Handshake.Side.LISTENER, self, token, handler);
+    Handshake.begin(channel, Handshake.Side.LISTENER, self, token, () -> neededFormat, handler);
   }
 
   private void greet(Channel channel, Address address, Link.Handler handler) {
@@ -113,7 +138,7 @@ public final class Network implements AutoCloseable {
           .pipeline()
           .addLast(dialling.newHandler(channel.alloc(), address.host(), address.port()));
     }
-    Handshake.begin(channel, Handshake.Side.DIALER, self, token, handler);
+    Handshake.begin(channel, Handshake.Side.DIALER, self, token, () -> neededFormat, handler);
   }
 
   private void requireSafe(Address address) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.certs.Authority;
 import java.io.DataOutputStream;
@@ -111,7 +112,7 @@ class NetworkTest {
     try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       node("w0").dial(new Address("127.0.0.1", listener.getLocalPort()), client);
       try (Socket socket = listener.accept()) {
-        frame(socket, Hello.write(new Peer("c0", Role.COORDINATOR, "a", "1")));
+        frame(socket, Hello.write(new Peer("c0", Role.COORDINATOR, "a", "1"), Formats.FIRST));
         frame(socket, new byte[32]);
 
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -123,10 +124,28 @@ class NetworkTest {
   }
 
   @Test
+  void aRiseOfTheFormatShutsOlderNodesOut() throws Exception {
+    Network coordinator = node("c0");
+    Address address = coordinator.listen(ANY_PORT, server);
+    var older = new Peer("old", Role.WORKER, "a", "1", Formats.FIRST);
+    try (var worker = new Network(older, TOKEN, null, 1)) {
+      worker.dial(address, client);
+      Link link = next(server.opened);
+      assertThat(coordinator.peers()).containsExactly(older);
+
+      coordinator.refuseOlderThan(Formats.SECOND);
+      assertThat(next(server.closed)).isSameAs(link);
+      node("new").dial(address, client);
+
+      assertThat(next(server.opened).peer().id()).isEqualTo("new");
+      assertThat(server.opened.poll(1, SECONDS)).isNull();
+    }
+  }
+
+  @Test
   void garbageIsDroppedAndTheNodeGoesOn() throws Exception {
     Address address = node("c0").listen(ANY_PORT, server);
-    byte[] newerFormat = Hello.write(new Peer("w9", Role.WORKER, "a", "1"));
-    newerFormat[7]++;
+    byte[] newerFormat = Hello.write(new Peer("w9", Role.WORKER, "a", "1"), Formats.NEWEST + 1);
     byte[] framed =
         ByteBuffer.allocate(4 + newerFormat.length)
             .putInt(newerFormat.length)

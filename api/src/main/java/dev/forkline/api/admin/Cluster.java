@@ -72,6 +72,6 @@ public final class Cluster {
   }
 
   private static ClusterView view(Exchange exchange) {
-    return ClusterView.of(exchange.coordinator().status().join());
+    return ClusterView.of(exchange.coordinator().status().join(), exchange.coordinator());
   }
 }

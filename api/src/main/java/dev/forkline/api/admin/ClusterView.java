@@ -1,6 +1,7 @@
 package dev.forkline.api.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import java.util.List;
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** The cluster, as an operator sees it. */
 record ClusterView(
     @Nullable String clusterId,
+    int format,
+    @Nullable String upgradeWaitsFor,
     boolean balanced,
     List<Node> coordinators,
     ClusterStatus.@Nullable Group metadata,
@@ -74,9 +77,11 @@ record ClusterView(
 
   record WorkerView(String id, int openCalls, boolean draining) {}
 
-  static ClusterView of(ClusterStatus status) {
+  static ClusterView of(ClusterStatus status, Coordinator node) {
     return new ClusterView(
         status.clusterId(),
+        node.catalog().format(),
+        node.whyNotUpgraded(),
         status.balanced(),
         status.coordinators().stream().map(Node::of).toList(),
         status.metadata(),

@@ -50,6 +50,9 @@ public final class StatusCommand extends ClientCommand {
                 workers.size(),
                 sum(shards, "live_workflows"),
                 sum(workers, "open_calls")));
+    if (status.hasNonNull("upgrade_waits_for")) {
+      terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
+    }
     terminal.line("");
     ArrayNode coordinators = object().arrayNode();
     status.path("coordinators").forEach(node -> coordinators.add(row((ObjectNode) node)));

@@ -103,6 +103,11 @@ public final class Doorman implements Admission {
       }
 
       @Override
+      public int format() {
+        return catalog.format();
+      }
+
+      @Override
       public boolean pausesWrites() {
         return unsafe != null || !current.getAsBoolean();
       }

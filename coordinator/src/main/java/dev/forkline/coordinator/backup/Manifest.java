@@ -47,6 +47,6 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
         catalog.holds().stream().anyMatch(held -> held.level().equals(Level.CLUSTER)),
         "a restored cluster holds every write",
         topology.clusterId());
-    return new Metadata(1, topology, catalog);
+    return Metadata.founding(topology, catalog);
   }
 }

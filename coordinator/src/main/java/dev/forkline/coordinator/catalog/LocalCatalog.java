@@ -13,12 +13,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** This node's latest catalog, indexed for the leaders, which ask at every step. Thread-safe. */
 public final class LocalCatalog implements Catalog {
+  private final IntSupplier format;
   private volatile Index index = new Index(CatalogState.INITIAL);
+
+  public LocalCatalog(IntSupplier format) {
+    this.format = format;
+  }
+
+  @Override
+  public int format() {
+    return format.getAsInt();
+  }
 
   public CatalogState state() {
     return index.state;

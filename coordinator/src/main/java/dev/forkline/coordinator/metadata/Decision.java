@@ -44,6 +44,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
       }
       case Proposal.Readmit(var id) -> reshape(now, topology.readmitting(id));
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
+      case Proposal.RaiseFormat(int format) ->
+          new Decision(
+              format > now.format() ? new Update.FormatRaised(format) : null,
+              new Verdict.Accepted(now.catalog().revision(), false));
     };
   }
 

@@ -4,22 +4,48 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import org.jspecify.annotations.Nullable;
 
-/** All that the metadata group holds. {@code version} is 1 at the founding. */
-public record Metadata(long version, Topology topology, CatalogState catalog) {
+/**
+ * All that the metadata group holds.
+ *
+ * @param version 1 at the founding
+ * @param raisedFormat null while the cluster has the first format
+ */
+public record Metadata(
+    long version,
+    Topology topology,
+    CatalogState catalog,
+    @Since(Formats.SECOND) @Nullable Integer raisedFormat) {
+
+  /** Of a cluster that this release founds. */
+  public static Metadata founding(Topology topology, CatalogState catalog) {
+    return new Metadata(1, topology, catalog, Formats.NEWEST);
+  }
+
+  /** The newest of the {@link Formats} that every node reads. */
+  public int format() {
+    return raisedFormat == null ? Formats.FIRST : raisedFormat;
+  }
 
   /** Applies an update to metadata that is null before the founding. */
   static Metadata apply(@Nullable Metadata before, Update update) {
     return switch (update) {
       case Update.Whole(var whole) -> whole;
       case Update.Reshaped(var topology) ->
-          new Metadata(versionOf(before) + 1, topology, requireNonNull(before).catalog);
+          new Metadata(
+              versionOf(before) + 1, topology, requireNonNull(before).catalog, before.raisedFormat);
       case Update.Edited(var command) ->
           new Metadata(
               versionOf(before) + 1,
               requireNonNull(before).topology,
-              before.catalog.apply(command).state());
+              before.catalog.apply(command).state(),
+              before.raisedFormat);
+      case Update.FormatRaised(int format) ->
+          new Metadata(
+              versionOf(before) + 1, requireNonNull(before).topology, before.catalog, format);
     };
   }
 

@@ -7,9 +7,12 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +31,18 @@ public final class MetadataCopy implements AutoCloseable {
   private final Peers peers;
   private final @Nullable Metadata founding;
   private final Consumer<Metadata> onChange;
-  private final LocalCatalog catalog = new LocalCatalog();
+  private final LocalCatalog catalog;
   private final ExecutorService thread = Threads.pool("metadata-copy", 1);
   private volatile @Nullable Metadata copy;
   private volatile long leaseUntil = ClusterClock.monotonicMillis();
 
   /** {@code onChange} sees each copy before anything else on this node does. */
-  public MetadataCopy(Peers peers, @Nullable Metadata founding, Consumer<Metadata> onChange) {
+  public MetadataCopy(
+      Peers peers, @Nullable Metadata founding, IntSupplier format, Consumer<Metadata> onChange) {
     this.peers = peers;
     this.founding = founding;
     this.onChange = onChange;
+    catalog = new LocalCatalog(format);
   }
 
   public void start() {
@@ -73,6 +78,11 @@ public final class MetadataCopy implements AutoCloseable {
 
   /** Completes once every node has the change, or knows that its copy is not current. */
   public CompletableFuture<Verdict> propose(Proposal proposal) {
+    if (proposal instanceof Proposal.Edit
+        && Codec.formatOf(Codec.encode(proposal)) > catalog.format()) {
+      return CompletableFuture.completedFuture(
+          new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade("This change")));
+    }
     return peers.askLeader(
         Topology.METADATA, MetadataReplica.PROPOSE, () -> proposal, 0, PROPOSAL_PATIENCE_MILLIS);
   }

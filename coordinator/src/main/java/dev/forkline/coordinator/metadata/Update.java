@@ -2,6 +2,8 @@ package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 
 /** An entry of the metadata log, which is also how a node's copy is brought up to date. */
 sealed interface Update {
@@ -11,4 +13,7 @@ sealed interface Update {
   record Reshaped(Topology topology) implements Update {}
 
   record Edited(Command command) implements Update {}
+
+  @Since(Formats.SECOND)
+  record FormatRaised(int format) implements Update {}
 }

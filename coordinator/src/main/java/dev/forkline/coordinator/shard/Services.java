@@ -2,6 +2,7 @@ package dev.forkline.coordinator.shard;
 
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.workers.WorkerPool;
@@ -13,6 +14,7 @@ import dev.forkline.core.speculation.Planner;
 public record Services(
     Mesh mesh,
     MetadataCopy metadata,
+    ClusterFormat format,
     ClusterClock clock,
     WorkerPool workers,
     Catalog catalog,

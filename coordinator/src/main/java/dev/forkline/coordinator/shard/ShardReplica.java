@@ -84,6 +84,7 @@ final class ShardReplica implements Machine {
       Term.InFlight own = current == null ? null : current.inFlight();
       boolean known = own != null && Arrays.equals(own.entry(), entry);
       Batch batch = known ? requireNonNull(own).batch() : Codec.decode(entry, Batch.class);
+      shards.applying(entry);
       synchronized (applying) {
         store.apply(batch);
       }

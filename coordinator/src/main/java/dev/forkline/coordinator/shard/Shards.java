@@ -11,6 +11,7 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -199,6 +200,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
             term,
             ClusterClock.MAX_SKEW_MILLIS);
     return new Term(seat, log, store, mishap, node, leaders::get, threads);
+  }
+
+  /** An entry can tell of a new format before the metadata does, and this node may lead next. */
+  void applying(byte[] entry) {
+    node.format().reached(Codec.formatOf(entry));
   }
 
   void began(int shard, long term) {

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.shard;
 
+import static dev.forkline.core.Invariants.invariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -222,6 +223,10 @@ final class Term {
 
   private void append(Batch batch) {
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
+    invariant(
+        entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
+        "every replica reads what is logged",
+        seat);
     List<CompletableFuture<ShardStore>> waiting = List.copyOf(awaitingRound);
     awaitingRound.clear();
     pace.cut(batch.facts().size(), leadersHere.getAsInt(), now);

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,7 +14,8 @@ class DoormanTest {
 
   private long now;
   private final Doorman doorman = new Doorman(() -> now);
-  private final Catalog catalog = doorman.guarding(new LocalCatalog(), () -> true);
+  private final Catalog catalog =
+      doorman.guarding(new LocalCatalog(() -> Formats.NEWEST), () -> true);
 
   @Test
   void guessingStopsBeforeAnythingIsRefused() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
@@ -176,7 +177,7 @@ class CatalogStateTest {
   }
 
   private LocalCatalog local() {
-    var catalog = new LocalCatalog();
+    var catalog = new LocalCatalog(() -> Formats.NEWEST);
     catalog.update(state);
     return catalog;
   }

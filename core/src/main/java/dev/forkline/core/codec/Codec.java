@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
-import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import java.io.IOException;
@@ -22,16 +22,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One byte of format version, then Smile. A member of a sealed interface is tagged with its simple
- * name, so the names of records and of their components are part of the format.
+ * One byte that names the oldest format which holds the value, then Smile. So an older node reads
+ * all that uses nothing new, and stops at the rest instead of dropping a part. A member of a sealed
+ * interface is tagged with its simple name, so the names of records and of their components are
+ * part of the format.
  */
 public final class Codec {
-  public static final int FORMAT = 1;
-
   private static final ObjectMapper MAPPER =
       SmileMapper.builder()
           .annotationIntrospector(
               AnnotationIntrospector.pair(new SealedTypes(), new NoStrayNulls()))
+          .addModule(new SimpleModule().setSerializerModifier(new Labelling()))
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
@@ -46,23 +47,26 @@ public final class Codec {
 
   /** Encodes a record. */
   public static byte[] encode(Object value) {
-    // It grows by adding blocks, so a large value is not copied again at each doubling.
-    var bytes = new ByteArrayBuilder();
-    bytes.write(FORMAT);
+    var bytes = new Labelling.Output();
     try {
       MAPPER.writeValue(bytes, value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
+    return bytes.labelled();
+  }
+
+  /** Which of the {@link Formats} a node must read to decode these bytes. */
+  public static int formatOf(byte[] bytes) {
+    return bytes[0];
   }
 
   /** Decodes a record, or a member of a sealed interface. */
   public static <T> T decode(byte[] bytes, Class<T> type) {
-    if (bytes[0] != FORMAT) {
+    if (formatOf(bytes) < Formats.FIRST || formatOf(bytes) > Formats.NEWEST) {
       throw new IllegalArgumentException(
           "This data has format %d, and this version of Forkline reads format %d. Upgrade this node."
-              .formatted(bytes[0], FORMAT));
+              .formatted(formatOf(bytes), Formats.NEWEST));
     }
     try {
       return MAPPER.readValue(bytes, 1, bytes.length - 1, type);

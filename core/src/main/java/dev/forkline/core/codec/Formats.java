@@ -12,4 +12,10 @@ public final class Formats {
   public static final int NEWEST = SECOND;
 
   private Formats() {}
+
+  /** Tells a user why something new is refused while the cluster has an older format. */
+  public static String needsUpgrade(String what) {
+    return what
+        + " needs every node to run this release. `forkline status` says what the upgrade waits for.";
+  }
 }
