@@ -11,7 +11,7 @@ A workflow's id is promised for only 24 hours after it ends, and Alertmanager re
 | Record each alert in the catalog before answering | Puts the metadata group on the path of every alert in a storm. |
 | **Record it in the catalog afterwards, in batches** | Chosen. The id covers the first day, and a lost record is made up at the next repeat. |
 
-One gap remains: the node dies within two seconds of the first delivery, and no repeat comes until the id has gone.
+That memory has since moved to the shards; see [alerts](alerts.md).
 
 With Prometheus 2.42 and Alertmanager 0.25 sending to three coordinators, and an annotation that changed at every evaluation, 77 deliveries made one workflow.
 

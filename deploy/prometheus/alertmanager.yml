@@ -1,11 +1,22 @@
 # Sends alerts to Forkline, whose alert routes choose the runbook.
 route:
   receiver: forkline
-  group_wait: 0s # Each alert gets its own workflow, so waiting for a group only adds delay.
+  # Each alert gets its own workflow, so it gets its own group, and never waits for another alert.
+  group_by: ['...']
+  group_wait: 0s
+  group_interval: 2s # An alert that resolves and fires again is passed on within this time.
+  # A repeat starts nothing. It proves that the alert still fires, which lets Forkline recognise
+  # the firing under the new start time that it gets when Prometheus restarts.
+  repeat_interval: 30s
   routes:
     # Forkline cannot be the one to report its own trouble.
     - matchers: ['alertname =~ "Forkline.*"']
       receiver: people
+      # People should not inherit the settings above.
+      group_by: [alertname]
+      group_wait: 30s
+      group_interval: 5m
+      repeat_interval: 4h
 
 receivers:
   - name: people # Add your pager here.
@@ -13,15 +24,15 @@ receivers:
     # Name every coordinator. Doubled deliveries make one workflow, and any node may be down.
     webhook_configs:
       - url: https://c0.example.com:7400/v1/namespaces/default/alertmanager
-        send_resolved: false
+        send_resolved: true
         http_config: &forkline
           tls_config:
             ca_file: forkline-ca.pem
           authorization:
             credentials_file: forkline-run.token # A token with the role run.
       - url: https://c1.example.com:7400/v1/namespaces/default/alertmanager
-        send_resolved: false
+        send_resolved: true
         http_config: *forkline
       - url: https://c2.example.com:7400/v1/namespaces/default/alertmanager
-        send_resolved: false
+        send_resolved: true
         http_config: *forkline

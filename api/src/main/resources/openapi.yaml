@@ -1302,7 +1302,6 @@ components:
       properties:
         alerts:
           type: array
-          maxItems: 10000
           items:
             type: object
             required: [status, labels, startsAt, fingerprint]
@@ -1310,6 +1309,7 @@ components:
       type: object
       required: [alerts]
       properties:
+        unlisted: {type: integer, description: "How many alerts were taken beyond the 10,000 that are listed."}
         alerts:
           type: array
           items:

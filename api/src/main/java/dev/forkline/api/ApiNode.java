@@ -1,6 +1,5 @@
 package dev.forkline.api;
 
-import dev.forkline.api.alerts.AlertMemory;
 import dev.forkline.api.alerts.Webhook;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Gatekeeper;
@@ -25,7 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class ApiNode implements AutoCloseable {
   private final Coordinator coordinator;
   private final Tracing tracing;
-  private final AlertMemory alerts;
   private final List<Route> routes;
   private final Server server;
 
@@ -55,11 +53,10 @@ public final class ApiNode implements AutoCloseable {
     coordinator =
         starter.start(config, new Observers(List.of(tallies, metrics, tracing, new Advice())));
     metrics.watch(coordinator);
-    alerts = new AlertMemory(coordinator);
     routes =
         new Routes(
                 new Workflows(tracing),
-                new Webhook(alerts, tracing),
+                new Webhook(tracing),
                 new Statistics(coordinator, tallies),
                 metrics)
             .all();
@@ -98,7 +95,6 @@ public final class ApiNode implements AutoCloseable {
   public void close() {
     coordinator.handOff();
     server.close();
-    alerts.close();
     coordinator.close();
     tracing.close();
   }

@@ -70,8 +70,7 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(POST, WORKFLOW + "/resolve", APPROVE, Workflows::resolve).withLargeBody(),
         Route.of(POST, WORKFLOW + "/approve", APPROVE, e -> Workflows.decide(e, true)),
         Route.of(POST, WORKFLOW + "/refuse", APPROVE, e -> Workflows.decide(e, false)),
-        Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive))
-            .withLargeBody(),
+        Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive)).withUpload(),
         Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list)),
         Route.of(POST, NAMESPACE + "/bulk/cancel", APPROVE, blocking(Bulk::cancel)),
         Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(Bulk::resolve)));

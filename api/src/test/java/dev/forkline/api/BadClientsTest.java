@@ -57,6 +57,8 @@ class BadClientsTest {
   @Test
   void aBodyThatStallsGets408AndIsCutOff() throws IOException {
     assertThat(untilClosed(SUBMIT + "Content-Length: 100\r\n\r\n{")).startsWith("HTTP/1.1 408");
+    String deliver = SUBMIT.replace("PUT", "POST").replace("/workflows/w", "/alertmanager");
+    assertThat(untilClosed(deliver + "Content-Length: 100\r\n\r\n{")).startsWith("HTTP/1.1 408");
   }
 
   @Test

@@ -3,7 +3,14 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -87,18 +94,100 @@ class WebhookTest {
 
   @Test
   void anAlertThatOutlivesItsWorkflowsIdStartsNothing() {
-    String id = deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText();
-    String key = team.base().substring(team.base().lastIndexOf('/') + 1) + "/" + id;
-    Rig.until(() -> RIG.coordinator().catalog().state().alerts().containsKey(key));
+    deliver(errors(MONDAY, "")).expect(200);
     var submitted = new AtomicBoolean();
     RIG.leader =
-        _ -> {
-          submitted.set(true);
-          return null;
+        request -> {
+          submitted.compareAndSet(false, request instanceof Request.Submit);
+          return request instanceof Request.Get
+              ? new Reply.Refused(Reply.Cause.NOT_FOUND, "")
+              : null;
         };
 
     assertThat(result(errors(MONDAY, "days later"))).isEqualTo("repeat");
     assertThat(submitted).isFalse();
+  }
+
+  @Test
+  void aFiringThatTheFirstReleaseNotedStartsNothing() {
+    String namespace = team.base().substring(team.base().lastIndexOf('/') + 1);
+    var noted = new WorkflowKey(namespace, "triage.c6eadffa33fcdf37.1704099600123");
+    Coordinator node = RIG.coordinator();
+    node.change(Command.of("old", node.now(), new Change.RememberAlerts(List.of(noted)))).join();
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+    assertThat(team.get("/workflows").expect(200).get("workflows")).isEmpty();
+  }
+
+  @Test
+  void aReroutedAlertRunsAgainOnlyIfItsWorkflowFailed() {
+    team.put("/runbooks/broken", "steps: [{id: look, tool: echo, args: {a: '${{ 1 / input.b }}'}}]")
+        .expect(201);
+    routeAllTo("broken");
+    String failed = deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText();
+    assertThat(team.settled(failed).get("status").asText()).isEqualTo("failed");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+
+    routeAllTo("triage");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
+    String paged = "triage.c6eadffa33fcdf37.1704099600123";
+    assertThat(team.settled(paged).get("status").asText()).isEqualTo("completed");
+
+    routeAllTo("other");
+    assertThat(deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText())
+        .isEqualTo(paged);
+    assertThat(team.get("/workflows").expect(200).get("workflows")).hasSize(2);
+  }
+
+  @Test
+  void aReroutedAlertWaitsForAWorkflowThatIsOpenAndRespectsACancel() {
+    team.put("/runbooks/slow", "steps: [{id: nap, wait: 1h}]").expect(201);
+    routeAllTo("slow");
+    String open = deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText();
+    routeAllTo("triage");
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+    team.post("/workflows/" + open + "/cancel", "").expect(200);
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void aHugeDeliveryLosesNoRoutedAlert() {
+    String noise = alert("firing", "a0", MONDAY, "'severity': 'info'", "x".repeat(1000));
+    var alerts = new ArrayList<>(Collections.nCopies(20_000, noise));
+    alerts.add(errors(MONDAY, ""));
+
+    assertThat(deliver(alerts.toArray(String[]::new)).expect(200).get("unlisted").asInt())
+        .isEqualTo(10_001);
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void anAlertThatIsMalformedOrMustWaitHoldsNoOtherUp() {
+    assertThat(deliver("{'status': 'firing'}", "7", errors(MONDAY, "")).detail(400))
+        .contains("2 of 3", "fingerprint");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+
+    RIG.leader =
+        request ->
+            request.key().id().contains("b0")
+                ? new Reply.Refused(Reply.Cause.OVERLOADED, "")
+                : null;
+    var alerts =
+        new ArrayList<>(
+            Collections.nCopies(300, alert("firing", "b0", MONDAY, "'severity': 'page'", "")));
+    alerts.add(alert("firing", "b1", MONDAY, "'severity': 'page'", ""));
+    deliver(alerts.toArray(String[]::new)).expect(503);
+    assertThat(result(alerts.getLast())).isEqualTo("repeat");
+  }
+
+  @Test
+  void aBodyThatIsNoDeliveryIsRefused() {
+    for (String body :
+        List.of("", "[]", "{}", "{'alerts': 1}", "{'alerts': [", "{'alerts': []} 1")) {
+      team.post("/alertmanager", body).expect(400);
+    }
+    deliver().expect(200);
   }
 
   @Test
@@ -129,6 +218,10 @@ class WebhookTest {
                     "{'routes': [{'runbook': 'other', 'input': {'a': 'label.x'}}]}")
                 .detail(400))
         .contains("routes[0].input.a");
+  }
+
+  private void routeAllTo(String runbook) {
+    team.put("/alert-routes", "{'routes': [{'runbook': '%s'}]}".formatted(runbook)).expect(200);
   }
 
   private String result(String alert) {

@@ -63,6 +63,12 @@ final class Applier {
       case Fact.WriteForgotten(var id) -> change.delete(Keys.write(id));
       case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
       case Fact.KeyChanged(var key) -> store(key);
+      case Fact.FiringChanged(var firing) -> {
+        change.put(Keys.firing(firing.alert()), firing);
+        change.put(
+            Keys.firingExpiry(firing.expiresAt(), firing.alert()),
+            new Expiry.FiringDue(firing.expiresAt(), firing.alert()));
+      }
       case Fact.KeyFreed(var id) -> {
         change.delete(Keys.openKey(id));
         change.delete(Keys.appliedKey(id));

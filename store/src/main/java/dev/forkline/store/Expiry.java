@@ -1,5 +1,8 @@
 package dev.forkline.store;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkflowKey;
@@ -31,11 +34,16 @@ final class Expiry {
     }
   }
 
+  /** A reminder to look at an alert, which may have been heard of again by then. */
+  @Since(Formats.SECOND)
+  record FiringDue(long at, WorkflowKey alert) {}
+
   private final Tables tables;
   private final Database database;
   private final long now;
   private long latestStartDropped = -1;
   private Key keysFrom = Keys.ALL_KEY_EXPIRIES;
+  private Key firingsFrom = Keys.ALL_FIRING_EXPIRIES;
 
   Expiry(Tables tables, long now) {
     this.tables = tables;
@@ -49,6 +57,7 @@ final class Expiry {
     inChunks(change -> dropHistories(change, now - historyMillis, keepFrom));
     inChunks(this::dropIds);
     inChunks(this::dropKeys);
+    inChunks(this::dropFirings);
     if (latestStartDropped >= 0) {
       Marks after = tables.marks;
       double share =
@@ -130,6 +139,20 @@ final class Expiry {
       }
       keysFrom = Keys.keyExpiry(due.at(), due.id());
       change.delete(keysFrom);
+    }
+    return dues.size() == CHUNK;
+  }
+
+  private boolean dropFirings(Change change) throws RocksDBException {
+    List<FiringDue> dues =
+        database.range(firingsFrom, Keys.ALL_FIRING_EXPIRIES.and(now), CHUNK, FiringDue.class);
+    for (FiringDue due : dues) {
+      Firing firing = database.get(Keys.firing(due.alert()), Firing.class);
+      if (firing != null && firing.expiresAt() < now) {
+        change.delete(Keys.firing(due.alert()));
+      }
+      firingsFrom = Keys.firingExpiry(due.at(), due.alert());
+      change.delete(firingsFrom);
     }
     return dues.size() == CHUNK;
   }

@@ -21,6 +21,8 @@ import dev.forkline.core.state.WriteId;
  *          s namespace runbook status -start id Summary; once more with an empty runbook
  *          k key                                SharedKey with a receipt
  *          x expiry key                         Expiry.Due
+ *          f alert                              Firing
+ *          y expiry alert                       Expiry.FiringDue
  * HISTORY  h start workflow slot                Submission, last Progress, then each StepRecord
  * </pre>
  */
@@ -37,6 +39,7 @@ final class Keys {
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
   static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');
+  static final Key ALL_FIRING_EXPIRIES = new Key(Family.INDEX, 'y');
   static final Key ALL_HISTORY = new Key(Family.HISTORY, 'h');
 
   private Keys() {}
@@ -92,6 +95,14 @@ final class Keys {
 
   static Key keyExpiry(long expiresAt, KeyId id) {
     return ALL_KEY_EXPIRIES.and(expiresAt).and(id);
+  }
+
+  static Key firing(WorkflowKey alert) {
+    return new Key(Family.INDEX, 'f').and(alert);
+  }
+
+  static Key firingExpiry(long expiresAt, WorkflowKey alert) {
+    return ALL_FIRING_EXPIRIES.and(expiresAt).and(alert);
   }
 
   /** What a workflow's slots start with. The start time tells it from an earlier one of its id. */

@@ -3,6 +3,7 @@ package dev.forkline.store;
 import dev.forkline.core.state.Allowance;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -162,6 +163,11 @@ public final class ShardStore implements Store, AutoCloseable {
   @Override
   public @Nullable SharedKey key(KeyId id) {
     return this.<@Nullable SharedKey>read(open -> open.key(id));
+  }
+
+  @Override
+  public @Nullable Firing firing(WorkflowKey alert) {
+    return this.<@Nullable Firing>read(open -> open.database.get(Keys.firing(alert), Firing.class));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
@@ -121,6 +122,20 @@ class ExpiryTest extends StoreFixture {
     assertThat(store.openKeys()).containsExactly(open);
     store.apply(new Batch(List.of(new Fact.KeyFreed(id))));
     assertThat(store.key(id)).isNull();
+  }
+
+  @Test
+  void aFiringStaysForAMonthAfterItWasLastHeardOf() throws Exception {
+    var alert = Facts.of("c6eadffa", 0).key();
+    var repeated = new Firing(alert, 0, 0, 0, 0, 20 * DAY, null);
+    store.apply(new Batch(List.of(new Fact.FiringChanged(new Firing(alert, 0, 0, 0, 0, 0, null)))));
+    store.apply(new Batch(List.of(new Fact.FiringChanged(repeated))));
+    store.restore(snapshot("s"));
+
+    expireAt(50 * DAY);
+    assertThat(store.firing(alert)).isEqualTo(repeated);
+    expireAt(52 * DAY);
+    assertThat(store.firing(alert)).isNull();
   }
 
   private void change(SharedKey... states) {

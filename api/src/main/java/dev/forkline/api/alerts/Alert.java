@@ -16,14 +16,19 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One alert of a webhook's group. */
+/**
+ * One alert of a webhook's group.
+ *
+ * @param alone whether it is a group of its own, as the shipped alertmanager.yml has it
+ */
 record Alert(
     boolean firing,
     String fingerprint,
     long startsAt,
     Map<String, String> labels,
     Map<String, String> annotations,
-    String generatorUrl) {
+    String generatorUrl,
+    boolean alone) {
 
   /** What a route may put into an input. */
   static final Pattern PART =
@@ -33,24 +38,37 @@ record Alert(
   private static final Set<String> WHOLE =
       Set.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL");
 
+  // Each has five seconds more, for which a coordinator may try to reach the alert's shard.
+  private static final long QUICK_RETRIES_MILLIS = 15_000;
+  private static final long DEFAULT_RETRIES_MILLIS = 305_000;
+
   private enum State {
     FIRING,
     RESOLVED
   }
 
-  static Alert read(Fields alert) {
+  static Alert read(Fields alert, boolean alone) {
     return new Alert(
         alert.choice("status", State.class) == State.FIRING,
         alert.text("fingerprint", FINGERPRINT),
         alert.epochMillis("startsAt"),
         alert.texts("labels"),
         alert.texts("annotations"),
-        alert.has("generatorURL") ? alert.text("generatorURL") : "");
+        alert.has("generatorURL") ? alert.text("generatorURL") : "",
+        alone);
+  }
+
+  /**
+   * Alertmanager retries a delivery unchanged for its {@code group_interval}, and for at least ten
+   * seconds. It does not say which, so only a sender that is set up like ours is taken to be quick.
+   */
+  long maxAgeMillis() {
+    return alone ? QUICK_RETRIES_MILLIS : DEFAULT_RETRIES_MILLIS;
   }
 
   /** Made only of what every delivery of this firing has in common. */
-  String workflowId(String runbook) {
-    return runbook + "." + fingerprint + "." + startsAt;
+  String workflowId(String runbook, long firstStartsAt) {
+    return runbook + "." + fingerprint + "." + firstStartsAt;
   }
 
   /** A label that the alert lacks is left out, so that the runbook's default applies. */

@@ -1,78 +1,88 @@
 package dev.forkline.api.alerts;
 
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.CatalogLimits;
-import dev.forkline.coordinator.catalog.Change;
-import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
-import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which alerts have had their workflow, for longer than a workflow's id is kept.
- *
- * <p>For a day the id itself stops a repeat. So this memory is written in the background, in
- * batches, and a storm of alerts never waits for the metadata group.
+ * What the cluster remembers of one alert, in the shard that its fingerprint hashes to. Until an
+ * upgrade is complete no shard may store that, and a workflow's id alone stops a repeat.
  */
-public final class AlertMemory {
-  private static final long FLUSH_MILLIS = 2_000;
-  private static final long RENEW_MILLIS = Duration.ofDays(1).toMillis();
+final class AlertMemory {
+  /**
+   * A firing.
+   *
+   * @param startsAt the first of the start times under which it has been delivered
+   * @param response its workflow, with the status that that has now
+   */
+  record Known(long startsAt, Firing.@Nullable Response response) {}
 
   private final Coordinator coordinator;
-  private final Set<WorkflowKey> unsaved = ConcurrentHashMap.newKeySet();
-  private final AtomicBoolean flushDue = new AtomicBoolean();
-  private volatile boolean closed;
+  private final CatalogAlerts catalogAlerts;
+  private final Alert alert;
+  private final WorkflowKey key;
+  private final boolean inShards;
 
-  public AlertMemory(Coordinator coordinator) {
+  AlertMemory(Coordinator coordinator, CatalogAlerts catalogAlerts, String namespace, Alert alert) {
     this.coordinator = coordinator;
+    this.catalogAlerts = catalogAlerts;
+    this.alert = alert;
+    key = new WorkflowKey(namespace, alert.fingerprint());
+    inShards = coordinator.catalog().format() >= Formats.SECOND;
   }
 
-  boolean knows(WorkflowKey workflow) {
-    return heardAt(workflow) != null;
-  }
-
-  /** The workflow exists, or did, and its alert still fires. */
-  void heard(WorkflowKey workflow) {
-    Long heardAt = heardAt(workflow);
-    boolean fresh = heardAt != null && coordinator.now() - heardAt < RENEW_MILLIS;
-    if (!fresh && unsaved.size() < CatalogLimits.KEPT_ALERTS) {
-      unsaved.add(workflow);
-      flushSoon();
+  Known fires() {
+    Firing firing = tell(new Request.AlertFires(key, alert.startsAt(), alert.maxAgeMillis()));
+    long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
+    Firing.Response stored = firing == null ? null : firing.response();
+    Firing.Response response =
+        stored != null
+            ? stored
+            : catalogAlerts.responseTo(
+                key.namespace(), alert, coordinator.catalog().state().alerts());
+    if (response != null && !response.status().isEnded()) {
+      response = new Firing.Response(response.runbook(), response.workflow(), statusOf(response));
+      if (!response.equals(stored)) {
+        answered(startsAt, response);
+      }
     }
+    return new Known(startsAt, response);
   }
 
-  /** Stops trying. What is not saved yet is made up for by the alert's next repeat. */
-  public void close() {
-    closed = true;
+  void resolved() {
+    tell(new Request.AlertResolved(key));
   }
 
-  private @Nullable Long heardAt(WorkflowKey workflow) {
-    return coordinator.catalog().state().alerts().get(workflow.toString());
+  void answered(long startsAt, Firing.Response response) {
+    tell(new Request.AlertAnswered(key, startsAt, response));
   }
 
-  private void flushSoon() {
-    if (!closed && !unsaved.isEmpty() && flushDue.compareAndSet(false, true)) {
-      CompletableFuture.delayedExecutor(FLUSH_MILLIS, TimeUnit.MILLISECONDS).execute(this::flush);
+  private Status statusOf(Firing.Response response) {
+    var workflow = new WorkflowKey(key.namespace(), response.workflow());
+    var withoutSteps = new Request.Get(workflow, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
+    return switch (ask(withoutSteps)) {
+      case Reply.Found found -> found.progress().status();
+      case Reply.Expired(var status) -> status;
+      // Its id has gone before any repeat saw how it ended, so it may have paged nobody.
+      case Reply.Refused _, Reply.Elsewhere _, Reply.Heard _ -> Status.FAILED;
+    };
+  }
+
+  private @Nullable Firing tell(Request news) {
+    return inShards ? ((Reply.Heard) ask(news)).firing() : null;
+  }
+
+  private Reply ask(Request request) {
+    Reply reply = coordinator.ask(request).join();
+    if (reply instanceof Reply.Refused(var cause, var message) && cause != Reply.Cause.NOT_FOUND) {
+      throw new ProblemException(503, message);
     }
-  }
-
-  private void flush() {
-    List<WorkflowKey> batch = unsaved.stream().limit(CatalogLimits.KEPT_ALERTS / 10).toList();
-    coordinator
-        .change(Command.of("alertmanager", coordinator.now(), new Change.RememberAlerts(batch)))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                batch.forEach(unsaved::remove);
-              }
-              flushDue.set(false);
-              flushSoon();
-            });
+    return reply;
   }
 }

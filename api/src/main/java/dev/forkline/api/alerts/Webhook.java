@@ -2,94 +2,106 @@ package dev.forkline.api.alerts;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.api.alerts.AlertResults.Outcome;
+import dev.forkline.api.alerts.AlertResults.Result;
+import dev.forkline.api.alerts.AlertResults.Taken;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Runbook;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Takes Alertmanager's deliveries. It answers 200 only when each of their workflows is durable. */
+/**
+ * Takes Alertmanager's deliveries. It answers 200 only when each of their workflows is durable, and
+ * what goes wrong for one alert keeps no other from starting.
+ */
 public final class Webhook {
-  private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
-  private static final int MAX_ALERTS = 10_000;
-  private static final int AT_ONCE = 200;
-
-  private final AlertMemory memory;
+  private final CatalogAlerts catalogAlerts = new CatalogAlerts();
   private final Tracing tracing;
 
-  public Webhook(AlertMemory memory, Tracing tracing) {
-    this.memory = memory;
+  public Webhook(Tracing tracing) {
     this.tracing = tracing;
   }
 
-  private enum Result {
-    STARTED,
-    REPEAT,
-    RESOLVED,
-    NO_ROUTE
-  }
-
-  private record Row(String fingerprint, Result result, @Nullable String workflow) {}
-
   public Answer receive(Exchange exchange) {
-    List<Alert> alerts =
-        exchange.body().objects("alerts", MAX_ALERTS).stream().map(Alert::read).toList();
-    // Not necessarily current: an alert should not wait for an election in the metadata group.
-    List<AlertRoute> routes =
-        requireNonNull(
-                exchange.coordinator().catalog().state().namespaces().get(exchange.namespace()))
-            .alertRoutes();
-    var refusals = new CopyOnWriteArrayList<String>();
-    List<Row> rows =
-        alerts.stream()
-            .gather(
-                Gatherers.mapConcurrent(AT_ONCE, alert -> take(exchange, routes, alert, refusals)))
-            .toList();
-    if (!refusals.isEmpty()) {
-      // Alertmanager logs this, and sends the group again at its next interval.
-      String detail =
-          "%d of %d alerts could not start their runbook. Fix the route's input, or the runbook's. %s"
-              .formatted(refusals.size(), alerts.size(), refusals.getFirst());
-      LOG.warn(
-          "{} alerts in namespace {} do not fit their runbook's input. Alertmanager's log says why.",
-          refusals.size(),
-          exchange.namespace());
-      throw ProblemException.invalid(detail);
-    }
-    return Answer.ok(Map.of("alerts", rows));
+    var results = new AlertResults();
+    AlertStream.read(
+        exchange.upload(),
+        batch ->
+            batch.alerts().stream()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        AlertStream.BATCH_ALERTS,
+                        alert -> outcome(exchange, alert, batch.groupLabels())))
+                .forEach(results::add));
+    return results.answer();
   }
 
-  private Row take(Exchange exchange, List<AlertRoute> routes, Alert alert, List<String> refusals) {
-    if (!alert.firing()) {
-      return new Row(alert.fingerprint(), Result.RESOLVED, null);
-    }
-    AlertRoute route =
-        routes.stream().filter(each -> each.matches(alert.labels())).findFirst().orElse(null);
-    if (route == null) {
-      return new Row(alert.fingerprint(), Result.NO_ROUTE, null);
-    }
-    var key = new WorkflowKey(exchange.namespace(), alert.workflowId(route.runbook()));
-    boolean started = false;
+  private Outcome outcome(Exchange exchange, JsonNode text, JsonNode groupLabels) {
+    Alert alert;
     try {
-      started = !memory.knows(key) && start(exchange, key, route, alert);
-      memory.heard(key);
-    } catch (IllegalArgumentException e) {
-      refusals.add(
-          "Alert " + alert.fingerprint() + ", runbook " + route.runbook() + ": " + e.getMessage());
+      alert = Alert.read(Fields.of("alerts[]", text), groupLabels.equals(text.get("labels")));
+    } catch (ProblemException malformed) {
+      return new AlertResults.Unfit(malformed.detail());
     }
-    return new Row(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, key.id());
+    try {
+      return take(exchange, alert);
+    } catch (IllegalArgumentException unfit) {
+      return new AlertResults.Unfit("Alert " + alert.fingerprint() + ": " + unfit.getMessage());
+    } catch (ProblemException | CompletionException failure) {
+      ProblemException busy = ProblemException.behind(failure);
+      if (busy == null) {
+        throw failure;
+      }
+      return new AlertResults.Postponed(busy.detail());
+    }
+  }
+
+  private Outcome take(Exchange exchange, Alert alert) {
+    AlertRoute route = route(exchange, alert);
+    if (route == null) {
+      return new Taken(
+          alert.fingerprint(), alert.firing() ? Result.NO_ROUTE : Result.RESOLVED, null);
+    }
+    var memory =
+        new AlertMemory(exchange.coordinator(), catalogAlerts, exchange.namespace(), alert);
+    if (!alert.firing()) {
+      memory.resolved();
+      return new Taken(alert.fingerprint(), Result.RESOLVED, null);
+    }
+    AlertMemory.Known known = memory.fires();
+    Firing.Response response = known.response();
+    if (response != null
+        && (response.runbook().equals(route.runbook()) || response.status() != Status.FAILED)) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
+    }
+    String id = alert.workflowId(route.runbook(), known.startsAt());
+    boolean started = start(exchange, new WorkflowKey(exchange.namespace(), id), route, alert);
+    memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
+    return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, id);
+  }
+
+  /** Not necessarily current: an alert should not wait for an election in the metadata group. */
+  private static @Nullable AlertRoute route(Exchange exchange, Alert alert) {
+    return requireNonNull(
+            exchange.coordinator().catalog().state().namespaces().get(exchange.namespace()))
+        .alertRoutes()
+        .stream()
+        .filter(each -> each.matches(alert.labels()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether the workflow is new. */
@@ -112,10 +124,9 @@ public final class Webhook {
       // The same firing with other annotations is a different request under the same id.
       case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
       case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
-          throw new IllegalArgumentException(message);
-      // Alertmanager retries a 503, and would drop the delivery on a 429.
+          throw new IllegalArgumentException("runbook " + route.runbook() + ": " + message);
       case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
-      case Reply.Expired _, Reply.Elsewhere _ -> false;
+      case Reply.Expired _, Reply.Elsewhere _, Reply.Heard _ -> false;
     };
   }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads bodies within their size and their time, and within one budget for the whole node. */
 final class BodyReader {
-  private static final byte[] NOTHING = {};
+  static final byte[] NOTHING = {};
 
   private final AtomicLong room =
       new AtomicLong(Runtime.getRuntime().maxMemory() / 16 + ApiLimits.MAX_LARGE_BODY_BYTES);
@@ -24,6 +24,41 @@ final class BodyReader {
 
   BodyReader(Duration patience) {
     this.patience = patience;
+  }
+
+  /** What one request holds of the budget. */
+  final class Share {
+    private final AtomicInteger taken = new AtomicInteger();
+    private final int maxBytes;
+
+    private Share(int maxBytes) {
+      this.maxBytes = maxBytes;
+    }
+
+    void take(int bytes) {
+      long left = room.addAndGet(-bytes);
+      if (taken.addAndGet(bytes) > maxBytes) {
+        throw tooLarge(maxBytes);
+      }
+      if (left < 0) {
+        throw new ProblemException(503, "This node is reading too many bodies. Ask again.");
+      }
+    }
+
+    int bytes() {
+      return taken.get();
+    }
+
+    void giveBack() {
+      room.addAndGet(taken.getAndSet(0));
+    }
+  }
+
+  Upload upload(HttpServerRequest request, int maxBytes, CompletableFuture<?> answered) {
+    var upload = new Upload(request, new Share(maxBytes), patience);
+    answered.whenComplete((_, _) -> upload.abandon());
+    invite(request);
+    return upload;
   }
 
   /** The body keeps its share of the budget until {@code answered} completes. */
@@ -36,43 +71,47 @@ final class BodyReader {
     if (declared != null && Long.parseLong(declared) > maxBytes) {
       throw tooLarge(maxBytes);
     }
-    if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
-      request.response().writeContinue();
-    }
+    invite(request);
     var whole = new CompletableFuture<byte[]>();
     var parts = new ArrayList<Buffer>();
-    var taken = new AtomicInteger();
-    answered.whenComplete((_, _) -> room.addAndGet(taken.get()));
+    var share = new Share(maxBytes);
+    answered.whenComplete((_, _) -> share.giveBack());
     request.handler(
         part -> {
           if (whole.isDone()) {
             return;
           }
           parts.add(part);
-          long left = room.addAndGet(-part.length());
-          if (taken.addAndGet(part.length()) > maxBytes) {
-            whole.completeExceptionally(tooLarge(maxBytes));
-          } else if (left < 0) {
-            whole.completeExceptionally(
-                new ProblemException(503, "This node is reading too many bodies. Ask again."));
+          try {
+            share.take(part.length());
+          } catch (ProblemException refusal) {
+            whole.completeExceptionally(refusal);
           }
         });
     Vertx vertx = requireNonNull(Vertx.currentContext()).owner();
     long timer =
-        vertx.setTimer(
-            patience.toMillis(),
-            _ ->
-                whole.completeExceptionally(
-                    new ProblemException(
-                        408, "The body must arrive within " + patience.toSeconds() + "s.")));
+        vertx.setTimer(patience.toMillis(), _ -> whole.completeExceptionally(late(patience)));
     request.endHandler(_ -> whole.complete(join(parts)));
-    request.exceptionHandler(
-        _ -> whole.completeExceptionally(ProblemException.invalid("The body broke off.")));
+    request.exceptionHandler(_ -> whole.completeExceptionally(brokeOff()));
     return whole.whenComplete(
         (_, _) -> {
           vertx.cancelTimer(timer);
           parts.clear();
         });
+  }
+
+  private static void invite(HttpServerRequest request) {
+    if ("100-continue".equalsIgnoreCase(request.getHeader(HttpHeaders.EXPECT))) {
+      request.response().writeContinue();
+    }
+  }
+
+  static ProblemException late(Duration patience) {
+    return new ProblemException(408, "The body must arrive within " + patience.toSeconds() + "s.");
+  }
+
+  static ProblemException brokeOff() {
+    return ProblemException.invalid("The body broke off.");
   }
 
   private static byte[] join(List<Buffer> parts) {

@@ -51,14 +51,19 @@ final class Dispatcher {
               ? null
               : gatekeeper.admit(authorization, route.access(), namespace);
       Runnable admission = () -> gatekeeper.admit(authorization, route.access(), namespace);
+      Upload upload =
+          route.upload() ? bodies.upload(request, route.maxBodyBytes(), answered) : null;
+      CompletableFuture<byte[]> whole =
+          upload != null
+              ? CompletableFuture.completedFuture(BodyReader.NOTHING)
+              : bodies.read(request, route.maxBodyBytes(), answered);
       answer =
-          bodies
-              .read(request, route.maxBodyBytes(), answered)
-              .thenCompose(
-                  body ->
-                      handle(
-                          route,
-                          new Exchange(coordinator, routing, admission, token, body, responder)));
+          whole.thenCompose(
+              body ->
+                  handle(
+                      route,
+                      new Exchange(
+                          coordinator, routing, admission, token, body, upload, responder)));
     } catch (RuntimeException refusal) {
       answer = CompletableFuture.failedFuture(refusal);
     }

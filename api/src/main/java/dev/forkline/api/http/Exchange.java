@@ -32,6 +32,7 @@ public final class Exchange {
   private final Runnable admission;
   private final @Nullable Token token;
   private final byte[] body;
+  private final @Nullable Upload upload;
   private final Responder responder;
 
   Exchange(
@@ -40,12 +41,14 @@ public final class Exchange {
       Runnable admission,
       @Nullable Token token,
       byte[] body,
+      @Nullable Upload upload,
       Responder responder) {
     this.coordinator = coordinator;
     this.routing = routing;
     this.admission = admission;
     this.token = token;
     this.body = body;
+    this.upload = upload;
     this.responder = responder;
   }
 
@@ -95,6 +98,10 @@ public final class Exchange {
 
   public byte[] bodyBytes() {
     return body;
+  }
+
+  public Upload upload() {
+    return requireNonNull(upload, "this route reads its body whole");
   }
 
   public CatalogState catalog() {

@@ -43,6 +43,11 @@ public final class Fields {
     return new Fields(tree, "", false);
   }
 
+  /** An object inside a body that is read in parts. {@code name} says where, for messages. */
+  public static Fields of(String name, JsonNode object) {
+    return new Fields(JsonNodeFactory.instance.objectNode(), "", false).inner(name, object);
+  }
+
   static Fields ofQuery(MultiMap parameters) {
     ObjectNode object = JsonNodeFactory.instance.objectNode();
     parameters.forEach(parameter -> object.put(parameter.getKey(), parameter.getValue()));

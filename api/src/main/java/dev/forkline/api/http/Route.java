@@ -8,13 +8,23 @@ import io.vertx.core.http.HttpMethod;
  * @param path as OpenAPI writes it, with parameters in braces
  */
 public record Route(
-    HttpMethod method, String path, Access access, Handler handler, int maxBodyBytes) {
+    HttpMethod method,
+    String path,
+    Access access,
+    Handler handler,
+    int maxBodyBytes,
+    boolean upload) {
   public static Route of(HttpMethod method, String path, Access access, Handler handler) {
-    return new Route(method, path, access, handler, ApiLimits.MAX_SMALL_BODY_BYTES);
+    return new Route(method, path, access, handler, ApiLimits.MAX_SMALL_BODY_BYTES, false);
   }
 
   public Route withLargeBody() {
-    return new Route(method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES);
+    return new Route(method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, false);
+  }
+
+  /** For a handler that reads an {@link Upload}. The limit is on what it holds at once. */
+  public Route withUpload() {
+    return new Route(method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, true);
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class Replies {
               Map.of("workflow_status", status));
       case Reply.Refused(var cause, var message) ->
           throw new ProblemException(status(cause), message);
-      case Reply.Elsewhere _ ->
+      case Reply.Elsewhere _, Reply.Heard _ ->
           throw new IllegalStateException("the coordinator follows these itself");
     };
   }

@@ -35,7 +35,7 @@ public sealed interface Change {
 
   record PutAlertRoutes(String namespace, List<AlertRoute> routes) implements Change {}
 
-  /** Notes that these workflows' alerts still fire. It is left out of the audit trail. */
+  /** The first release's note that these workflows' alerts still fire. Shards now keep that. */
   record RememberAlerts(List<WorkflowKey> workflows) implements Change {}
 
   record CreateToken(String hash, String name, @Nullable String namespace, Role role)

@@ -1,5 +1,8 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -30,6 +33,10 @@ public sealed interface Reply {
 
   /** The workflow has ended and its history has been dropped, but its id is still taken. */
   record Expired(Status status) implements Reply {}
+
+  /** The answer to news of an alert: its latest firing, if any is remembered. */
+  @Since(Formats.SECOND)
+  record Heard(@Nullable Firing firing) implements Reply {}
 
   /** The request changed nothing. */
   record Refused(Cause cause, String message) implements Reply {}

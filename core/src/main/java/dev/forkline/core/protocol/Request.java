@@ -1,5 +1,8 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
@@ -79,6 +82,23 @@ public sealed interface Request {
 
   /** Starts a failed workflow again at its failed step, under an id made from its own. */
   record Resume(WorkflowKey key, String by) implements Request {}
+
+  /**
+   * An alert is firing. {@code key} holds its fingerprint in place of a workflow's id.
+   *
+   * @param maxAgeMillis for how long the notice may have been on its way
+   */
+  @Since(Formats.SECOND)
+  record AlertFires(WorkflowKey key, long startsAt, long maxAgeMillis) implements Request {}
+
+  /** An alert has stopped firing. */
+  @Since(Formats.SECOND)
+  record AlertResolved(WorkflowKey key) implements Request {}
+
+  /** The firing that began at {@code startsAt} has this workflow. */
+  @Since(Formats.SECOND)
+  record AlertAnswered(WorkflowKey key, long startsAt, Firing.Response response)
+      implements Request {}
 
   /** A {@link Resume} on its way to the new workflow's shard. */
   record Inherit(

@@ -26,12 +26,14 @@ final class Requests {
   private final Runs runs;
   private final Writes writes;
   private final Watchers watchers;
+  private final Firings firings;
 
   Requests(Context context, Runs runs, Writes writes, Watchers watchers) {
     this.context = context;
     this.runs = runs;
     this.writes = writes;
     this.watchers = watchers;
+    firings = new Firings(context);
   }
 
   void handle(long id, Request request) {
@@ -58,6 +60,9 @@ final class Requests {
     return switch (request) {
       case Request.Submit submit -> submit(submit, null, progress);
       case Request.Inherit inherit -> submit(inherit.submit(), inherit, progress);
+      case Request.AlertFires notice -> firings.on(notice);
+      case Request.AlertResolved notice -> firings.on(notice);
+      case Request.AlertAnswered news -> firings.on(news);
       case Request _ when progress == null -> Watchers.notFound(request.key());
       case Request.Get _ -> null;
       case Request.Cancel cancel -> {

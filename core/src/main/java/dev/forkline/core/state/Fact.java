@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.List;
 
 /** Something that a leader has decided. Replicas store facts without judging them. */
@@ -28,6 +30,10 @@ public sealed interface Fact {
 
   /** A shared key whose holder did not apply its write. */
   record KeyFreed(KeyId id) implements Fact {}
+
+  /** What is now known of an alert's latest firing. */
+  @Since(Formats.SECOND)
+  record FiringChanged(Firing firing) implements Fact {}
 
   /** What the shard's leaders can have open at limited tools. It replaces the last such fact. */
   record Allowed(List<Allowance> allowances) implements Fact {}

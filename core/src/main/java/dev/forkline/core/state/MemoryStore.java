@@ -18,6 +18,7 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, Progress> progress = new LinkedHashMap<>();
   private final Map<WriteId, Write> writes = new LinkedHashMap<>();
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
+  private final Map<WorkflowKey, Firing> firings = new HashMap<>();
   private List<Allowance> allowances = List.of();
 
   @Override
@@ -39,6 +40,7 @@ public final class MemoryStore implements Store {
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
+        case Fact.FiringChanged(var firing) -> firings.put(firing.alert(), firing);
         case Fact.Allowed allowed -> allowances = allowed.allowances();
       }
     }
@@ -80,6 +82,11 @@ public final class MemoryStore implements Store {
   @Override
   public @Nullable SharedKey key(KeyId id) {
     return keys.get(id);
+  }
+
+  @Override
+  public @Nullable Firing firing(WorkflowKey alert) {
+    return firings.get(alert);
   }
 
   @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One replica's committed state. It may be read while a batch is applied on another thread.
  *
  * <p>A store may drop an ended workflow's submission and steps at any time, its progress from 24
- * hours after it ended, and a shared key once it has expired. It drops nothing else.
+ * hours after it ended, and a shared key or a firing once it has expired. It drops nothing else.
  */
 public interface Store {
   /** Stores a committed batch, all or nothing. */
@@ -32,6 +32,9 @@ public interface Store {
 
   /** The keys without a receipt, in a repeatable order. */
   List<SharedKey> openKeys();
+
+  /** The latest firing of the alert whose fingerprint is this key's id. */
+  @Nullable Firing firing(WorkflowKey alert);
 
   /** Those of the last {@link Fact.Allowed}. */
   List<Allowance> allowances();

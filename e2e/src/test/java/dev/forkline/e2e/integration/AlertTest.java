@@ -44,7 +44,9 @@ class AlertTest {
       // The silence would stop Alertmanager's repeats, so it is held until there have been some.
       site.forkline("hold", "tool", "silence").exits(0);
       shop.failing = true;
-      machine.until("the alert was delivered again and again", () -> monitoring.deliveries() >= 12);
+      machine.until(
+          "the alert was delivered again and again",
+          () -> Monitoring.deliveries(monitoring.alertmanager) >= 12);
       site.forkline("release", "tool", "silence").exits(0);
 
       List<String> started =

@@ -34,6 +34,11 @@ final class Machine implements AutoCloseable {
     }
   }
 
+  interface Server {
+    /** Lets it save its state and exit. */
+    void stop() throws InterruptedException;
+  }
+
   final Path directory;
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private final Map<Process, Path> servers = new LinkedHashMap<>();
@@ -70,12 +75,17 @@ final class Machine implements AutoCloseable {
     return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
   }
 
-  void serve(ProcessBuilder command) throws IOException {
+  Server serve(ProcessBuilder command) throws IOException {
     Path log = Files.createTempFile(directory, "server", ".log");
     try {
       Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
       servers.put(process, log);
       started.push(() -> stop(process));
+      return () -> {
+        servers.remove(process);
+        process.destroy();
+        process.waitFor();
+      };
     } catch (IOException e) {
       throw new IOException("Run .ci/install, which installs the real servers.", e);
     }

@@ -40,10 +40,16 @@ final class Monitoring {
         receivers: [{name: forkline, webhook_configs: %s}]
         """
             .formatted(site.apis.stream().map(hook).toList());
-    machine.serve(
+    machine.write("alertmanager.yml", config);
+    startAlertmanager(machine, alertmanager);
+  }
+
+  /** Runs the machine's alertmanager.yml. */
+  static Machine.Server startAlertmanager(Machine machine, String alertmanager) throws IOException {
+    return machine.serve(
         machine.command(
             "prometheus-alertmanager",
-            "--config.file=" + machine.write("alertmanager.yml", config),
+            "--config.file=alertmanager.yml",
             "--storage.path=alertmanager",
             "--cluster.listen-address=",
             "--web.listen-address=" + address(alertmanager)));
@@ -68,12 +74,19 @@ final class Monitoring {
         scrape_configs: [{job_name: shop, static_configs: [{targets: ['%s']}]}]
         """
             .formatted(address(alertmanager), address(shop.url()));
-    machine.serve(
+    machine.write("prometheus.yml", config);
+    startPrometheus(machine, prometheus, "1s");
+  }
+
+  /** Runs the machine's prometheus.yml. */
+  static Machine.Server startPrometheus(Machine machine, String prometheus, String resendDelay)
+      throws IOException {
+    return machine.serve(
         machine.command(
             "prometheus",
-            "--config.file=" + machine.write("prometheus.yml", config),
+            "--config.file=prometheus.yml",
             "--storage.tsdb.path=prometheus",
-            "--rules.alert.resend-delay=1s",
+            "--rules.alert.resend-delay=" + resendDelay,
             "--web.listen-address=" + address(prometheus)));
   }
 
@@ -87,7 +100,7 @@ final class Monitoring {
   }
 
   /** How many webhook requests Alertmanager has seen succeed. */
-  int deliveries() throws IOException, InterruptedException {
+  static int deliveries(String alertmanager) throws IOException, InterruptedException {
     String metrics = Stub.get(alertmanager + "/metrics");
     return count(metrics, "requests_total") - count(metrics, "requests_failed_total");
   }
@@ -101,7 +114,7 @@ final class Monitoring {
         .sum();
   }
 
-  private static String address(String url) {
+  static String address(String url) {
     return URI.create(url).getAuthority();
   }
 }

@@ -1,0 +1,45 @@
+package dev.forkline.core.state;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest firing of one alert. The monitoring gives a firing a new start time when it restarts,
+ * so the start time alone cannot say whether a firing has had its workflow.
+ *
+ * @param alert the namespace and the alert's fingerprint
+ * @param startsAt the start time under which it was first heard of, on the sender's clock
+ * @param latestStartsAt the start time that the sender gave it last
+ * @param lastedUntil it is known to have still fired at this time, on the sender's clock
+ * @param firstHeardAt on the cluster's clock
+ * @param lastHeardAt on the cluster's clock
+ * @param response null until a workflow is known to have started for it
+ */
+@Since(Formats.SECOND)
+public record Firing(
+    WorkflowKey alert,
+    long startsAt,
+    long latestStartsAt,
+    long lastedUntil,
+    long firstHeardAt,
+    long lastHeardAt,
+    @Nullable Response response) {
+
+  private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
+  private static final int KEPT_DAYS = 30;
+
+  /** The firing's workflow, with its status when that was last looked at. */
+  @Since(Formats.SECOND)
+  public record Response(String runbook, String workflow, Status status) {}
+
+  /** When a store may drop it. It moves once a day, however often the alert is repeated. */
+  public long expiresAt() {
+    return (lastHeardAt / DAY_MILLIS + 1 + KEPT_DAYS) * DAY_MILLIS;
+  }
+
+  public Firing with(Response latest) {
+    return new Firing(
+        alert, startsAt, latestStartsAt, lastedUntil, firstHeardAt, lastHeardAt, latest);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FiringsTest {
+  private static final WorkflowKey ALERT = Story.key("c6eadffa33fcdf37");
+  private static final Firing.Response PAGED = new Firing.Response("r", "r.c6.1", Status.RUNNING);
+  private static final long MINUTE = 60_000;
+  private static final long MAX_AGE = 15_000;
+
+  /** The story's clock starts here. */
+  private static final long START = 1_000_000;
+
+  private final Story story = new Story("steps: [{id: wake, tool: page}]");
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -10 * MINUTE, MINUTE})
+  void aStartTimeFromWhileItWasHeardFiringIsTheSameFiringWhateverTheSendersClock(long skew) {
+    page(START + skew);
+    story.pass(2 * MINUTE);
+    fires(START + skew);
+    story.failOver();
+    story.pass(60 * MINUTE);
+
+    Firing restarted = fires(START + skew + MINUTE);
+
+    assertThat(restarted.response()).isEqualTo(PAGED);
+    assertThat(restarted.startsAt()).isEqualTo(START + skew);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -10 * MINUTE, MINUTE})
+  void aStartTimeFromAfterItWasLastHeardIsANewFiringThoughNoResolvedNoticeCame(long skew) {
+    page(START + skew);
+    story.pass(2 * MINUTE);
+    fires(START + skew);
+    story.pass(2000);
+
+    assertThat(fires(START + skew + 2 * MINUTE + 1000).response()).isNull();
+  }
+
+  @Test
+  void aNoticeThatWasRetriedDoesNotSwallowAFiringThatBeganMeanwhile() {
+    page(START);
+    story.pass(MINUTE + MAX_AGE);
+    fires(START);
+
+    assertThat(fires(START + MINUTE + 1000).response()).isNull();
+  }
+
+  @Test
+  void afterAResolvedNoticeAnyOtherStartTimeIsNewAndItsOwnIsNot() {
+    page(START);
+    story.pass(5 * MINUTE);
+    fires(START);
+    fires(START + MINUTE);
+    story.ask(new Request.AlertResolved(ALERT));
+
+    assertThat(fires(START + 2 * MINUTE).response()).isNull();
+    story.ask(new Request.AlertAnswered(ALERT, START + 2 * MINUTE, PAGED));
+    story.ask(new Request.AlertResolved(ALERT));
+    assertThat(fires(START + 2 * MINUTE).response()).isEqualTo(PAGED);
+  }
+
+  @Test
+  void thePeerOfAPairOfServersMayHaveSeenItEarlier() {
+    page(START);
+
+    assertThat(fires(START - 7000).response()).isEqualTo(PAGED);
+    assertThat(fires(START).response()).isEqualTo(PAGED);
+  }
+
+  @Test
+  void aStartTimeInTheFarFutureSwallowsNoLaterFiring() {
+    page(START + 1000 * MINUTE);
+
+    assertThat(fires(START).response()).isNull();
+  }
+
+  @Test
+  void aLateWordOfAnOldFiringsWorkflowDoesNotCountForTheNewOne() {
+    fires(START);
+    story.pass(MINUTE);
+    fires(START + MINUTE);
+    story.ask(new Request.AlertAnswered(ALERT, START, PAGED));
+
+    assertThat(fires(START + MINUTE).response()).isNull();
+  }
+
+  private void page(long startsAt) {
+    assertThat(fires(startsAt).response()).isNull();
+    story.ask(new Request.AlertAnswered(ALERT, startsAt, PAGED));
+  }
+
+  private Firing fires(long startsAt) {
+    var heard = (Reply.Heard) story.ask(new Request.AlertFires(ALERT, startsAt, MAX_AGE));
+    return requireNonNull(heard.firing());
+  }
+}
