@@ -23,3 +23,22 @@ swallow a page that is due. So a claim in that interval gets no answer, and is g
 
 The simulator's checks now allow no skew on the early side. With the allowance taken out of the leader, seed 145 fails on a deadline
 and seed 151 on a shared key. Both are planted bugs now.
+
+## Checking the 0.4 s
+
+A review found, by reading, that nothing enforced the bound. A clock that was ahead lost 1 ms in 100 and went on deciding, so a lead of 5 s
+freed keys early for eight minutes. It happens when a majority restarts with slow wall clocks while one node is cut off. Two more faults
+turned up beside it. Of two survivors neither moved, so one that had been suspended stayed behind for good. And a one-way delay over 0.2 s made
+every clock look ahead of its peers, so all of them lost 1%.
+
+A beat gives only a lower bound on its sender's clock. That proves that we are behind, and can never prove that we are ahead.
+
+| Option | Verdict |
+| --- | --- |
+| Stop leading when the beats say that we are ahead | Reasoned only. A slow network would stop every node at once. |
+| Halt the process | Reasoned only. It needs a supervisor, or a person, for what is usually a fraction of a second. |
+| Step the clock back | Reasoned only. Leases on tools' limits would last longer than their grantor believes. |
+| Ask the peers, stand still, and lead nothing while far ahead | Chosen. An answer was read after the question left, so it is an upper bound, whatever the delay. Nothing is asked while the beats look right. |
+
+In `ClusterClockTest`, a lead of 5 s is found in one round trip and gone in 5 s, and ten minutes of 0.6 s delays move no clock by a millisecond.
+What remains is the network's own uncertainty: with over 0.1 s each way, two clocks that drift apart can pass the bound unproved.

@@ -21,6 +21,7 @@ import dev.forkline.coordinator.membership.Succession;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
+import dev.forkline.coordinator.peers.ClockCheck;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.Seeds;
@@ -173,7 +174,14 @@ final class Parts {
     recovery = new Recovery(mesh, host);
     invitations = new Invitations(mesh, metadata, shards);
     mover =
-        own(new Mover(host, mesh, metadata, shards::liveWorkflows, invitations, hearing::isDeaf));
+        own(
+            new Mover(
+                host,
+                mesh,
+                metadata,
+                shards::liveWorkflows,
+                invitations,
+                () -> hearing.isDeaf() || !clock.isAgreed()));
     ExecutorService reports = own(Threads.pool("status", 1));
     mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
 
@@ -229,6 +237,7 @@ final class Parts {
 
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
+    pulse.every(ClockCheck.EVERY_MILLIS, new ClockCheck(mesh, clock)::check);
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));

@@ -16,24 +16,28 @@ import java.util.stream.Collectors;
  *
  * <p>A node that starts takes the time of the running cluster. When all start together, they take
  * the median of their wall clocks. Either way, one wrong clock among three changes nothing.
+ *
+ * <p>A clock that is proved to be behind jumps forward. One that is proved to be ahead stands still
+ * until the others reach it, and decides nothing while they are far off. A delay proves neither.
  */
 public final class ClusterClock {
-  /**
-   * Clocks this close agree. It is above a message's delay, which would else drag all backwards.
-   */
-  private static final long TOLERANCE_MILLIS = 200;
+  /** What timers and key windows allow for. The part beyond our own limits is for the network. */
+  public static final long MAX_SKEW_MILLIS = 400;
 
-  /** Two clocks that agree with the median can differ by this much. */
-  public static final long MAX_SKEW_MILLIS = 2 * TOLERANCE_MILLIS;
+  /** A clock this close to the median is left alone. */
+  private static final long CLOSE_MILLIS = 50;
+
+  /** A clock that is further ahead than this decides nothing. */
+  private static final long MAX_LEAD_MILLIS = 150;
+
+  /** A wall clock this near to the others is kept at a start, since their readings come late. */
+  private static final long NEAR_MILLIS = 200;
 
   /** How long a start waits for a majority that agrees, before it settles for those it has. */
   private static final long PATIENCE_MILLIS = 10_000;
 
   /** Readings kept of each peer. A delayed one looks slow, so the fastest of them counts. */
   private static final int READINGS = 16;
-
-  /** A clock that is ahead loses one millisecond in this many. */
-  private static final int SLEW = 100;
 
   /** One coordinator's clock, as it tells the others. */
   public record Reading(long millis, boolean agreed) {}
@@ -45,12 +49,11 @@ public final class ClusterClock {
   private final Map<String, Offsets> peers = new HashMap<>();
   private volatile long offset;
   private volatile boolean agreed;
-  private long slewedAt;
+  private volatile long standsAt = Long.MIN_VALUE;
 
   public ClusterClock(long wallMillis, LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
     startedAt = monotonicMillis.getAsLong();
-    slewedAt = startedAt;
     offset = wallMillis - startedAt;
   }
 
@@ -59,18 +62,26 @@ public final class ClusterClock {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
   }
 
-  /** Once the time is agreed, it never goes back by more than a millisecond. */
+  /** Once the time has been agreed, it never goes back by more than a millisecond. */
   public long now() {
-    return monotonicMillis.getAsLong() + offset;
+    return Math.max(clusterMillis(), standsAt);
   }
 
-  /** Until it is, nothing may be decided by this clock. */
+  /** While it is not, nothing may be decided by this clock. */
   public boolean isAgreed() {
-    return agreed;
+    return agreed && leadMillis() <= MAX_LEAD_MILLIS;
+  }
+
+  /** In words for an operator, while {@link #isAgreed} is false. */
+  public String whyNotAgreed() {
+    return agreed
+        ? "Its clock is %d ms ahead of its peers', and waits for them. A restart takes their time at once."
+            .formatted(leadMillis())
+        : "The coordinators have not agreed on the time yet.";
   }
 
   public synchronized Reading read() {
-    return new Reading(now(), agreed);
+    return new Reading(clusterMillis(), agreed);
   }
 
   public synchronized void heard(String peer, Reading reading) {
@@ -83,6 +94,31 @@ public final class ClusterClock {
       offsets.recent().removeFirst();
     }
     offsets.recent().add(reading.millis() - monotonicMillis.getAsLong());
+    if (agreed && offsets.recent().getLast() - offset > CLOSE_MILLIS) {
+      catchUp(); // This machine may have been suspended, so the next pulse is too late.
+    }
+  }
+
+  /** Whether the peers' readings, which come late, are mostly behind this clock. */
+  public synchronized boolean looksAhead() {
+    return agreed && offset - medianWithOwn(offsets(true)) > CLOSE_MILLIS;
+  }
+
+  /** Takes readings that were made after {@code askedAt}, on the monotonic clock. */
+  public synchronized void answered(long askedAt, Map<String, Reading> answers) {
+    var latest = new ArrayList<Long>();
+    peers.forEach(
+        (peer, heard) -> {
+          Reading answer = answers.get(peer);
+          if (heard.agreed()) {
+            latest.add(answer == null || !answer.agreed() ? offset : answer.millis() - askedAt);
+          }
+        });
+    long median = medianWithOwn(latest);
+    if (offset - median > CLOSE_MILLIS) {
+      standsAt = now();
+      offset = median;
+    }
   }
 
   public synchronized void forget(String peer) {
@@ -93,12 +129,11 @@ public final class ClusterClock {
   public synchronized void align(int coordinators) {
     List<Long> running = offsets(true);
     if (agreed) {
-      running.add(offset);
-      follow(running);
+      catchUp();
     } else if (running.isEmpty()) {
       startTogether(coordinators);
     } else {
-      agreeOn(sorted(running).get((running.size() - 1) / 2));
+      agreeOn(sorted(running).get(running.size() / 2));
     }
   }
 
@@ -106,7 +141,7 @@ public final class ClusterClock {
     List<Long> all = offsets(false);
     all.add(offset);
     long median = sorted(all).get((all.size() - 1) / 2);
-    long near = all.stream().filter(other -> Math.abs(other - median) <= TOLERANCE_MILLIS).count();
+    long near = all.stream().filter(other -> Math.abs(other - median) <= NEAR_MILLIS).count();
     boolean waited = monotonicMillis.getAsLong() - startedAt >= PATIENCE_MILLIS;
     if (near > coordinators / 2
         || all.size() >= coordinators
@@ -116,24 +151,32 @@ public final class ClusterClock {
   }
 
   private void agreeOn(long theirs) {
-    if (Math.abs(theirs - offset) > TOLERANCE_MILLIS) {
+    if (Math.abs(theirs - offset) > NEAR_MILLIS) {
       offset = theirs;
     }
     agreed = true;
   }
 
-  private void follow(List<Long> offsets) {
-    List<Long> all = sorted(offsets);
-    long own = offset;
-    // Of an even number, take the middle one nearer to us: one peer alone cannot move this clock.
-    long median = Math.clamp(own, all.get((all.size() - 1) / 2), all.get(all.size() / 2));
-    long at = monotonicMillis.getAsLong();
-    if (median - own > TOLERANCE_MILLIS) {
-      offset = median; // This machine was suspended, and that time has really passed.
-    } else if (own - median > TOLERANCE_MILLIS && at - slewedAt >= SLEW) {
-      offset = own - 1;
-      slewedAt = at;
+  private void catchUp() {
+    long median = medianWithOwn(offsets(true));
+    if (median - offset > CLOSE_MILLIS) {
+      offset = median;
     }
+  }
+
+  /** Of two in the middle, the later: a running clock can lose much time, but gain only little. */
+  private long medianWithOwn(List<Long> others) {
+    others.add(offset);
+    return sorted(others).get(others.size() / 2);
+  }
+
+  private long clusterMillis() {
+    return monotonicMillis.getAsLong() + offset;
+  }
+
+  private long leadMillis() {
+    long cluster = clusterMillis();
+    return Math.max(cluster, standsAt) - cluster;
   }
 
   private List<Long> offsets(boolean ofAgreed) {

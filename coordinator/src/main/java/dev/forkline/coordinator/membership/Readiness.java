@@ -40,7 +40,7 @@ public final class Readiness {
         return Topology.nameOf(group) + ": waiting to be sent a replica";
       }
     }
-    return clock.isAgreed() ? null : "The coordinators have not agreed on the time yet.";
+    return clock.isAgreed() ? null : clock.whyNotAgreed();
   }
 
   /**

@@ -169,6 +169,9 @@ final class Term {
 
   private synchronized void turn(Runnable tasks) {
     try {
+      if (!over && !node.clock().isAgreed()) {
+        resign(); // It could free a key, or end a wait, too early.
+      }
       if (leader == null && !over) {
         load();
       }

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ class ClusterClockTest {
   private static final long DAY = 86_400_000;
 
   private long elapsed;
+  private long delay = 25;
 
   @Test
   void oneWrongWallClockAmongThreeChangesNothing() {
@@ -71,24 +73,71 @@ class ClusterClockTest {
     clocks.forEach(clock -> assertThat(clock.now()).isEqualTo(NOON + elapsed));
   }
 
+  @Test
+  void aSlowNetworkNeitherMovesAClockNorStopsItsNode() {
+    List<ClusterClock> clocks = List.of(start(0), start(0), start(0));
+    run(1_000, clocks);
+
+    delay = 600;
+    run(600_000, clocks);
+
+    assertThat(clocks).allMatch(ClusterClock::isAgreed).allMatch(c -> c.now() == NOON + elapsed);
+  }
+
+  @Test
+  void aClockThatIsAheadDecidesNothingUntilTheOthersReachIt() {
+    ClusterClock cutOff = start(5_000);
+    cutOff.align(1);
+    List<ClusterClock> restarted = List.of(start(0), start(0));
+    run(1_000, restarted);
+    List<ClusterClock> all = List.of(cutOff, restarted.getFirst(), restarted.getLast());
+
+    run(100, all);
+    long shown = cutOff.now();
+    run(4_000, all);
+    assertThat(cutOff.isAgreed()).isFalse();
+    assertThat(cutOff.whyNotAgreed()).contains("ahead");
+    assertThat(cutOff.now()).isEqualTo(shown);
+
+    run(1_000, all);
+    all.forEach(this::assertRight);
+  }
+
+  @Test
+  void ofTwoSurvivorsTheOneThatWasSuspendedCatchesUp() {
+    var asleep = new AtomicLong();
+    List<ClusterClock> two =
+        List.of(new ClusterClock(NOON, () -> elapsed - asleep.get()), start(0));
+    run(1_000, two);
+
+    elapsed += DAY;
+    asleep.set(DAY);
+    run(100, two);
+
+    two.forEach(this::assertRight);
+  }
+
   private ClusterClock start(long error) {
     return new ClusterClock(NOON + elapsed + error, () -> elapsed);
   }
 
-  /** Each reading takes 50 ms to arrive. */
+  /** Each message takes {@link #delay} to arrive. */
   private void run(long millis, List<ClusterClock> clocks) {
     for (long until = elapsed + millis; elapsed < until; ) {
-      List<ClusterClock.Reading> readings = clocks.stream().map(ClusterClock::read).toList();
-      elapsed += 50;
-      for (int to = 0; to < clocks.size(); to++) {
-        for (int from = 0; from < clocks.size(); from++) {
-          if (from != to) {
-            clocks
-                .get(to)
-                .heard("c" + System.identityHashCode(clocks.get(from)), readings.get(from));
-          }
+      long askedAt = elapsed;
+      List<ClusterClock> asking = clocks.stream().filter(ClusterClock::looksAhead).toList();
+      elapsed += delay;
+      var readings = new HashMap<String, ClusterClock.Reading>();
+      clocks.forEach(clock -> readings.put("c" + System.identityHashCode(clock), clock.read()));
+      elapsed += delay;
+      for (ClusterClock clock : clocks) {
+        var others = new HashMap<>(readings);
+        others.remove("c" + System.identityHashCode(clock));
+        others.forEach(clock::heard);
+        if (asking.contains(clock)) {
+          clock.answered(askedAt, others);
         }
-        clocks.get(to).align(3);
+        clock.align(3);
       }
     }
   }
