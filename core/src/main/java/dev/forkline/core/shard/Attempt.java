@@ -37,6 +37,9 @@ final class Attempt {
   /** Rings at the step's own time-out, if that is shorter than the tool's. */
   Alarms.@Nullable Alarm timeout;
 
+  /** Null unless it is a hedge, or has one. */
+  @Nullable HedgedPair pair;
+
   Attempt(
       CallId id,
       WorkerId worker,

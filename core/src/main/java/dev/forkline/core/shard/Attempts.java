@@ -96,6 +96,10 @@ final class Attempts {
     ended.lease().end(outcome, tookMillis);
     ended.attempt().repliedAt = context.now();
     ended.attempt().tookMillis = tookMillis;
+    HedgedPair pair = ended.attempt().pair;
+    if (pair != null) {
+      pair.onEnded(ended.attempt(), outcome);
+    }
     return ended.attempt();
   }
 

@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
+import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
@@ -155,7 +156,7 @@ final class Call implements Outlook.Call {
   /**
    * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
    */
-  void speculate(Gate.Bid bid, boolean guessed) {
+  void speculate(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
     boolean useful = winner == null && ticket == null && open() == (bid.hedge() ? 1 : 0);
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
@@ -168,6 +169,9 @@ final class Call implements Outlook.Call {
       }
     } else if (!send(bid.hedge() ? Attempt.Kind.HEDGE : Attempt.Kind.GUESS, guessed, permit)) {
       permit.settle(false, context.now());
+    } else if (watcher != null) {
+      List<Attempt> both = attempts.stream().filter(this::isAwaited).toList();
+      HedgedPair.watch(both.getFirst(), both.getLast(), watcher);
     }
   }
 

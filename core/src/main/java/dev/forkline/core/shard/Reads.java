@@ -73,7 +73,7 @@ final class Reads {
       call.require();
     }
     if (bid != null && (bid.hedge() || !want.sure())) {
-      call.speculate(bid, !want.sure());
+      call.speculate(bid, !want.sure(), want.watcher());
     }
   }
 

@@ -43,6 +43,20 @@ public interface Planner {
    *     and is retried, so it must be in every plan until it ends; any other starts now or not at
    *     all
    * @param bid null only for a sure read; a hedge starts a second attempt beside an open one
+   * @param watcher hears how a hedge went
    */
-  record Want(Version version, boolean sure, Gate.@Nullable Bid bid) {}
+  record Want(
+      Version version, boolean sure, Gate.@Nullable Bid bid, @Nullable HedgeWatcher watcher) {
+    public Want(Version version, boolean sure, Gate.@Nullable Bid bid) {
+      this(version, sure, bid, null);
+    }
+  }
+
+  /** Follows a hedge that the gate let through, even past the end of its workflow. */
+  interface HedgeWatcher {
+    void started();
+
+    /** Both attempts have left the tool. Not called if either never reached it. */
+    void ended(long firstMillis, long hedgeMillis, boolean hedgeAnswered);
+  }
 }
