@@ -36,7 +36,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       arity = "0..1",
       paramLabel = "NAME|FILE",
-      description = "chain, rejoin, incident, outage, storm, noise, learning, overhead, or a file.")
+      description = "A built-in workload, such as chain, incident or small, or a file.")
   @Nullable String workload;
 
   @Mixin WorkloadOptions changes = new WorkloadOptions();

@@ -31,6 +31,19 @@ public record SerialLoad(Map<String, Double> secondsByTool) {
     return PEAK_WORKFLOWS / seconds();
   }
 
+  /** Workflows a second: the workload's own rate, or what its server's load or its share asks. */
+  public double rate(Workload workload) {
+    var server = workload.server();
+    if (workload.rate() > 0) {
+      return workload.rate();
+    } else if (server == null) {
+      return workload.share() * peakRate();
+    }
+    double each =
+        server.tools().stream().mapToDouble(it -> secondsByTool.getOrDefault(it, 0.0)).sum();
+    return server.load() * server.slots() / each;
+  }
+
   /** For each tool, {@code factor} times the calls that serial runs keep open at this rate. */
   public Map<String, Integer> slots(double rate, double factor) {
     var slots = new TreeMap<String, Integer>();

@@ -12,7 +12,7 @@ import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.util.Map;
 
-/** One namespace, with simulated tools that no other namespace calls. */
+/** One namespace, and its simulated tools. Only a workload's server is shared with others. */
 record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
   private static final double SETUP_SECONDS = 30;
 
@@ -25,8 +25,9 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
     var workload = plan.workload();
     for (var tool : workload.tools().entrySet()) {
       var name = tool.getKey();
-      int limit = plan.declaresLimits() ? setup.slots().getOrDefault(name, 0) : 0;
-      put("/tools/" + name, tool.getValue().document(name, tools.url(name), limit));
+      int limit = workload.declaredLimit(name, setup.slots().getOrDefault(name, 0));
+      var url = tools.url(name) + workload.pathOf(namespace);
+      put("/tools/" + name, tool.getValue().document(name, url, limit));
     }
     for (var runbook : workload.runbooks()) {
       put("/runbooks/" + runbook.name(), runbook.document(workload));

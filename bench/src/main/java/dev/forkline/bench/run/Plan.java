@@ -41,7 +41,7 @@ public record Plan(
     if (learning != null) {
       return learning.trials() / learning.every();
     }
-    return workload.rate() > 0 ? workload.rate() : workload.share() * load.peakRate();
+    return load.rate(workload);
   }
 
   public int toolProcesses() {
@@ -50,6 +50,9 @@ public record Plan(
 
   /** A tool has one URL, so each tool server needs a namespace of its own. */
   public int namespaces(int toolServers) {
+    if (workload.server() != null) {
+      return workload.server().namespaces();
+    }
     return workload.learning() == null ? toolServers : workload.learning().trials();
   }
 

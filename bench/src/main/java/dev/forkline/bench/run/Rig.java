@@ -39,9 +39,13 @@ public final class Rig {
       throws IOException {
     int count = plan.namespaces(toolServers.size());
     var lanes = new ArrayList<Lane>();
+    var shared = new RemoteTools(http, toolServers.getFirst(), name);
     for (int i = 0; i < count; i++) {
       var namespace = count == 1 ? name : name + "-" + i;
-      var tools = new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
+      var tools =
+          plan.workload().server() != null
+              ? shared
+              : new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
       var lane = new Lane(api, namespace, tools, new Auditor(oracle));
       lane.prepare(plan, setup);
       lanes.add(lane);

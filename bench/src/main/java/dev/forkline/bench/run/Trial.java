@@ -6,6 +6,7 @@ import dev.forkline.bench.report.Outcome;
 import dev.forkline.bench.report.Tally;
 import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.tools.Micros;
+import dev.forkline.bench.tools.RemoteTools;
 import dev.forkline.bench.workload.Arrival;
 import java.io.IOException;
 import java.util.List;
@@ -78,12 +79,14 @@ public final class Trial {
   void finish(Tally tally) {
     onlyDoubtsLeft.countDown();
     doubts.close();
-    for (var lane : lanes) {
+    for (var tools : distinctTools()) {
       try {
-        lane.tools().leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLate);
+        tools.leftovers(plan.prefix() + "-", deadline(Micros.now())).forEach(tally::addLate);
       } catch (IOException e) {
-        tally.unchecked("late writes in " + lane.namespace(), e.toString());
+        tally.unchecked("late writes in " + mode, e.toString());
       }
+    }
+    for (var lane : lanes) {
       for (var key : lane.auditor().keysWithoutSender().entrySet()) {
         if (!tally.isUnchecked(key.getValue())) {
           tally.mismatch(key.getKey(), "workflows share a write that none of them made");
@@ -94,9 +97,13 @@ public final class Trial {
 
   /** Frees the tool servers' memory. */
   void stopTools() throws IOException {
-    for (var lane : lanes) {
-      lane.tools().stop();
+    for (var tools : distinctTools()) {
+      tools.stop();
     }
+  }
+
+  private List<RemoteTools> distinctTools() {
+    return lanes.stream().map(Lane::tools).distinct().toList();
   }
 
   private static void attempt(Arrival arrival, Tally tally, Check check) {

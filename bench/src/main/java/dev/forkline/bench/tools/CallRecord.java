@@ -30,6 +30,9 @@ public record CallRecord(
   /** The status of an attempt whose connection the tool broke instead of answering. */
   public static final int LOST = 0;
 
+  /** The status of an attempt that found the tool full, and was never answered. */
+  public static final int DROPPED = -1;
+
   CallRecord endedAt(long micros) {
     return new CallRecord(
         step,

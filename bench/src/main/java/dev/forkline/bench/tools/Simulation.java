@@ -1,5 +1,7 @@
 package dev.forkline.bench.tools;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
@@ -8,25 +10,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One set of tools: decides each attempt's outcome when it arrives, and keeps the record. */
 final class Simulation {
   private final Setup setup;
   private final World world;
-  private final Map<String, Slots> slots = new HashMap<>();
+  private final Map<String, Slots> slots;
   private final Map<String, History> histories = new ConcurrentHashMap<>();
   private final Map<String, CallRecord> writesByKey = new ConcurrentHashMap<>();
   private final AtomicLong historiesBegun = new AtomicLong();
 
   record Request(Call call, String step, boolean speculative, @Nullable String idempotencyKey) {}
 
-  /** An attempt in progress. The server calls {@code finish} at the record's end, then answers. */
-  record Work(CallRecord record, Map<String, Object> answer, Runnable finish) {}
+  /**
+   * An attempt in progress. The server calls {@code finish} at the {@link Slots.Stay#end}, then
+   * answers.
+   */
+  record Work(
+      CallRecord record, Map<String, Object> answer, LongUnaryOperator end, Runnable finish) {}
 
   private final class History {
     final long number = historiesBegun.incrementAndGet();
@@ -36,18 +42,16 @@ final class Simulation {
     boolean removed;
   }
 
-  private record Outcome(long started, long ended, int status, boolean applied, String requestId) {
+  private record Outcome(Slots.Stay stay, int status, boolean applied, String requestId) {
     static Outcome atOnce(long now, int status, String requestId) {
-      return new Outcome(now, now, status, false, requestId);
+      return new Outcome(Slots.Stay.of(now, 0), status, false, requestId);
     }
   }
 
   Simulation(Setup setup) {
     this.setup = setup;
     world = new World(setup.workload(), setup.seed());
-    setup
-        .slots()
-        .forEach((tool, n) -> slots.put(tool, new Slots(n, setup.workload().tool(tool).refuses())));
+    slots = Slots.byTool(setup.workload(), setup.slots(), setup.timeScale());
   }
 
   Setup setup() {
@@ -76,7 +80,7 @@ final class Simulation {
       history.calls.add(record);
       // A read sees the world as it was on arrival, so one sent too early gives itself away.
       var answer = world.answer(call, history.finishedWrites);
-      return new Work(record, answer, () -> finish(history, position));
+      return new Work(record, answer, outcome.stay().end(), () -> finish(history, position));
     }
   }
 
@@ -127,9 +131,15 @@ final class Simulation {
     double hold = history.calls.isEmpty() ? setup.holdSeconds() : 0;
     long length = Micros.of(attempt.seconds() * setup.timeScale() + hold);
     var limit = slots.get(call.tool());
-    var start = limit == null ? OptionalLong.of(now) : limit.take(now, length);
-    if (start.isEmpty()) {
-      return Outcome.atOnce(now, 429, "");
+    var stay = limit == null ? Slots.Stay.of(now, length) : limit.take(now, length);
+    if (stay == null) {
+      int refusal =
+          switch (requireNonNull(limit).full()) {
+            case FAILS -> 503;
+            case DROPS -> CallRecord.DROPPED;
+            case THROTTLES, QUEUES, SHARES -> 429;
+          };
+      return Outcome.atOnce(now, refusal, "");
     }
     int status =
         switch (attempt.fate()) {
@@ -140,14 +150,14 @@ final class Simulation {
     boolean applied =
         setup.workload().tool(call.tool()).writes() && attempt.fate() != Attempt.Fate.FAILED;
     var requestId = "req-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    return new Outcome(start.getAsLong(), start.getAsLong() + length, status, applied, requestId);
+    return new Outcome(stay, status, applied, requestId);
   }
 
   // A refusal is no attempt: otherwise a full tool would change which latency a call gets.
   private static int attemptsSoFar(History history, String tool, long argsHash) {
     int attempts = 0;
     for (var call : history.calls) {
-      if (call.argsHash() == argsHash && call.tool().equals(tool) && call.status() != 429) {
+      if (call.argsHash() == argsHash && call.tool().equals(tool) && !call.requestId().isEmpty()) {
         attempts++;
       }
     }
@@ -162,8 +172,8 @@ final class Simulation {
         setup.keepsArgs() ? request.call().args() : null,
         request.speculative(),
         now,
-        outcome.started(),
-        outcome.ended(),
+        outcome.stay().started(),
+        outcome.stay().end().applyAsLong(now),
         outcome.status(),
         outcome.applied(),
         outcome.requestId());

@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <pre>
  * PUT, DELETE                 start the simulation of a {@link Setup}, or drop it
- * POST /tools/{tool}          a tool call
+ * POST /tools/{tool}          a tool call; one more segment may follow, and is ignored
  * GET /records/{workflow}     one workflow's record
  * POST /receipts/{workflow}   forget the calls that a receipt is for
  * GET /leftovers/{prefix}     the calls not forgotten, of every workflow whose id has this prefix
@@ -55,7 +55,9 @@ final class ToolRoutes {
       refuse(response, 404, "no such route");
       return;
     }
-    var route = request.method() + (path.length == 3 ? "" : path.length == 5 ? " " + path[3] : "?");
+    var route =
+        request.method()
+            + (path.length == 3 ? "" : path.length == 5 || path.length == 6 ? " " + path[3] : "?");
     if (route.equals("PUT")) {
       start(path[2], Documents.JSON.readValue(body, Setup.class), response);
       return;
@@ -107,11 +109,17 @@ final class ToolRoutes {
                 "true".equals(request.getHeader("Forkline-Speculative")),
                 request.getHeader("Idempotency-Key")),
             Micros.now());
-    long left = work.record().ended() - Micros.now();
+    atEnd(work, () -> answer(simulation, call, work, response));
+  }
+
+  /** On a shared processor, a call's end moves away as other calls arrive. */
+  private void atEnd(Simulation.Work work, Runnable then) {
+    long now = Micros.now();
+    long left = work.end().applyAsLong(now) - now;
     if (left <= 0) {
-      answer(simulation, call, work, response);
+      then.run();
     } else {
-      vertx.timer(left, MICROSECONDS).onSuccess(_ -> answer(simulation, call, work, response));
+      vertx.timer(left, MICROSECONDS).onSuccess(_ -> atEnd(work, then));
     }
   }
 
@@ -123,6 +131,7 @@ final class ToolRoutes {
     }
     switch (work.record().status()) {
       case CallRecord.LOST -> response.reset(2); // HTTP/1.1 has no reset: this closes the socket.
+      case CallRecord.DROPPED -> {}
       case 200 -> send(response, 200, simulation.reply(call, work));
       default -> refuse(response, work.record().status(), "try again");
     }

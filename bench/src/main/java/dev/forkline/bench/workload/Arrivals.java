@@ -7,6 +7,8 @@ import java.util.stream.Stream;
 
 /** Who arrives when. Generators with different prefixes draw independent arrivals. */
 public final class Arrivals {
+  private static final long FIRST_OF_RUSH = 1_000_000_000;
+
   private final Workload workload;
   private final String prefix;
   private final Draw seed;
@@ -27,10 +29,13 @@ public final class Arrivals {
     if (workload.learning() != null) {
       return trials(workload.learning());
     }
-    return Stream.iterate(
-        after(0, 0, rate),
-        arrival -> arrival.seconds() < workload.end(),
-        arrival -> after(arrival.index() + 1, arrival.seconds(), rate));
+    return Stream.concat(
+        Stream.iterate(
+            after(0, 0, rate),
+            arrival -> arrival.seconds() < workload.end(),
+            arrival -> after(arrival.index() + 1, arrival.seconds(), rate)),
+        LongStream.range(0, workload.pace().rush())
+            .mapToObj(index -> ordinary(FIRST_OF_RUSH + index, workload.end())));
   }
 
   /** Ordinary workflows that all arrive at time 0. */
@@ -40,6 +45,9 @@ public final class Arrivals {
 
   // Draws at the highest rate, then thins: what a burst adds is dropped outside of bursts.
   private Arrival after(long index, double previous, double rate) {
+    if (workload.pace().even()) {
+      return ordinary(index, (index + 0.5) / rate);
+    }
     var bursts = workload.bursts();
     double factor = bursts == null ? 1 : bursts.factor();
     double seconds = previous;
@@ -51,7 +59,9 @@ public final class Arrivals {
       double sinceFirst = seconds - workload.warmup() - bursts.at();
       long burst = (long) Math.floor(sinceFirst / bursts.every());
       if (sinceFirst - burst * bursts.every() < bursts.lasts()) {
-        return inBurst(index, seconds, bursts, burst);
+        return bursts.services() == 0
+            ? ordinary(index, seconds)
+            : inBurst(index, seconds, bursts, burst);
       }
     }
   }

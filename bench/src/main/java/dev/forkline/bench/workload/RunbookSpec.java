@@ -45,6 +45,9 @@ public record RunbookSpec(String name, List<Step> steps, Map<String, Object> out
     var document = new LinkedHashMap<String, Object>();
     document.put("kind", "runbook");
     document.put("name", name);
+    if (workload.deadline() > 0) {
+      document.put("deadline", workload.deadline() + "s");
+    }
     document.put("steps", steps.stream().map(step -> step.document(sharedTool)).toList());
     document.put("output", output);
     return document;

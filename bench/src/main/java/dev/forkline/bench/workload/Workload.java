@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param latency the least and the most that a call takes
  * @param drift how long a drifting field keeps its usual answer; 0 for ever
  * @param topOdds if not 0, replaces the odds of every field's usual answer
+ * @param deadline the seconds that a workflow may take; 0 for no limit
  * @param answers the fields of a reply, by the call's {@code query} argument, tool, or "default"
  */
 public record Workload(
@@ -28,9 +29,12 @@ public record Workload(
     List<Integer> textBytes,
     double drift,
     double topOdds,
+    int deadline,
     Map<String, ToolSpec> tools,
     Map<String, Map<String, Field>> answers,
     List<RunbookSpec> runbooks,
+    Pace pace,
+    @Nullable ServerSpec server,
     @Nullable Capacity capacity,
     @Nullable Outage outage,
     @Nullable Bursts bursts,
@@ -38,6 +42,7 @@ public record Workload(
     @Nullable Probes probes) {
 
   public Workload {
+    pace = pace == null ? new Pace(false, 0) : pace;
     require(runbooks != null && !runbooks.isEmpty(), "it has no runbooks");
     require(tools != null && answers != null && modes != null, "it needs tools, answers and modes");
     require(latency != null && latency.size() == 2, "latency must be [least, most]");
@@ -46,7 +51,13 @@ public record Workload(
         textBytes.getFirst() > 0 && textBytes.getLast() <= LogText.MAX_BYTES,
         "text_bytes must be from 1 to " + LogText.MAX_BYTES);
     require(warmup >= 0 && measure > 0, "warmup must be 0 or more, and measure more than 0");
-    require(rate > 0 || (rate == 0 && share > 0), "share or rate must be more than 0");
+    require(
+        rate > 0 || (rate == 0 && (share > 0 || server != null)),
+        "share or rate must be more than 0");
+    require(
+        server == null || tools.keySet().containsAll(server.tools()),
+        "server.tools names an unknown tool");
+    require(!pace.even() || bursts == null, "an even pace has no bursts");
     require(services > 0, "services must be 1 or more");
     require(topOdds >= 0 && topOdds <= 1, "top_odds must be from 0 to 1");
     require(
@@ -63,6 +74,14 @@ public record Workload(
     }
   }
 
+  /**
+   * How workflows arrive.
+   *
+   * @param even at equal intervals, and not at random
+   * @param rush how many more arrive at once, after all the others
+   */
+  public record Pace(boolean even, int rush) {}
+
   /** Each tool has {@code factor} times the slots that the serial run keeps busy on average. */
   public record Capacity(double factor, boolean declared) {
     public Capacity {
@@ -78,6 +97,7 @@ public record Workload(
   /**
    * Spells of {@code factor} times the rate, one of them {@code at} after the warm-up's end.
    *
+   * @param services how many new services a burst is about; with 0, it is about the usual ones
    * @param repeats the share of a burst's submissions that are sent twice
    * @param shared the write tool whose steps take a key from the alert's group
    */
@@ -88,9 +108,9 @@ public record Workload(
       double factor,
       int services,
       double repeats,
-      String shared) {
+      @Nullable String shared) {
     public Bursts {
-      require(every > 0 && factor >= 1 && services > 0, "bursts need every, factor and services");
+      require(every > 0 && factor >= 1 && services >= 0, "bursts need every and factor");
     }
   }
 
@@ -106,6 +126,19 @@ public record Workload(
 
   public ToolSpec tool(String name) {
     return requireNonNull(tools.get(name), name);
+  }
+
+  /** The {@code max_concurrency} of a tool that has {@code ownSlots}, or 0 if it declares none. */
+  public int declaredLimit(String tool, int ownSlots) {
+    if (server != null && server.tools().contains(tool)) {
+      return server.declared() ? server.slots() : 0;
+    }
+    return capacity != null && capacity.declared() ? ownSlots : 0;
+  }
+
+  /** What a namespace adds to the URL of each tool. */
+  public String pathOf(String namespace) {
+    return server != null && server.ownPaths() ? "/" + namespace : "";
   }
 
   /** When the last workflow has arrived. */

@@ -26,6 +26,11 @@ public final class WorkloadFiles {
           "churn",
           "steady",
           "stalls",
+          "small",
+          "crowd",
+          "overflow",
+          "rush",
+          "drops",
           "learning",
           "overhead");
 

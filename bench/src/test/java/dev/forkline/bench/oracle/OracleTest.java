@@ -18,7 +18,9 @@ class OracleTest {
       var oracle = new Oracle(new World(workload, 1));
       assertThat(new Arrivals(workload, 1, "w").atOnce(300).map(oracle::run))
           .allMatch(run -> run.ceilingSeconds() <= run.seconds() + 1e-9 && run.seconds() > 0);
-      assertThat(workload.runbooks()).allSatisfy(r -> assertThat(r.steps()).hasSizeBetween(8, 15));
+      int least = workload.server() == null ? 8 : 5;
+      assertThat(workload.runbooks())
+          .allSatisfy(r -> assertThat(r.steps()).hasSizeBetween(least, 15));
     }
   }
 

@@ -15,6 +15,11 @@ final class Congestion {
     long guessed;
   }
 
+  /** The workflows that failed, and those that stopped at a write in doubt. */
+  int failed;
+
+  int doubts;
+
   private final NavigableMap<Long, Count> seconds = new TreeMap<>();
 
   Count at(long now) {

@@ -40,7 +40,7 @@ public record Figures(
     return samples.stream().mapToDouble(of).sum();
   }
 
-  private static double quantile(List<Sample> samples, ToDoubleFunction<Sample> of, double share) {
+  static double quantile(List<Sample> samples, ToDoubleFunction<Sample> of, double share) {
     return samples.stream().mapToDouble(of).sorted().toArray()[(int) (samples.size() * share)];
   }
 }

@@ -26,6 +26,7 @@ public final class Lab {
 
   private final Setup setup;
   private final Agenda agenda = new Agenda();
+  private final Congestion congestion;
   private final Oracle oracle;
   private final LabTools tools;
   private final List<LabNode> nodes = new ArrayList<>();
@@ -36,9 +37,10 @@ public final class Lab {
 
   private Lab(Setup setup, Congestion congestion) {
     this.setup = setup;
+    this.congestion = congestion;
     var world = new World(setup.workload(), setup.seed());
     oracle = new Oracle(world);
-    tools = new LabTools(world, agenda, new LabSlots(setup, congestion));
+    tools = new LabTools(setup, world, agenda, congestion);
     var catalog = new LabCatalog(setup);
     var guards = new ArrayList<LabGuard>();
     for (int shard = 0; shard < setup.coordinators(); shard++) {
@@ -81,15 +83,22 @@ public final class Lab {
   }
 
   private void submit(Arrival arrival) {
-    // Each trial of a learning workload starts from nothing, in a namespace of its own.
-    String namespace = setup.workload().learning() == null ? "default" : arrival.service();
-    var key = new WorkflowKey(namespace, arrival.id());
+    var key = new WorkflowKey(namespace(arrival), arrival.id());
     var input = LabCatalog.json(arrival.input());
     var request =
         new Request.Submit(key, arrival.runbook().name(), input, setup.mode(), false, "lab", null);
     live.put(arrival.id(), arrival);
     nodes.get(key.shard(nodes.size())).post(new Event.Asked(arrival.index(), request));
     scheduleArrival();
+  }
+
+  private String namespace(Arrival arrival) {
+    var server = setup.workload().server();
+    if (server != null) {
+      return "team-" + arrival.index() % server.namespaces();
+    }
+    // Each trial of a learning workload starts from nothing, in a namespace of its own.
+    return setup.workload().learning() == null ? "default" : arrival.service();
   }
 
   private void gossip() {
@@ -110,23 +119,29 @@ public final class Lab {
     if (effect instanceof Effect.Tell(int shard, var message)) {
       nodes.get(shard).post(new Event.Told(message));
     } else if (effect instanceof Effect.Observe(var workflow, Effect.Observation.Entered(var phase))
-        && phase instanceof Phase.Ended ended) {
-      finish(requireNonNull(live.remove(workflow.key().id())), ended);
+        && (phase instanceof Phase.Ended || phase instanceof Phase.Doubting)) {
+      finish(requireNonNull(live.remove(workflow.key().id())), phase);
     }
   }
 
-  private void finish(Arrival arrival, Phase.Ended ended) {
+  private void finish(Arrival arrival, Phase phase) {
     awaited--;
     Usage used = tools.takeUsage(arrival.id());
-    if (ended.status() != Status.COMPLETED) {
-      throw new IllegalStateException(arrival.id() + " did not complete: " + ended.error());
+    if (!(phase instanceof Phase.Ended ended) || ended.status() != Status.COMPLETED) {
+      if (setup.workload().server() == null) {
+        throw new IllegalStateException(arrival.id() + " did not complete: " + phase);
+      }
+      congestion.failed += phase instanceof Phase.Ended ? 1 : 0;
+      congestion.doubts += phase instanceof Phase.Doubting ? 1 : 0;
+      return;
     }
     if (arrival.seconds() < setup.workload().warmup()) {
       return;
     }
     SerialRun serial = oracle.run(arrival);
     // A shared page's reply is another workflow's, which the oracle alone cannot know.
-    if (setup.workload().bursts() == null
+    var bursts = setup.workload().bursts();
+    if ((bursts == null || bursts.shared() == null)
         && !LabCatalog.json(serial.output()).sameValue(requireNonNull(ended.output()))) {
       throw new IllegalStateException(arrival.id() + " differs from its serial run");
     }

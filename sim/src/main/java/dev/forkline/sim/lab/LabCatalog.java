@@ -10,27 +10,38 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A workload's tools and runbooks, the same in every namespace. */
+/** A workload's tools and runbooks, in every namespace that is asked for. */
 final class LabCatalog implements Catalog {
-  private final Map<String, Tool> tools = new HashMap<>();
-  private final Map<String, Program> programs = new HashMap<>();
+  private record Definitions(Map<String, Tool> tools, Map<String, Program> programs) {}
+
+  private final Map<String, Definitions> byPath = new HashMap<>();
+  private final Workload workload;
+  private final Map<String, Integer> slots;
   private final Guessing guessing;
 
   LabCatalog(Setup setup) {
-    Workload workload = setup.workload();
+    workload = setup.workload();
+    slots = setup.slots();
     guessing = setup.guessing();
-    Map<String, Integer> limits = LabSlots.declared(setup);
+  }
+
+  private Definitions in(String namespace) {
+    return byPath.computeIfAbsent(workload.pathOf(namespace), this::define);
+  }
+
+  private Definitions define(String path) {
+    var defined = new Definitions(new HashMap<>(), new HashMap<>());
     var sources = new HashMap<String, Json>();
-    workload
-        .tools()
-        .forEach(
-            (name, tool) ->
-                sources.put(
-                    name, json(tool.document(name, "http://lab/", limits.getOrDefault(name, 0)))));
-    sources.forEach((name, source) -> tools.put(name, Tool.of(source)));
-    for (var runbook : workload.runbooks()) {
-      programs.put(runbook.name(), Program.of(json(runbook.document(workload)), sources));
+    for (String name : workload.tools().keySet()) {
+      int limit = workload.declaredLimit(name, slots.getOrDefault(name, 0));
+      sources.put(
+          name, json(workload.tool(name).document(name, "http://lab/" + name + path, limit)));
     }
+    sources.forEach((name, source) -> defined.tools.put(name, Tool.of(source)));
+    for (var runbook : workload.runbooks()) {
+      defined.programs.put(runbook.name(), Program.of(json(runbook.document(workload)), sources));
+    }
+    return defined;
   }
 
   static Json json(Object value) {
@@ -39,12 +50,12 @@ final class LabCatalog implements Catalog {
 
   @Override
   public @Nullable Program program(String namespace, String runbook) {
-    return programs.get(runbook);
+    return in(namespace).programs.get(runbook);
   }
 
   @Override
   public @Nullable Tool tool(String namespace, String name) {
-    return tools.get(name);
+    return in(namespace).tools.get(name);
   }
 
   @Override

@@ -25,6 +25,7 @@ import picocli.CommandLine.Spec;
 /** {@code forkline lab}. */
 @Command(
     name = "lab",
+    subcommands = SweepCommand.class,
     description = {
       "Run benchmark workloads in virtual time, to compare ways of guessing.",
       "Prints CSV: how many times shorter than serial the wait is, and the calls that took."
@@ -32,8 +33,8 @@ import picocli.CommandLine.Spec;
 public final class LabCommand implements Runnable {
   @Spec CommandSpec spec;
 
-  @Parameters(arity = "1..*", paramLabel = "WORKLOAD", description = "A built-in name, or a file.")
-  List<String> workloads;
+  @Parameters(arity = "0..*", paramLabel = "WORKLOAD", description = "A built-in name, or a file.")
+  List<String> workloads = List.of();
 
   @Option(names = "--set", description = "Overrides a field of the workload: top_odds=0.5.")
   Map<String, String> overrides = new LinkedHashMap<>();
@@ -77,6 +78,9 @@ public final class LabCommand implements Runnable {
       throw new ParameterException(
           spec.commandLine(), "--share, --width, --coordinators and --every must be more than 0.");
     }
+    if (workloads.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "Name a workload, or sweep.");
+    }
     List<Setup> setups = workloads.stream().map(this::setup).toList();
     spec.commandLine()
         .getOut()
@@ -93,10 +97,11 @@ public final class LabCommand implements Runnable {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
+    SerialLoad load = SerialLoad.of(workload);
     return new Setup(
         workload,
         seed,
-        share * SerialLoad.of(workload).peakRate(),
+        workload.server() == null ? share * load.peakRate() : load.rate(workload),
         parallel ? Mode.PARALLEL : Mode.SPECULATIVE,
         new Guessing(true, budget, unlimited),
         new Tactics(width, !noHedges, !noDelays),
@@ -121,6 +126,13 @@ public final class LabCommand implements Runnable {
                 from,
                 Figures.of(samples),
                 congestion.during((long) warmup + from, everySeconds)));
+    if (congestion.failed + congestion.doubts > 0) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "Left out: %d workflows that failed, and %d in doubt.%n",
+              congestion.failed, congestion.doubts);
+    }
   }
 
   private void print(String workload, long from, Figures figures, Congestion.Count met) {

@@ -1,12 +1,18 @@
 package dev.forkline.sim.lab;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.bench.tools.Slots;
+import dev.forkline.bench.tools.Slots.Stay;
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Documents;
+import dev.forkline.bench.workload.ServerSpec.Full;
 import dev.forkline.bench.workload.World;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.sim.world.Agenda;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,22 +27,27 @@ final class LabTools {
   private static final class History {
     final Map<Call, Integer> attempts = new HashMap<>();
     final List<String> writes = new ArrayList<>();
-    final Map<Call, Long> openUntil = new HashMap<>();
+    final Map<Call, Integer> open = new HashMap<>();
     int refusals;
     int hedges;
     long busyMillis;
   }
 
+  private static final long MICROS = 1_000;
+  private static final Outcome TIMED_OUT = new Outcome.Unknown("time-out", 0);
+
   private final World world;
   private final Agenda agenda;
-  private final LabSlots slots;
+  private final Congestion congestion;
+  private final Map<String, Slots> servers;
   private final Map<String, History> histories = new HashMap<>();
   private long requests;
 
-  LabTools(World world, Agenda agenda, LabSlots slots) {
-    this.slots = slots;
+  LabTools(Setup setup, World world, Agenda agenda, Congestion congestion) {
     this.world = world;
     this.agenda = agenda;
+    this.congestion = congestion;
+    servers = Slots.byTool(setup.workload(), setup.slots(), 1);
   }
 
   /** Makes one attempt, and hands over its outcome when the tool has finished. */
@@ -48,23 +59,53 @@ final class LabTools {
     History history = histories.computeIfAbsent(call.workflow(), _ -> new History());
     Attempt attempt = world.attempt(call, history.attempts.getOrDefault(call, 0));
     long millis = Math.round(attempt.seconds() * 1_000);
-    long queued = slots.take(call.tool(), request.speculative(), millis, agenda.now());
-    if (queued == LabSlots.REFUSED) {
+    long now = agenda.now();
+    Congestion.Count second = congestion.at(now);
+    second.guessed += request.speculative() ? 1 : 0;
+    Slots server = servers.get(call.tool());
+    Stay stay =
+        server == null
+            ? Stay.of(now * MICROS, millis * MICROS)
+            : server.take(now * MICROS, millis * MICROS);
+    if (stay == null) {
       history.refusals++;
-      agenda.after(1, () -> onEnd.accept(new Outcome.NotApplied("429", 0, true)));
+      second.refused += request.speculative() ? 0 : 1;
+      refuse(requireNonNull(server).full(), tool, onEnd);
       return;
     }
+    second.queuedMillis += request.speculative() ? 0 : stay.started() / MICROS - now;
     history.attempts.merge(call, 1, Integer::sum);
     history.busyMillis += millis;
-    history.hedges += agenda.now() < history.openUntil.getOrDefault(call, 0L) ? 1 : 0;
-    history.openUntil.merge(
-        call, agenda.now() + Math.min(queued + millis, tool.timeoutMillis()), Math::max);
-    if (queued + millis > tool.timeoutMillis() && !world.workload().tool(call.tool()).writes()) {
-      agenda.after(tool.timeoutMillis(), () -> onEnd.accept(new Outcome.Unknown("time-out", 0)));
-      return;
+    history.hedges += history.open.merge(call, 1, Integer::sum) > 1 ? 1 : 0;
+    // Only a small server's runs can count a doubt, so no other write times out.
+    boolean patient = tool.effect() == ToolEffect.WRITE && world.workload().server() == null;
+    await(
+        stay,
+        patient ? Long.MAX_VALUE : now + tool.timeoutMillis(),
+        outcome(call, attempt.fate(), history),
+        outcome -> {
+          history.open.merge(call, -1, Integer::sum);
+          onEnd.accept(outcome);
+        });
+  }
+
+  private void refuse(Full full, Tool tool, Consumer<Outcome> onEnd) {
+    switch (full) {
+      case FAILS -> agenda.after(1, () -> onEnd.accept(new Outcome.Unknown("503", 0)));
+      case DROPS -> agenda.after(tool.timeoutMillis(), () -> onEnd.accept(TIMED_OUT));
+      case THROTTLES, QUEUES, SHARES ->
+          agenda.after(1, () -> onEnd.accept(new Outcome.NotApplied("429", 0, true)));
     }
-    Outcome outcome = outcome(call, attempt.fate(), history);
-    agenda.after(queued + millis, () -> onEnd.accept(outcome));
+  }
+
+  private void await(Stay stay, long until, Outcome outcome, Consumer<Outcome> onEnd) {
+    long now = agenda.now();
+    long end = stay.end().applyAsLong(now * MICROS) / MICROS;
+    if (end <= now || until <= now) {
+      onEnd.accept(end <= now ? outcome : TIMED_OUT);
+    } else {
+      agenda.after(Math.min(end, until) - now, () -> await(stay, until, outcome, onEnd));
+    }
   }
 
   private Outcome outcome(Call call, Attempt.Fate fate, History history) {
