@@ -4,7 +4,9 @@ import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param query gives an object
  * @param secrets the names of those that the templates read
  * @param args what the templates read of the arguments, or null if they read nothing
+ * @param textReplies whether no reply is to be parsed as JSON
  */
 public record Endpoint(
     URI url,
@@ -27,7 +30,16 @@ public record Endpoint(
     Set<String> secrets,
     @Nullable Usage args,
     @Nullable OnReply output,
-    @Nullable OnReply outcome) {
+    @Nullable OnReply outcome,
+    boolean textReplies) {
+
+  /** What any of the tool's expressions reads of the arguments. */
+  Usage argsUsed() {
+    return Stream.concat(
+            Stream.of(args), Stream.of(output, outcome).filter(Objects::nonNull).map(OnReply::args))
+        .filter(Objects::nonNull)
+        .reduce(Usage.kind(), Usage::and);
+  }
 
   /** What a request's body holds. */
   public sealed interface Body {
@@ -36,11 +48,13 @@ public record Endpoint(
     /** The arguments' own bytes. */
     record Args() implements Body {}
 
-    record AsJson(Template value) implements Body {}
+    /** JSON, unless it is a string and the Content-Type is not JSON's. */
+    record Given(Template value) implements Body {}
 
     record AsForm(Template fields) implements Body {}
   }
 
-  /** An expression over a reply, and what it reads of the body. */
-  public record OnReply(Template value, @Nullable Usage body) {}
+  /** An expression over a reply, and what it reads. */
+  public record OnReply(
+      Template value, @Nullable Usage body, @Nullable Usage args, Set<String> headers) {}
 }

@@ -68,7 +68,8 @@ final class EndpointReader {
         Collections.unmodifiableSet(reader.secrets),
         reader.templates.usage(Variable.ARGS),
         onReply(tool.get("output")),
-        onReply(tool.get("outcome")));
+        onReply(tool.get("outcome")),
+        tool.get("replies").oneOf(List.of("text")) != null);
   }
 
   private void checkSecret(Access access, Field field) {
@@ -213,7 +214,7 @@ final class EndpointReader {
     }
     Field body = tool.get("body");
     if (body.present()) {
-      return body.node().isNull() ? new Body.None() : new Body.AsJson(templates.value(body));
+      return body.node().isNull() ? new Body.None() : new Body.Given(templates.value(body));
     }
     return METHODS_WITH_BODY.contains(method) ? new Body.Args() : new Body.None();
   }
@@ -223,9 +224,26 @@ final class EndpointReader {
     if (!field.present()) {
       return null;
     }
-    var reader = new TemplateReader(List.of(Variable.STATUS, Variable.BODY), (_, _) -> {});
+    var headers = new TreeSet<String>();
+    var reader =
+        new TemplateReader(
+            List.of(Variable.STATUS, Variable.HEADERS, Variable.BODY, Variable.ARGS),
+            (access, at) -> {
+              if (access.variable() != Variable.HEADERS) {
+                return;
+              }
+              // Their names have no case, and a map's keys have.
+              if (access.member() == null) {
+                at.reject(
+                    "a header must be named in full.",
+                    "Write headers['Name'], or headers[?'Name'].hasValue().");
+              } else {
+                headers.add(access.member());
+              }
+            });
     Template value =
         field.at().matchesProperty("output") ? reader.expressionOrValue(field) : reader.bare(field);
-    return new Endpoint.OnReply(value, reader.usage(Variable.BODY));
+    return new Endpoint.OnReply(
+        value, reader.usage(Variable.BODY), reader.usage(Variable.ARGS), headers);
   }
 }

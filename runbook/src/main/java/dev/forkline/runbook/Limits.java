@@ -8,6 +8,9 @@ public final class Limits {
   /** One step's output, or a workflow's. */
   public static final int MAX_OUTPUT_BYTES = 4 * MIB;
 
+  /** A reply of which the tool's {@code output} keeps a part, once it is decompressed. */
+  public static final int MAX_REPLY_BYTES = 32 * MIB;
+
   /** A workflow's input. */
   public static final int MAX_INPUT_BYTES = 2 * MIB;
 

@@ -38,6 +38,7 @@ public final class Tool extends Definition {
           "form",
           "output",
           "outcome",
+          "replies",
           "tls",
           "mcp");
   private static final int MAX_COUNT = 1_000_000_000;
@@ -121,7 +122,7 @@ public final class Tool extends Definition {
     if (effect == ToolEffect.WRITE) {
       tool.forbid("is for reads only", "fresh_for");
     } else if (effect != null) {
-      tool.forbid("is for writes only", "deduplicates", "not_applied", "affects", "outcome");
+      tool.forbid("is for writes only", "deduplicates", "not_applied", "affects");
     }
     return effect;
   }

@@ -17,8 +17,11 @@ import java.util.concurrent.Executors;
 
 /** The system's resolver, off the network threads: slow DNS must not hold up a heartbeat. */
 final class Lookups extends AddressResolverGroup<InetSocketAddress> {
+  /**
+   * A thread for each lookup, so that names which hang delay no other. Callers ask once at a time.
+   */
   private static final Executor BLOCKING =
-      Executors.newFixedThreadPool(8, new DefaultThreadFactory("lookup", true));
+      Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
 
   @Override
   protected AddressResolver<InetSocketAddress> newResolver(EventExecutor executor) {

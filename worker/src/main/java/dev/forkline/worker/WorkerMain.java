@@ -6,6 +6,7 @@ import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +66,9 @@ public final class WorkerMain {
     if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count))) {
       throw new IllegalArgumentException(config.id() + " is not a worker");
     }
+    // The HTTP client keeps names for a few seconds itself, and the JVM would add half a minute.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     rehearse();
     Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
     var secrets = new Secrets(directory, System.getenv());

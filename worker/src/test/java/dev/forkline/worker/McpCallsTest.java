@@ -25,6 +25,9 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class McpCallsTest extends Rig {
   private static final String MCP = "mcp: {tool: restart}";
@@ -32,6 +35,8 @@ class McpCallsTest extends Rig {
       """
       "result":{"protocolVersion":"2025-06-18","capabilities":{"tools":{}},\
       "serverInfo":{"name":"s","version":"1"}}""";
+
+  private volatile String sessionHeader = "Mcp-Session-Id: s1";
 
   @Test
   void aCallCarriesItsSessionAndKeepsNumbersExact() throws Exception {
@@ -50,7 +55,7 @@ class McpCallsTest extends Rig {
         .containsEntry("MCP-Protocol-Version", "2025-06-18")
         .containsEntry("Idempotency-Key", "\"k1\"");
     assertThat(server.seen.getFirst().headers()).doesNotContainKey("Idempotency-Key");
-    until(() -> server.seen.getLast().line().startsWith("DELETE"));
+    until(() -> server.seen.stream().anyMatch(seen -> seen.line().startsWith("DELETE")));
   }
 
   @Test
@@ -62,8 +67,12 @@ class McpCallsTest extends Rig {
         });
 
     assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
-    until(() -> server.seen.getLast().line().startsWith("DELETE"));
     assertThat(calls()).hasSize(1);
+    assertThat(server.seen).anyMatch(seen -> "1".equals(seen.headers().get("Last-Event-ID")));
+    worker.close();
+    assertThat(server.seen)
+        .as("a DELETE would abort the tool")
+        .noneMatch(seen -> seen.line().startsWith("DELETE"));
   }
 
   @Test
@@ -81,23 +90,67 @@ class McpCallsTest extends Rig {
     assertThat(leader.write(judged, "{}")).isInstanceOf(Outcome.Rejected.class);
   }
 
-  @Test
-  void onlyAnErrorThatRefusesTheCallFailsAWrite() throws Exception {
-    onCall(call -> answer(call, "\"error\":{\"code\":-32601,\"message\":\"no such method\"}"));
-    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
+  @ParameterizedTest
+  @CsvSource({
+    "-32700, Rejected",
+    "-32600, Rejected",
+    "-32601, Rejected",
+    "-32602, Rejected",
+    "-32603, Unknown"
+  })
+  void noErrorCodeProvesThatAWriteDidNothing(int code, String ofRead) throws Exception {
+    onCall(call -> answer(call, "\"error\":{\"code\":" + code + ",\"message\":\"no\"}"));
 
-    onCall(call -> answer(call, "\"error\":{\"code\":-32603,\"message\":\"oops\"}"));
     assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
+    assertThat(leader.read(tool("read", MCP), "{}").getClass().getSimpleName()).isEqualTo(ofRead);
   }
 
   @Test
-  void invalidParamsMayFollowAWriteThatWasApplied() throws Exception {
-    onCall(
-        call ->
-            answer(call, "\"error\":{\"code\":-32602,\"message\":\"Output validation error\"}"));
+  void a404MeansALostSessionOnlyIfThereWasOne() throws Exception {
+    onCall(call -> call.reply(404, ""));
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.NotApplied.class);
 
-    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
-    assertThat(leader.read(tool("read", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
+    sessionHeader = "X-No-Session: true";
+    assertThat(leader.write(tool("write", MCP), "{}"))
+        .isEqualTo(new Outcome.Rejected("HTTP 404", false));
+    assertThat(leader.write(tool("write", MCP, "not_applied: [404]"), "{}"))
+        .isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @Test
+  void aSessionThatIsLostDuringTheHandshakeIsTriedAgain() throws Exception {
+    server.script =
+        request -> {
+          if (request.body().contains("\"initialize\"")) {
+            answer(request, HELLO);
+          } else {
+            request.reply(404, "");
+          }
+        };
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(calls()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAnswerCountsThoughItsStreamStaysOpenOrBreaks(boolean breaks) throws Exception {
+    onCall(
+        call -> {
+          String event =
+              event(call, "\"result\":{\"content\":[{\"type\":\"text\",\"text\":\"1.10\"}]}");
+          call.write(
+              "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n"
+                  .formatted(event.length(), event));
+          if (breaks) {
+            call.socket().close();
+          } else {
+            call.socket().getInputStream().read();
+          }
+        });
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success("\"1.10\""));
+    assertThat(leader.read(tool("read", MCP), "{}")).isEqualTo(success("\"1.10\""));
   }
 
   @Test
@@ -217,13 +270,13 @@ class McpCallsTest extends Rig {
         };
   }
 
-  private static void answer(ScriptedTool.Seen request, String member) throws IOException {
+  private void answer(ScriptedTool.Seen request, String member) throws IOException {
+    request.reply(200, event(request, member), "Content-Type: text/event-stream", sessionHeader);
+  }
+
+  private static String event(ScriptedTool.Seen request, String member) {
     JsonNode id = Json.parse(request.body()).tree().path("id");
-    request.reply(
-        200,
-        "id: 1\r\ndata:\r\n\r\ndata: {\"jsonrpc\":\"2.0\",\"id\":%s,\r\ndata: %s}\r\n\r\n"
-            .formatted(id, member),
-        "Content-Type: text/event-stream",
-        "Mcp-Session-Id: s1");
+    return "id: 1\r\ndata:\r\n\r\ndata: {\"jsonrpc\":\"2.0\",\"id\":%s,\r\ndata: %s}\r\n\r\n"
+        .formatted(id, member);
   }
 }

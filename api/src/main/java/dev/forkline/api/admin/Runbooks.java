@@ -44,8 +44,9 @@ public final class Runbooks {
 
   public static Answer put(Exchange exchange) {
     String name = exchange.path("name");
-    Map<String, ToolEffect> effects = exchange.definitions().effects();
-    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange.bodyBytes(), effects);
+    Namespace in = exchange.definitions();
+    Map<String, ToolEffect> effects = in.effects();
+    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange.bodyBytes(), in);
     effects.keySet().retainAll(Runbook.of(source).tools());
     boolean created =
         exchange.change(new Change.PutRunbook(exchange.namespace(), name, source, effects));

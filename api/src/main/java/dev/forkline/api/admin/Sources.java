@@ -1,8 +1,8 @@
 package dev.forkline.api.admin;
 
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 final class Sources {
   private Sources() {}
 
-  static Json read(Document.Kind kind, String name, byte[] body, Map<String, ToolEffect> tools) {
-    Reading reading = Documents.readBody(kind, name, body, tools);
+  static Json read(Document.Kind kind, String name, byte[] body, Namespace in) {
+    Reading reading = Documents.readBody(kind, name, body, in.effects(), in::tool);
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }

@@ -6,8 +6,10 @@ import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Defines, shows and deletes tools. */
 public final class Tools {
@@ -39,7 +42,10 @@ public final class Tools {
   public static Answer put(Exchange exchange) {
     String name = exchange.path("name");
     Namespace in = exchange.definitions();
-    Json source = Sources.read(Document.Kind.TOOL, name, exchange.bodyBytes(), in.effects());
+    Json source = Sources.read(Document.Kind.TOOL, name, exchange.bodyBytes(), in);
+    if (!exchange.query().flag("allow_unused_args", false)) {
+      checkArgs(in, Tool.of(source));
+    }
     ToolEffect effect = Tool.of(source).effect();
     boolean created =
         exchange.change(
@@ -51,6 +57,36 @@ public final class Tools {
   public static Answer delete(Exchange exchange) {
     exchange.change(new Change.DeleteTool(exchange.namespace(), exchange.path("name")));
     return Answer.NO_CONTENT;
+  }
+
+  /**
+   * Only an argument that was in use counts, so that a stored runbook never blocks a mended url.
+   */
+  private static void checkArgs(Namespace in, Tool tool) {
+    var lines = new StringBuilder();
+    var runbooks = new TreeSet<String>();
+    in.callersOf(tool.name())
+        .forEach(
+            (name, runbook) -> {
+              var before =
+                  UnusedArgs.in(runbook.source(), in::tool).stream().map(Mistake::at).toList();
+              for (Mistake mistake :
+                  UnusedArgs.in(
+                      runbook.source(), called -> called.equals(tool.name()) ? tool : null)) {
+                if (!before.contains(mistake.at())) {
+                  runbooks.add(name);
+                  lines.append(
+                      "\nrunbook %s, at %s: %s".formatted(name, mistake.at(), mistake.cause()));
+                }
+              }
+            });
+    if (!runbooks.isEmpty()) {
+      throw new ProblemException(
+          409,
+          "This tool would drop arguments. Change these runbooks first, or apply them with it."
+              + lines,
+          Map.of("runbooks", runbooks));
+    }
   }
 
   /** Returns the digests of the runbooks that stay valid, and refuses if one would not. */

@@ -5,6 +5,7 @@ import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
+import dev.forkline.client.Request;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -37,21 +40,27 @@ public final class ApplyCommand extends NamespaceCommand {
       reading.problems().forEach(problem -> terminal.note(problem.toString()));
       return Exit.REFUSED;
     }
+    Set<String> runbooks =
+        reading.documents().stream()
+            .filter(document -> document.kind() == Document.Kind.RUNBOOK)
+            .map(Document::name)
+            .collect(Collectors.toSet());
     for (Document.Kind kind : List.of(Document.Kind.TOOL, Document.Kind.RUNBOOK)) {
       for (Document document : reading.documents()) {
         if (document.kind() == kind) {
-          apply(cluster, document);
+          apply(cluster, document, runbooks);
         }
       }
     }
     return Exit.OK;
   }
 
-  private void apply(Cluster cluster, Document document) throws InterruptedException {
+  private void apply(Cluster cluster, Document document, Set<String> runbooks)
+      throws InterruptedException {
     String kind = document.kind().word();
     try {
       JsonNode applied =
-          cluster.send(route(kind + "s", document.name()).put(document.source().tree()));
+          send(cluster, route(kind + "s", document.name()).put(document.source().tree()), runbooks);
       show(
           applied,
           () ->
@@ -62,6 +71,21 @@ public final class ApplyCommand extends NamespaceCommand {
           "%s:%d: stopped at %s %s:"
               .formatted(document.file(), document.line(), kind, document.name()));
       throw e;
+    }
+  }
+
+  /** A tool may stop using an argument if the runbooks that pass it are about to be replaced. */
+  private static JsonNode send(Cluster cluster, Request put, Set<String> replaced)
+      throws InterruptedException {
+    try {
+      return cluster.send(put);
+    } catch (ForklineException.Refused refused) {
+      List<String> callers =
+          refused.problem().path("runbooks").valueStream().map(JsonNode::asText).toList();
+      if (callers.isEmpty() || !replaced.containsAll(callers)) {
+        throw refused;
+      }
+      return cluster.send(put.with("allow_unused_args", true));
     }
   }
 

@@ -51,7 +51,10 @@ final class Cast {
     }
     var verdicts =
         new Verdicts(
-            tool, tool.effect() == ToolEffect.WRITE, new Secrets(null, Map.of()).keyring(""));
+            tool,
+            call.args(),
+            tool.effect() == ToolEffect.WRITE,
+            new Secrets(null, Map.of()).keyring(""));
     return switch (reply(call)) {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);

@@ -64,8 +64,7 @@ public final class LocalCatalog implements Catalog {
   @Override
   public @Nullable Tool tool(String namespace, String name) {
     Namespace in = state().namespaces().get(namespace);
-    Namespace.ToolEntry tool = in == null ? null : in.tools().get(name);
-    return tool == null ? null : Tool.of(tool.current().source());
+    return in == null ? null : in.tool(name);
   }
 
   @Override

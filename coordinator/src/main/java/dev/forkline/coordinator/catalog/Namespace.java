@@ -1,11 +1,13 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One tenant's definitions. */
 public record Namespace(
@@ -27,6 +29,12 @@ public record Namespace(
     public Definition current() {
       return versions.getLast();
     }
+  }
+
+  /** Null if there is no such tool. */
+  public @Nullable Tool tool(String name) {
+    ToolEntry tool = tools.get(name);
+    return tool == null ? null : Tool.of(tool.current().source());
   }
 
   /** All that a runbook's validity depends on, beside its own text. */

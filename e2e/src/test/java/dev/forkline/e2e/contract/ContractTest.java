@@ -24,6 +24,10 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Replies extends ReplyStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Steps extends StepStories {}
 
   @Nested

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.testkit.FreePorts;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The MCP project's own reference server. */
+/** The MCP project's own reference server, and an awkward one on its SDK. */
 @Tag("long")
 class McpTest {
   /** The server has no option for it, and would listen on every interface. */
@@ -37,7 +39,8 @@ class McpTest {
   void aWorkflowPassesOneToolsResultToAnotherThatWasListed(@TempDir Path directory)
       throws Exception {
     try (var machine = new Machine(directory)) {
-      String url = serve(machine);
+      String url =
+          serve(machine, Machine.SERVERS.resolve("mcp/node_modules/.bin/mcp-server-everything"));
       var site = new Site(machine);
       String listed =
           machine
@@ -64,15 +67,51 @@ class McpTest {
     }
   }
 
-  private static String serve(Machine machine) throws Exception {
+  @Test
+  void aWriteIsAppliedOnceWhateverTheServerDoesWithItsStream(@TempDir Path directory)
+      throws Exception {
+    try (var machine = new Machine(directory)) {
+      String url = serve(machine, Machine.ROOT.resolve("e2e/src/test/resources/mcp/awkward.cjs"));
+      var site = new Site(machine);
+      List<String> tools = List.of("closes", "pings", "pingsAside", "throws");
+      for (String tool : tools) {
+        machine.write(
+            "definitions/" + tool + ".yaml",
+            """
+            {kind: tool, name: NAME, effect: write, url: "URL", mcp: {tool: NAME}}
+            ---
+            kind: runbook
+            name: NAME
+            steps: [{id: act, tool: NAME, idempotency_key: one, idempotency_window: 1h}]
+            output: ${{ steps.act }}
+            """
+                .replace("NAME", tool)
+                .replace("URL", url));
+      }
+      site.apply("default");
+
+      for (String tool : tools) {
+        for (int i = 0; i < 3; i++) {
+          JsonNode state = site.run(tool + i, tool, "{}");
+          assertStatus(state, tool.equals("throws") ? "in_doubt" : "completed");
+          assertThat(state.path("output").asText()).isEqualTo(tool.equals("throws") ? "" : "whole");
+        }
+      }
+      assertThat(Files.readAllLines(directory.resolve("effects"))).isEqualTo(tools);
+    }
+  }
+
+  private static String serve(Machine machine, Path script) throws Exception {
     int port = FreePorts.one();
     ProcessBuilder command =
         machine.command(
             "node",
             "--require",
             machine.write("loopback.cjs", LOOPBACK_ONLY),
-            Machine.SERVERS.resolve("mcp/node_modules/.bin/mcp-server-everything"),
+            script,
             "streamableHttp");
+    command.environment().put("NODE_PATH", Machine.SERVERS.resolve("mcp/node_modules").toString());
+    command.environment().put("EFFECTS", machine.directory.resolve("effects").toString());
     command.environment().put("PORT", Integer.toString(port));
     machine.serve(command);
     machine.until(

@@ -16,6 +16,7 @@ public enum Variable {
   SECRETS,
   IDEMPOTENCY_KEY,
   STATUS,
+  HEADERS,
   BODY;
 
   /** The name as an expression spells it. */

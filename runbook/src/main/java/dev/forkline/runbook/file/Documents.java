@@ -11,6 +11,7 @@ import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,18 +55,34 @@ public final class Documents {
                 file.file(), 1, "", null, "the file is empty.", "Define a tool or a runbook."));
       }
     }
+    Map<String, Json> tools =
+        reader.documents.stream()
+            .filter(document -> document.kind() == Document.Kind.TOOL)
+            .collect(Collectors.toMap(Document::name, Document::source));
+    reader.checkArgs(name -> tools.containsKey(name) ? Tool.of(tools.get(name)) : null);
     return reader.reading();
   }
 
   /** Reads a PUT's body: one document, whose kind and name may be left out. */
   public static Reading readBody(
       Document.Kind kind, String name, byte[] body, Map<String, ToolEffect> knownTools) {
+    return readBody(kind, name, body, knownTools, _ -> null);
+  }
+
+  /** The same, and checks a runbook's arguments against the tools that {@code tools} gives. */
+  public static Reading readBody(
+      Document.Kind kind,
+      String name,
+      byte[] body,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> tools) {
     var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true));
     Draft draft = only(Parsed.from(new SourceFile(BODY, body), true), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
       reader.takeFromPath(draft, "name", name);
       reader.check(draft);
+      reader.checkArgs(tools);
     }
     return reader.problems.isEmpty()
         ? reader.reading()
@@ -199,8 +217,24 @@ public final class Documents {
         found.stream().distinct().sorted(Comparator.comparingInt(Problem::line)).toList());
   }
 
+  private void checkArgs(Function<String, @Nullable Tool> tools) {
+    for (Document document : List.copyOf(documents)) {
+      Draft draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
+      if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
+        for (Mistake mistake : UnusedArgs.in(document.source(), tools)) {
+          problems.add(draft.problem(mistake));
+          documents.remove(document);
+        }
+      }
+    }
+  }
+
+  private static String label(Document.Kind kind, String name) {
+    return kind.word() + " \"" + name + "\"";
+  }
+
   private void checkUnique(Draft draft, Document.Kind kind, List<Problem> found) {
-    String what = kind.word() + " \"" + draft.text("name") + "\"";
+    String what = label(kind, draft.text("name"));
     Draft first = defined.putIfAbsent(what, draft);
     if (first != null && !draft.text("name").isEmpty()) {
       found.add(

@@ -1,6 +1,6 @@
 package dev.forkline.runbook.tool;
 
-/** What a reply says became of a write. */
+/** What a reply says became of a write. For a read, "applied" means that it is the answer. */
 public enum Outcome {
   APPLIED,
   /** Nothing happened, and it may be sent again. */

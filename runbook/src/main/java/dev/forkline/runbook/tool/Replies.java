@@ -1,11 +1,9 @@
 package dev.forkline.runbook.tool;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import com.fasterxml.jackson.databind.node.NullNode;
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Endpoint.OnReply;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
@@ -13,46 +11,63 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.Usage;
+import java.util.EnumMap;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a tool's reply. */
-public final class Replies {
-  private Replies() {}
-
+/**
+ * Reads the replies to one call.
+ *
+ * @param mask takes the secrets out of a body, or of the headers
+ * @param maxValues how many values of a body over 4 MiB an expression may read
+ */
+public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxValues) {
   /**
    * The step's output from a successful reply: its body, or what the tool's {@code output} picks.
    */
-  public static Evaluated output(Tool tool, int status, byte[] body) {
-    if (body.length > Limits.MAX_OUTPUT_BYTES) {
-      return Evaluated.failed(
-          "the reply is larger than the limit of " + Limits.MAX_OUTPUT_BYTES + " bytes");
-    }
+  public Evaluated output(ToolReply reply) {
     OnReply output = tool.endpoint().output();
+    if (output != null) {
+      return picked("output", output, reply);
+    }
+    return switch (reply.body()) {
+      case Payload.Value(var json) when json.size() > Limits.MAX_OUTPUT_BYTES ->
+          Evaluated.failed(tooLarge(Limits.MAX_OUTPUT_BYTES));
+      case Payload.Value(var json) -> Evaluated.of(mask.apply(json));
+      case Payload.Other _ ->
+          Evaluated.failed(
+              "the reply is not JSON, or is nested too deeply."
+                  + " If the tool answers in text, give it replies: text");
+      case Payload.Unreadable(var why) -> Evaluated.failed(why);
+    };
+  }
+
+  /** What one of the tool's expressions gives, with no secret in the value or the error. */
+  public Evaluated picked(String field, OnReply expression, ToolReply reply) {
     try {
-      return Evaluated.of(
-          output == null
-              ? json(body)
-              : Json.of(evaluate(output, status, body), Limits.MAX_OUTPUT_BYTES));
+      return Evaluated.of(Json.of(evaluate(expression, reply, mask), Limits.MAX_OUTPUT_BYTES));
     } catch (ExpressionException e) {
-      return Evaluated.failed("the tool's output: " + e.getMessage());
+      return Evaluated.failed("the tool's " + field + ": " + e.getMessage());
     } catch (IllegalArgumentException e) {
-      // The parser's own message quotes the reply, which may echo a secret.
-      return Evaluated.failed(
-          output == null
-              ? "the reply is not JSON, or is nested too deeply"
-              : "the tool's output is " + e.getMessage());
+      return Evaluated.failed("the tool's " + field + " is " + e.getMessage());
     }
   }
 
-  /** What the tool's {@code outcome} makes of a reply, or null if the status alone decides. */
-  public static @Nullable Outcome outcome(Tool tool, int status, byte[] body) {
+  /**
+   * What the tool's {@code outcome} makes of a reply, or null if the status alone decides.
+   *
+   * @throws ExpressionException if it cannot judge a 2xx, which then proves nothing
+   */
+  public @Nullable Outcome outcome(ToolReply reply) {
     OnReply outcome = tool.endpoint().outcome();
-    if (outcome == null || tool.notApplied(status)) {
+    if (outcome == null || tool.notApplied(reply.status())) {
       return null;
     }
     try {
-      JsonNode verdict = evaluate(outcome, status, body);
+      JsonNode verdict = evaluate(outcome, reply, UnaryOperator.identity());
       return switch (verdict.asText()) {
         case "applied" -> Outcome.APPLIED;
         case "not_applied" -> Outcome.NOT_APPLIED;
@@ -60,28 +75,64 @@ public final class Replies {
         default -> verdict.isNull() ? null : Outcome.UNKNOWN;
       };
     } catch (ExpressionException e) {
-      // An error page from a proxy still has its status. A 2xx that we cannot read proves nothing.
-      return status / 100 == 2 ? Outcome.UNKNOWN : null;
+      if (!reply.isSuccess()) {
+        return null; // An error page from a proxy still has its status.
+      }
+      // This error may quote a part of a secret, so the cause is found again without them.
+      throw new ExpressionException(
+          Objects.toString(picked("outcome", outcome, reply).error(), "the tool's outcome failed"));
     }
   }
 
-  private static JsonNode evaluate(OnReply expression, int status, byte[] body) {
-    JsonNode value = body(expression.body(), body);
+  public static String tooLarge(long maxBytes) {
+    return "the reply is larger than " + (maxBytes >> 20) + " MiB";
+  }
+
+  private JsonNode evaluate(OnReply expression, ToolReply reply, UnaryOperator<Json> seen) {
+    var values = new EnumMap<Variable, JsonNode>(Variable.class);
+    // At once, since an || or an ?. would pass over the error of a body that cannot be read.
+    if (reply.isSuccess() && expression.body() != null) {
+      values.put(Variable.BODY, body(expression.body(), reply.body(), seen));
+    }
     return expression
         .value()
-        .render(variable -> variable == Variable.STATUS ? IntNode.valueOf(status) : value);
+        .render(
+            wanted ->
+                values.computeIfAbsent(
+                    wanted,
+                    variable ->
+                        switch (variable) {
+                          case STATUS -> IntNode.valueOf(reply.status());
+                          case ARGS -> args.tree();
+                          case HEADERS -> seen.apply(headers(expression, reply)).tree();
+                          default ->
+                              body(Objects.requireNonNull(expression.body()), reply.body(), seen);
+                        }));
   }
 
-  /** A body that is not JSON reads as a string. */
-  private static JsonNode body(@Nullable Usage usage, byte[] body) {
-    try {
-      return usage == null ? NullNode.getInstance() : usage.read(json(body).bytes());
-    } catch (IllegalArgumentException e) {
-      return TextNode.valueOf(new String(body, UTF_8));
+  private JsonNode body(Usage usage, Payload body, UnaryOperator<Json> seen) {
+    Json json =
+        switch (body) {
+          case Payload.Value(var value) -> value;
+          case Payload.Other(var text) -> text;
+          case Payload.Unreadable(var why) -> throw new ExpressionException(why);
+        };
+    if (json.size() > Limits.MAX_OUTPUT_BYTES
+        && JsonScan.valuesRead(usage, json.bytes()) > maxValues) {
+      throw new ExpressionException("it reads more than " + maxValues + " values of the reply");
     }
+    return usage.read(seen.apply(json).bytes());
   }
 
-  private static Json json(byte[] body) {
-    return body.length == 0 ? Json.NULL : Json.parse(body);
+  /** Those that the expression names, spelt as it spells them. */
+  private static Json headers(OnReply expression, ToolReply reply) {
+    ObjectNode headers = JsonNodeFactory.instance.objectNode();
+    for (String name : expression.headers()) {
+      String value = reply.headers().apply(name);
+      if (value != null) {
+        headers.put(name, value);
+      }
+    }
+    return Json.of(headers);
   }
 }

@@ -15,6 +15,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.json.Usage;
+import java.nio.charset.Charset;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -119,14 +120,29 @@ public final class Requests {
         headers.putIfAbsent(CONTENT_TYPE, JSON_TYPE);
         yield args.bytes();
       }
-      case Body.AsJson(var value) -> {
-        headers.putIfAbsent(CONTENT_TYPE, JSON_TYPE);
-        yield Json.of(value.render(bindings), Limits.MAX_REQUEST_BODY_BYTES).bytes();
+      case Body.Given(var template) -> {
+        var type = MediaType.of(headers.computeIfAbsent(CONTENT_TYPE, _ -> JSON_TYPE));
+        JsonNode value = template.render(bindings);
+        yield value.isTextual() && !type.isJson()
+            ? raw(value.textValue(), type.charset())
+            : Json.of(value, Limits.MAX_REQUEST_BODY_BYTES).bytes();
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
         yield Escaping.parameters("form", fields.render(bindings)).getBytes(UTF_8);
       }
     };
+  }
+
+  private static byte[] raw(String text, Charset charset) {
+    if (!charset.canEncode() || !charset.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("the body cannot be written in " + charset.name());
+    }
+    byte[] bytes = text.getBytes(charset);
+    if (bytes.length > Limits.MAX_REQUEST_BODY_BYTES) {
+      throw new IllegalArgumentException(
+          "the body passes the limit of " + Limits.MAX_REQUEST_BODY_BYTES + " bytes");
+    }
+    return bytes;
   }
 }

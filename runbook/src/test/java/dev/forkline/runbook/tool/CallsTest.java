@@ -18,8 +18,8 @@ import java.net.URLClassLoader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,11 +74,23 @@ class CallsTest {
               .loadClass(Requests.class.getName())
               .getMethod("build", tool, json, String.class, Function.class)
               .invoke(null, plain, source, null, null);
+      Class<?> media = loader.loadClass(MediaType.class.getName());
+      Class<?> payload = loader.loadClass(Payload.class.getName());
+      Class<?> reply = loader.loadClass(ToolReply.class.getName());
+      Class<?> replies = loader.loadClass(Replies.class.getName());
+      byte[] seven = {'7'};
+      Object body =
+          payload
+              .getMethod("of", tool, int.class, media, byte[].class)
+              .invoke(
+                  null, plain, 200, media.getMethod("of", String.class).invoke(null, ""), seven);
       Object output =
-          loader
-              .loadClass(Replies.class.getName())
-              .getMethod("output", tool, int.class, byte[].class)
-              .invoke(null, plain, 200, "7".getBytes(UTF_8));
+          replies
+              .getMethod("output", reply)
+              .invoke(
+                  replies.getConstructors()[0].newInstance(
+                      plain, source, UnaryOperator.identity(), 0),
+                  reply.getConstructors()[0].newInstance(200, null, body, seven));
       assertThat(request + " " + output).isEqualTo("POST request " + Evaluated.of(Json.parse("7")));
     }
   }
@@ -198,17 +210,32 @@ class CallsTest {
     assertThat(problems("kind: tool\nname: t\n" + WRITE + fields)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      text/plain                      | a=é b
+      application/x-ndjson            | a=é b
+      application/xml; charset=UTF-8  | a=é b
+      application/merge-patch+json    | "a=é b"
+      application/x-amz-json-1.1      | "a=é b"
+      text/plain; charset=ISO-8859-1  | a=\uFFFD b
+      """)
+  void aStringIsSentRawUnlessItsTypeIsJson(String type, String sent) throws RequestException {
+    Request request =
+        request(
+            "headers: {content-type: '" + type + "'}\nbody: a=${{ args.x }}", json("{'x':'é b'}"));
+    assertThat(new String(request.body(), UTF_8)).isEqualTo(sent);
+  }
+
   @Test
-  void theOutputIsTheBodyOrWhatTheToolPicks() {
-    assertThat(Replies.output(tool(WRITE), 204, new byte[0]).value()).isEqualTo(Json.NULL);
-    assertThat(Replies.output(tool(WRITE), 200, "ok".getBytes(UTF_8)).error()).contains("not JSON");
-    assertThat(Replies.output(tool(WRITE + "output: body"), 200, "ok".getBytes(UTF_8)).value())
-        .isEqualTo(json("'ok'"));
-    Tool picking = tool(WRITE + "output: {id: '${{ body.data[0].id }}', status: '${{ status }}'}");
-    assertThat(Replies.output(picking, 201, json("{'data':[{'id':4}]}").bytes()).value())
-        .isEqualTo(json("{'id':4,'status':201}"));
-    assertThat(Replies.output(picking, 200, json("{'data':[]}").bytes()).error())
-        .contains("body.data has no item 0");
+  void aStringThatItsCharsetCannotHoldIsNotSent() {
+    assertThatThrownBy(
+            () ->
+                request(
+                    "headers: {Content-Type: text/plain; charset=us-ascii}\nbody: é", json("{}")))
+        .hasMessageContaining("US-ASCII");
   }
 
   @ParameterizedTest
@@ -216,19 +243,26 @@ class CallsTest {
       delimiter = '|',
       textBlock =
           """
-      200 | {"ok":true}                   | APPLIED
-      200 | {"ok":false,"error":"busy"}   | NOT_APPLIED
-      200 | {"ok":false,"error":"denied"} | FAILED
-      200 | {"ok":false,"error":"other"}  | UNKNOWN
-      200 | <html>                        | UNKNOWN
-      403 | <html>                        |
-      429 | {"ok":false,"error":"other"}  |
+      method: GET, query: {a: '${{ args.a }}'}      | {a: 1}         | 0
+      method: GET, query: {a: '${{ args.a }}'}      | {a: 1, b: 2}   | 1
+      method: DELETE                                | {a: 1, b: 2}   | 2
+      method: HEAD                                  | "${{ input }}" | 1
+      method: GET, query: '${{ args }}'             | {a: 1}         | 0
+      method: GET, output: 'body[args.a]'           | {a: 1}         | 0
+      method: GET, max_rate: 1, max_rate_per: a     | {a: 1}         | 0
+      method: POST                                  | {a: 1}         | 0
       """)
-  void aWriteIsJudgedFromItsBody(int status, String body, @Nullable Outcome expected) {
-    Tool chat =
-        tool(
-            WRITE
-                + "outcome: >\n  body.ok ? 'applied' : {'busy': 'not_applied', 'denied': 'failed'}[?body.error].orValue('?')");
-    assertThat(Replies.outcome(chat, status, body.getBytes(UTF_8))).isEqualTo(expected);
+  void argumentsThatWouldBeDroppedAreRefused(String fields, String args, int mistakes) {
+    assertThat(
+            problems(
+                """
+                kind: runbook
+                name: r
+                steps: [{id: s, tool: t, args: %s}]
+                ---
+                {kind: tool, name: t, effect: write, url: 'http://127.0.0.1:1', %s}
+                """
+                    .formatted(args, fields)))
+        .hasSize(mistakes);
   }
 }

@@ -8,9 +8,11 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
+import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -36,10 +38,16 @@ public final class Caller {
   private static final Executor ASIDE =
       Executors.newFixedThreadPool(4, new DefaultThreadFactory("calls", true));
 
+  private static final int MAX_ASIDE_BYTES = 1 << 20;
+
+  /** For replies that are large, or may turn out to be: their values take many times their size. */
+  private static final Executor ONE_BY_ONE =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("large-replies", true));
+
   /** Turns a call into the HTTP requests that carry it. */
   public interface Carrier {
     /** Reports one outcome, and maybe a late success after it, from any thread. */
-    void carry(Http http, Order order, Json args, Verdicts verdicts, Consumer<Outcome> report);
+    void carry(Http http, Order order, Verdicts verdicts, Consumer<Outcome> report);
   }
 
   private final Http http;
@@ -82,23 +90,30 @@ public final class Caller {
 
   private void start(ToolCall call, boolean write, long deadline, Consumer<Outcome> report) {
     Keyring keyring = secrets.keyring(call.workflow().namespace());
-    Tool tool;
+    Verdicts verdicts;
     Order order;
     try {
-      tool = compile(call.tool());
+      Tool tool = compile(call.tool());
+      verdicts = new Verdicts(tool, call.args(), write, keyring);
       Request request = Requests.build(tool, call.args(), call.idempotencyKey(), keyring::get);
       var origin = Origins.of(tool, keyring);
       long timeoutAt = http.now() + tool.timeoutMillis();
-      order = new Order(origin, withIds(request, call), write, deadline, timeoutAt);
+      order =
+          new Order(
+              origin,
+              withIds(request, call),
+              write,
+              deadline,
+              timeoutAt,
+              ReplyRoom.SHARED.portion(verdicts.maxReplyBytes()));
     } catch (RequestException | IOException | RuntimeException e) {
       report.accept(unsent(e, keyring));
       return;
     }
-    var verdicts = new Verdicts(tool, write, keyring);
-    if (tool.mcpTool() != null) {
-      mcp.carry(http, order, call.args(), verdicts, report);
+    if (verdicts.tool().mcpTool() != null) {
+      mcp.carry(http, order, verdicts, report);
     } else {
-      http.send(order, new Judge(verdicts, threadFor(call.tool()), report));
+      http.send(order, new Judge(order, verdicts, threadFor(call.tool()), report));
     }
   }
 
@@ -153,12 +168,14 @@ public final class Caller {
 
   /** Judges the endings of one request, in their order. */
   private static final class Judge implements Consumer<Ending> {
+    private final Order order;
     private final Verdicts verdicts;
     private final Executor thread;
     private final Consumer<Outcome> report;
     private boolean timedOut;
 
-    Judge(Verdicts verdicts, Executor thread, Consumer<Outcome> report) {
+    Judge(Order order, Verdicts verdicts, Executor thread, Consumer<Outcome> report) {
+      this.order = order;
       this.verdicts = verdicts;
       this.thread = thread;
       this.report = report;
@@ -172,10 +189,15 @@ public final class Caller {
       Executor where =
           !(ending instanceof Ending.Replied reply)
               ? INLINE
-              : reply.body().length > MAX_INLINE_BYTES ? ASIDE : thread;
+              : reply.body().length > MAX_ASIDE_BYTES || !Codings.of(reply.headers()).isEmpty()
+                  ? ONE_BY_ONE
+                  : reply.body().length > MAX_INLINE_BYTES ? ASIDE : thread;
       where.execute(
           () -> {
             Outcome outcome = verdicts.of(ending);
+            if (ending instanceof Ending.Replied) {
+              order.portion().close();
+            }
             if (!late || outcome instanceof Outcome.Succeeded) {
               report.accept(outcome);
             }

@@ -11,13 +11,21 @@ import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.Replies;
+import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RetryAfter;
 import dev.forkline.worker.secret.Keyring;
+import java.io.IOException;
+import java.util.function.Supplier;
 
 /** Says what an ending means for one call. No secret survives it. */
-public record Verdicts(Tool tool, boolean write, Keyring keyring) {
+public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
   private static final int MAX_QUOTED_CHARS = 400;
 
   public Outcome of(Ending ending) {
@@ -29,13 +37,57 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
       case Ending.Broken(var why) -> new Outcome.Unknown("the connection broke: " + quote(why), 0);
       case Ending.TimedOut() ->
           new Outcome.Unknown("no reply within " + tool.timeoutMillis() + " ms", 0);
-      case Ending.Replied reply -> guarded(reply);
+      case Ending.Replied reply -> guarded(() -> of(read(reply)));
     };
   }
 
-  /** Whether the tool's {@code outcome} expression has something to say about this reply. */
-  public boolean isJudged(Ending.Replied reply) {
-    return Replies.outcome(tool, reply.status(), reply.body()) != null;
+  public Outcome of(ToolReply reply) {
+    int status = reply.status();
+    dev.forkline.runbook.tool.Outcome judged;
+    try {
+      judged = replies().outcome(reply);
+    } catch (ExpressionException e) {
+      String why = quote(String.valueOf(e.getMessage())) + "; " + describe(reply);
+      return write ? new Outcome.Unknown(why, 0) : new Outcome.Rejected(why, false);
+    }
+    return switch (judged != null ? judged : byStatus(status)) {
+      case APPLIED -> success(reply);
+      case NOT_APPLIED -> {
+        long pause = RetryAfter.millis(reply.headers());
+        yield new Outcome.NotApplied(describe(reply), pause, status == 429 || status == 503);
+      }
+      case FAILED -> new Outcome.Rejected(describe(reply), status == 409);
+      case UNKNOWN -> new Outcome.Unknown(describe(reply), RetryAfter.millis(reply.headers()));
+    };
+  }
+
+  /** The largest reply that this call can use. */
+  int maxReplyBytes() {
+    return tool.endpoint().output() == null ? Limits.MAX_OUTPUT_BYTES : ReplyRoom.LARGEST_BYTES;
+  }
+
+  ToolReply read(Ending.Replied reply) {
+    byte[] bytes = new byte[0];
+    Payload body;
+    try {
+      bytes = Codings.decoded(reply, maxReplyBytes());
+      body =
+          Payload.of(
+              tool, reply.status(), MediaType.of(reply.headers().get("Content-Type")), bytes);
+    } catch (IOException e) {
+      body = new Payload.Unreadable(String.valueOf(e.getMessage()));
+    }
+    return new ToolReply(reply.status(), reply::header, body, bytes);
+  }
+
+  Replies replies() {
+    return new Replies(
+        tool, args, json -> Json.trusted(keyring.scrub(json.bytes())), ReplyRoom.MOST_VALUES);
+  }
+
+  /** Whether the tool's {@code outcome} expression has something to say about this error. */
+  public boolean isJudged(ToolReply error) {
+    return replies().outcome(error) != null;
   }
 
   /** The start of a text from the tool, fit for an error. */
@@ -47,32 +99,12 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
   }
 
   /** A call with no outcome would stay open for ever, so even our own failure must give one. */
-  private Outcome guarded(Ending.Replied reply) {
+  static Outcome guarded(Supplier<Outcome> judge) {
     try {
-      return ofReply(reply, keyring.scrub(reply.body()));
+      return judge.get();
     } catch (RuntimeException | StackOverflowError e) {
       return new Outcome.Unknown("the reply could not be read: " + e.getClass().getSimpleName(), 0);
     }
-  }
-
-  private Outcome ofReply(Ending.Replied reply, byte[] body) {
-    var judged = Replies.outcome(tool, reply.status(), reply.body());
-    if (judged != null && reply.tooLarge()) {
-      String why = "the reply is too large for the tool's outcome expression to judge";
-      return write ? new Outcome.Unknown(why, 0) : new Outcome.Rejected(why, false);
-    }
-    int status = reply.status();
-    return switch (judged != null ? judged : byStatus(status)) {
-      case APPLIED -> success(reply, body);
-      case NOT_APPLIED ->
-          new Outcome.NotApplied(
-              describe(status, body),
-              RetryAfter.millis(reply.headers()),
-              status == 429 || status == 503);
-      case FAILED -> new Outcome.Rejected(describe(status, body), status == 409);
-      case UNKNOWN ->
-          new Outcome.Unknown(describe(status, body), RetryAfter.millis(reply.headers()));
-    };
   }
 
   private dev.forkline.runbook.tool.Outcome byStatus(int status) {
@@ -87,12 +119,8 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
     return refused ? FAILED : UNKNOWN;
   }
 
-  private Outcome success(Ending.Replied reply, byte[] body) {
-    Evaluated output =
-        reply.tooLarge()
-            ? new Evaluated(
-                null, "the reply is larger than " + (Limits.MAX_OUTPUT_BYTES >> 20) + " MiB")
-            : Replies.output(tool, reply.status(), body);
+  private Outcome success(ToolReply reply) {
+    Evaluated output = replies().output(reply);
     if (output.value() != null) {
       return new Outcome.Succeeded(output.value(), null);
     }
@@ -100,8 +128,9 @@ public record Verdicts(Tool tool, boolean write, Keyring keyring) {
     return write ? new Outcome.Succeeded(Json.NULL, error) : new Outcome.Rejected(error, false);
   }
 
-  private String describe(int status, byte[] body) {
-    String said = quote(new String(body, UTF_8));
+  private String describe(ToolReply reply) {
+    int status = reply.status();
+    String said = quote(new String(keyring.scrub(reply.bytes()), UTF_8));
     return "HTTP "
         + status
         + (status / 100 == 3 ? " (redirects are not followed)" : "")

@@ -1,47 +1,82 @@
 package dev.forkline.worker.http;
 
-import io.netty.bootstrap.Bootstrap;
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.transport.Address;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a tool, which passes what happens on it to the exchange that holds it. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final int CONNECT_MILLIS = 10_000;
   private static final int MAX_HEAD_BYTES = 128 << 10;
 
+  /** Small, so that a request counts as sent only when the tool has nearly all of it. */
+  private static final int SEND_BUFFER_BYTES = 64 << 10;
+
   private final Origin origin;
-  private final Channel channel;
+  private final Future<Channel> connecting;
+  private List<InetSocketAddress> addresses;
+  private @Nullable Channel channel;
   private boolean ready;
   private boolean used;
   private boolean dropsUnsent;
   private @Nullable String failure;
   private @Nullable Exchange holder;
 
-  Connection(Bootstrap bootstrap, Origin origin) {
+  Connection(Origin origin, List<InetSocketAddress> addresses, Future<Channel> connecting) {
     this.origin = origin;
-    ChannelFuture connecting =
-        bootstrap
-            .clone()
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-            .handler(this)
-            .connect(origin.address().host(), origin.address().port());
-    channel = connecting.channel();
+    this.addresses = addresses;
+    this.connecting = connecting;
     connecting.addListener(
         _ -> {
-          if (!connecting.isSuccess()) {
+          if (connecting.isSuccess()) {
+            connected(connecting.getNow());
+          } else {
             fail(connecting.cause());
-          } else if (origin.tls() == null) {
-            becomeReady();
           }
         });
+  }
+
+  private void connected(Channel opened) {
+    channel = opened;
+    if (failure != null) {
+      opened.close();
+      return;
+    }
+    addresses = List.of((InetSocketAddress) opened.remoteAddress());
+    if (origin.tls() != null) {
+      Address to = origin.address();
+      opened.pipeline().addLast(origin.tls().newHandler(opened.alloc(), to.host(), to.port()));
+    }
+    // Safe for a client that has one request open on a connection, and passes nothing on.
+    var lenient =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxChunkSize(MAX_HEAD_BYTES)
+            .setStrictLineParsing(false)
+            .setAllowDuplicateContentLengths(true);
+    opened.pipeline().addLast(new HttpClientCodec(lenient, false, false), this);
+    if (origin.tls() == null) {
+      becomeReady();
+    }
+  }
+
+  /** Whether it goes to one of these, whichever address it is still trying. */
+  boolean leadsTo(List<InetSocketAddress> current) {
+    return current.containsAll(addresses);
   }
 
   /** The exchange hears that it is ready, or why it never will be. */
@@ -58,9 +93,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     holder = null;
   }
 
-  ChannelFuture write(HttpRequest request) {
+  ChannelFuture write(FullHttpRequest request, boolean isWrite) {
     used = true;
-    ChannelFuture written = channel.writeAndFlush(request);
+    Channel open = requireNonNull(channel);
+    if (isWrite && request.content().readableBytes() > SEND_BUFFER_BYTES) {
+      open.config().setOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES);
+    }
+    ChannelFuture written = open.writeAndFlush(request);
     return written.addListener(
         _ -> {
           if (!written.isSuccess()) {
@@ -75,9 +114,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   void dropUnsentOnClose(boolean drop) {
     dropsUnsent = drop;
-    if (channel.isOpen()) {
+    if (channel != null && channel.isOpen()) {
       channel.config().setOption(ChannelOption.SO_LINGER, drop ? 0 : -1);
     }
+  }
+
+  void setReading(boolean reading) {
+    requireNonNull(channel).config().setAutoRead(reading);
   }
 
   boolean isUsed() {
@@ -90,19 +133,6 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   void close() {
     fail("the connection was closed");
-  }
-
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    if (origin.tls() != null) {
-      var tls =
-          origin
-              .tls()
-              .newHandler(context.alloc(), origin.address().host(), origin.address().port());
-      context.pipeline().addBefore(context.name(), "tls", tls);
-    }
-    var codec = new HttpClientCodec(MAX_HEAD_BYTES, MAX_HEAD_BYTES, MAX_HEAD_BYTES);
-    context.pipeline().addBefore(context.name(), "http", codec);
   }
 
   @Override
@@ -158,8 +188,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void fail(String reason) {
     if (failure == null) {
       failure = reason;
-      var first = channel.pipeline().firstContext();
-      if (dropsUnsent && first != null) {
+      var first = channel == null ? null : channel.pipeline().firstContext();
+      if (channel == null) {
+        connecting.cancel(false);
+      } else if (dropsUnsent && first != null) {
         first.close(); // Past TLS, which would go on sending until its goodbye had left.
       } else if (channel.isRegistered()) {
         channel.close();

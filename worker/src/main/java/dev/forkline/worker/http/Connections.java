@@ -1,10 +1,17 @@
 package dev.forkline.worker.http;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -14,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * The connections that no call holds. A server may close a used connection at any instant, and a
  * write that crossed that close would be in doubt for nothing. So reads reuse connections, and a
  * write takes one that is new. A tool that is out of files accepts no new one until an old one
- * closes, so none is kept while a write is stuck there.
+ * closes, so none is kept while a write is stuck there. Nor is one used again once its name has
+ * moved to another address.
  */
 final class Connections {
+  private static final int CONNECT_MILLIS = 10_000;
   private static final long MAX_IDLE_MILLIS = 15_000;
 
   /** Below the 2 s after which the least patient common servers close a silent connection. */
@@ -26,6 +35,7 @@ final class Connections {
   private static final long SWEEP_MILLIS = 250;
 
   private final Bootstrap bootstrap;
+  private final Resolutions resolutions;
   private final Backlogs backlogs;
   private final EventLoop loop;
   private final LongSupplier clock;
@@ -34,8 +44,18 @@ final class Connections {
   private final Map<Origin, Long> warmUntil = new HashMap<>();
   private boolean sweeping;
 
-  Connections(Bootstrap bootstrap, Backlogs backlogs, EventLoop loop, LongSupplier clock) {
-    this.bootstrap = bootstrap;
+  Connections(
+      Bootstrap bootstrap,
+      Resolutions resolutions,
+      Backlogs backlogs,
+      EventLoop loop,
+      LongSupplier clock) {
+    this.bootstrap =
+        bootstrap
+            .clone(loop)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(new Unattended());
+    this.resolutions = resolutions;
     this.backlogs = backlogs;
     this.loop = loop;
     this.clock = clock;
@@ -46,20 +66,20 @@ final class Connections {
     return parked != null && !parked.isEmpty();
   }
 
-  Connection forRead(Origin origin) {
+  Connection forRead(Origin origin, List<InetSocketAddress> addresses) {
     Deque<Parked> parked = idle.get(origin);
     while (parked != null && !parked.isEmpty()) {
-      Connection connection = usable(parked.pollLast());
+      Connection connection = usable(parked.pollLast(), addresses);
       if (connection != null) {
         return connection;
       }
     }
-    return new Connection(bootstrap, origin);
+    return open(origin, addresses);
   }
 
-  Connection forWrite(Origin origin) {
-    Connection spare = usable(spares.remove(origin));
-    return spare != null ? spare : new Connection(bootstrap, origin);
+  Connection forWrite(Origin origin, List<InetSocketAddress> addresses) {
+    Connection spare = usable(spares.remove(origin), addresses);
+    return spare != null ? spare : open(origin, addresses);
   }
 
   void giveBack(Origin origin, Connection connection) {
@@ -90,13 +110,32 @@ final class Connections {
     }
   }
 
-  private void openSpare(Origin origin) {
-    spares.computeIfAbsent(
-        origin,
-        _ -> new Parked(new Connection(bootstrap, origin), clock.getAsLong() + MAX_SPARE_MILLIS));
+  private Connection open(Origin origin, List<InetSocketAddress> addresses) {
+    Future<Channel> connecting = AddressRace.run(loop, addresses, bootstrap::connect);
+    if (addresses.size() > 1) {
+      connecting.addListener(
+          _ -> {
+            if (connecting.isSuccess()) {
+              resolutions.prefer(origin.address(), connecting.getNow().remoteAddress());
+            }
+          });
+    }
+    return new Connection(origin, addresses, connecting);
   }
 
-  private @Nullable Connection usable(@Nullable Parked parked) {
+  private void openSpare(Origin origin) {
+    var found = resolutions.find(origin.address(), clock.getAsLong() + SWEEP_MILLIS);
+    if (found.isSuccess()) {
+      spares.computeIfAbsent(
+          origin,
+          _ -> new Parked(open(origin, found.getNow()), clock.getAsLong() + MAX_SPARE_MILLIS));
+    }
+  }
+
+  private @Nullable Connection usable(@Nullable Parked parked, List<InetSocketAddress> addresses) {
+    if (parked != null && !parked.connection().leadsTo(addresses)) {
+      parked.connection().close();
+    }
     return parked == null || expire(parked) || parked.connection().isClosed()
         ? null
         : parked.connection();
@@ -129,10 +168,14 @@ final class Connections {
     spares.values().removeIf(this::expire);
     warmUntil.values().removeIf(until -> clock.getAsLong() > until);
     warmUntil.keySet().forEach(this::openSpare);
-    if (!idle.isEmpty() || !spares.isEmpty()) {
+    if (!idle.isEmpty() || !spares.isEmpty() || !warmUntil.isEmpty()) {
       sweepSoon();
     }
   }
+
+  /** Stands in until a channel has won its race, and has a connection to attend to it. */
+  @ChannelHandler.Sharable
+  private static final class Unattended extends ChannelHandlerAdapter {}
 
   private record Parked(Connection connection, long until) {}
 }

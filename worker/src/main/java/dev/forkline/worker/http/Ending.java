@@ -1,6 +1,9 @@
 package dev.forkline.worker.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How far a request got. A reason may quote the tool, so it may hold a secret. */
 public sealed interface Ending {
@@ -10,6 +13,12 @@ public sealed interface Ending {
   record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) implements Ending {
     public boolean isSuccess() {
       return status / 100 == 2;
+    }
+
+    /** Null if it is absent. Different values of a repeated one are joined with commas. */
+    public @Nullable String header(String name) {
+      List<String> values = headers.getAll(name);
+      return values.isEmpty() ? null : String.join(", ", new LinkedHashSet<>(values));
     }
   }
 

@@ -8,19 +8,23 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Request;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -51,16 +55,23 @@ final class Exchange {
   private final Connections connections;
   private final Backlogs backlogs;
   private final Connection connection;
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+  private final ReplyRoom.Portion portion;
+  private final @Nullable Tap tap;
+  private final List<byte[]> body = new ArrayList<>(1);
+  private int bodyBytes;
+  private boolean tapped;
   private Stage stage = Stage.CONNECTING;
   private Future<?> timer;
   private @Nullable Long placeInBacklog;
   private @Nullable Request unsent;
-  private @Nullable Future<?> writing;
+  private @Nullable ChannelFuture writing;
   private @Nullable HttpResponse head;
 
   Exchange(
       Order order,
+      long halfTime,
+      Connection connection,
+      @Nullable Tap tap,
       Consumer<Ending> listener,
       Connections connections,
       Backlogs backlogs,
@@ -69,23 +80,28 @@ final class Exchange {
     this.origin = order.origin();
     this.write = order.write();
     this.sendBy = order.sendBy();
-    this.halfTime = (clock.getAsLong() + order.timeoutAt()) / 2;
+    this.halfTime = halfTime;
+    this.portion = order.portion();
+    this.tap = tap;
     this.unsent = order.request();
     this.listener = listener;
     this.loop = loop;
     this.clock = clock;
     this.connections = connections;
     this.backlogs = backlogs;
-    this.connection = write ? connections.forWrite(origin) : connections.forRead(origin);
+    this.connection = connection;
     this.timer = loop.schedule(this::timedOut, order.timeoutAt() - clock.getAsLong(), MILLISECONDS);
   }
 
   void start() {
     connection.lendTo(this);
+    if (tap != null) {
+      tap.enough().thenRun(() -> loop.schedule(this::abandon, LET_TOOL_CLOSE_MILLIS, MILLISECONDS));
+    }
   }
 
   void connectionReady() {
-    HttpRequest request;
+    FullHttpRequest request;
     try {
       request = encode(requireNonNull(unsent));
     } catch (IllegalArgumentException e) {
@@ -107,7 +123,7 @@ final class Exchange {
       if (!connection.isUsed()) {
         placeInBacklog = backlogs.joined(origin, write, clock.getAsLong());
       }
-      writing = connection.write(request);
+      writing = connection.write(request, write);
     }
   }
 
@@ -119,21 +135,64 @@ final class Exchange {
     if (part instanceof HttpResponse response) {
       // A 1xx is not the reply, which comes after it.
       head = response.status().code() < 200 ? null : response;
+      if (response.status().codeClass() == HttpStatusClass.SUCCESS) {
+        if (!isWritten()) {
+          hangUp(new Ending.Broken("the tool answered before the request was all sent"));
+          return;
+        }
+        tapped = tap != null && tap.takes(response.headers());
+      }
     }
     if (head != null && part instanceof HttpContent content) {
-      if (body.size() + content.content().readableBytes() > Limits.MAX_OUTPUT_BYTES) {
+      bodyBytes += content.content().readableBytes();
+      if (bodyBytes > portion.maxBytes()) {
         hangUp(new Ending.Replied(head.status().code(), head.headers(), new byte[0], true));
         return;
       }
-      body.writeBytes(ByteBufUtil.getBytes(content.content()));
+      keep(ByteBufUtil.getBytes(content.content()));
       if (part instanceof LastHttpContent) {
         replied(head);
       }
     }
   }
 
+  private void keep(byte[] bytes) {
+    if (tapped) {
+      requireNonNull(tap).received(bytes);
+    } else if (bytes.length > 0) {
+      body.add(bytes);
+    }
+    // A write that waited for room could time out, and be in doubt for nothing.
+    boolean mayWait = !write || bodyBytes > Limits.MAX_OUTPUT_BYTES;
+    if (!portion.growTo(bodyBytes, () -> loop.execute(this::readOn)) && mayWait) {
+      connection.setReading(false);
+    }
+  }
+
+  private void readOn() {
+    if (stage != Stage.ENDED) {
+      connection.setReading(true);
+    }
+  }
+
+  private void abandon() {
+    if (stage != Stage.ENDED) {
+      hangUp(new Ending.Broken("no more of the reply is wanted"));
+    }
+  }
+
+  private byte[] wholeBody() {
+    if (body.size() == 1) {
+      return body.getFirst();
+    }
+    var whole = ByteBuffer.allocate(tapped ? 0 : bodyBytes);
+    body.forEach(whole::put);
+    return whole.array();
+  }
+
   private void replied(HttpResponse reply) {
     leaveBacklog(true);
+    readOn();
     connection.release();
     if (write) {
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
@@ -142,7 +201,7 @@ final class Exchange {
     } else {
       connection.close();
     }
-    end(new Ending.Replied(reply.status().code(), reply.headers(), body.toByteArray(), false));
+    end(new Ending.Replied(reply.status().code(), reply.headers(), wholeBody(), false));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }
@@ -161,7 +220,7 @@ final class Exchange {
   }
 
   private boolean isWritten() {
-    return writing != null && writing.isDone();
+    return writing != null && writing.isSuccess();
   }
 
   private void leaveBacklog(boolean answered) {
@@ -181,12 +240,16 @@ final class Exchange {
     Stage before = stage;
     stage = Stage.ENDED;
     timer.cancel(false);
+    body.clear();
+    if (!(ending instanceof Ending.Replied)) {
+      portion.close();
+    }
     if (before != Stage.ENDED && (before != Stage.LINGERING || ending instanceof Ending.Replied)) {
       listener.accept(ending);
     }
   }
 
-  private HttpRequest encode(Request request) {
+  private FullHttpRequest encode(Request request) {
     var method = HttpMethod.valueOf(request.method());
     var encoded =
         new DefaultFullHttpRequest(
@@ -194,6 +257,7 @@ final class Exchange {
     var headers = encoded.headers();
     headers.set("Host", origin.authority());
     headers.set("User-Agent", "forkline");
+    headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
     request.headers().forEach(headers::set);
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);

@@ -2,14 +2,18 @@ package dev.forkline.worker.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's HTTP client. Any thread may call it; it works and answers on the worker's own. */
 public final class Http {
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Backlogs backlogs = new Backlogs();
+  private final Resolutions resolutions;
   private final Connections connections;
   private final Trickle dialling;
 
@@ -17,21 +21,48 @@ public final class Http {
     this.loop = loop;
     this.clock = clock;
     this.dialling = new Trickle(loop);
-    this.connections = new Connections(bootstrap.clone(loop), backlogs, loop, clock);
+    this.resolutions = new Resolutions(bootstrap.config().resolver(), loop, clock);
+    this.connections = new Connections(bootstrap, resolutions, backlogs, loop, clock);
   }
 
   /** The listener hears once, or twice if a write's reply comes after its time-out. */
   public void send(Order order, Consumer<Ending> listener) {
-    Runnable start =
-        () -> new Exchange(order, listener, connections, backlogs, loop, clock).start();
+    send(order, null, listener);
+  }
+
+  /** The same, but the tap may take a 2xx's body as it comes. The ending's is then empty. */
+  public void send(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+    long halfTime = (now() + order.timeoutAt()) / 2;
     onLoop(
         () -> {
-          if (order.write() || connections.hasIdle(order.origin())) {
-            start.run();
-          } else {
-            dialling.execute(start); // By its turn, another read may have left it a connection.
-          }
+          var found = resolutions.find(order.origin().address(), order.timeoutAt());
+          Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
+          found.addListener(
+              _ -> {
+                if (!found.isSuccess()) {
+                  listener.accept(
+                      new Ending.NoConnection(String.valueOf(found.cause().getMessage())));
+                } else if (order.write() || connections.hasIdle(order.origin())) {
+                  start.run();
+                } else {
+                  dialling.execute(start); // By its turn, another read may have left a connection.
+                }
+              });
         });
+  }
+
+  private void start(
+      Order order,
+      List<InetSocketAddress> addresses,
+      long halfTime,
+      @Nullable Tap tap,
+      Consumer<Ending> listener) {
+    Connection connection =
+        order.write()
+            ? connections.forWrite(order.origin(), addresses)
+            : connections.forRead(order.origin(), addresses);
+    new Exchange(order, halfTime, connection, tap, listener, connections, backlogs, loop, clock)
+        .start();
   }
 
   /** Keeps an unused connection ready for the next few seconds. */

@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Request;
 
 /**
@@ -7,5 +8,23 @@ import dev.forkline.runbook.tool.Request;
  *
  * @param sendBy no byte leaves after this
  * @param timeoutAt when to stop waiting, for the connection and the reply together
+ * @param portion holds the reply's body. Whoever is given a reply closes it once that is read.
  */
-public record Order(Origin origin, Request request, boolean write, long sendBy, long timeoutAt) {}
+public record Order(
+    Origin origin,
+    Request request,
+    boolean write,
+    long sendBy,
+    long timeoutAt,
+    ReplyRoom.Portion portion) {
+  /** For a reply that is no larger than an output. */
+  public Order(Origin origin, Request request, boolean write, long sendBy, long timeoutAt) {
+    this(
+        origin,
+        request,
+        write,
+        sendBy,
+        timeoutAt,
+        ReplyRoom.SHARED.portion(Limits.MAX_OUTPUT_BYTES));
+  }
+}

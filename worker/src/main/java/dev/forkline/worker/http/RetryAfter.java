@@ -2,10 +2,10 @@ package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Limits;
 import io.netty.handler.codec.DateFormatter;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +16,8 @@ public final class RetryAfter {
   private RetryAfter() {}
 
   /** 0 if there is none, or it cannot be read. */
-  public static long millis(HttpHeaders headers) {
-    String value = headers.get(HttpHeaderNames.RETRY_AFTER, "").strip();
+  public static long millis(Function<String, @Nullable String> headers) {
+    String value = Objects.toString(headers.apply("Retry-After"), "").strip();
     long millis =
         SECONDS.matcher(value).matches()
             ? (long) Math.ceil(Double.parseDouble(value) * 1000)
@@ -25,13 +25,13 @@ public final class RetryAfter {
     return Math.clamp(millis, 0, Limits.MAX_DURATION_MILLIS);
   }
 
-  private static long until(String value, HttpHeaders headers) {
+  private static long until(String value, Function<String, @Nullable String> headers) {
     Instant then = date(value);
     if (then == null) {
       return 0;
     }
     // The date is on the tool's clock, so the tool's own idea of now is the better start.
-    Instant toolNow = date(headers.get(HttpHeaderNames.DATE, ""));
+    Instant toolNow = date(Objects.toString(headers.apply("Date"), ""));
     return Duration.between(toolNow != null ? toolNow : Instant.now(), then).toMillis();
   }
 

@@ -4,18 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.tool.Payload;
+import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.RetryAfter;
+import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.spec.McpError;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.CallToolRequest;
 import io.modelcontextprotocol.spec.McpSchema.CallToolResult;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -23,9 +25,13 @@ import java.util.function.Consumer;
 
 /** One call to an MCP tool, in a session of its own, so that no call meets an expired one. */
 final class McpCall {
-  /** The JSON-RPC errors that say that the tool was never run. */
+  /** The JSON-RPC errors that would only come again, if a read were retried. */
   private static final Set<Integer> REFUSALS =
-      Set.of(ErrorCodes.PARSE_ERROR, ErrorCodes.INVALID_REQUEST, ErrorCodes.METHOD_NOT_FOUND);
+      Set.of(
+          ErrorCodes.PARSE_ERROR,
+          ErrorCodes.INVALID_REQUEST,
+          ErrorCodes.METHOD_NOT_FOUND,
+          ErrorCodes.INVALID_PARAMS);
 
   private final Verdicts verdicts;
   private final Consumer<Outcome> report;
@@ -38,14 +44,25 @@ final class McpCall {
     this.session = new Session(http, order, () -> report(verdicts.of(new Ending.TimedOut())));
   }
 
-  void make(Json args) {
+  void make() {
     try (var client = session.client()) {
-      Map<String, Object> arguments = Session.JSON.readValue(args.bytes(), new TypeRef<>() {});
+      Outcome outcome = call(client);
+      if (verdicts.write() && outcome instanceof Outcome.Unknown) {
+        session.abandon();
+      }
+      report(outcome);
+    }
+  }
+
+  private Outcome call(McpSyncClient client) {
+    try {
+      Map<String, Object> arguments =
+          Session.JSON.readValue(verdicts.args().bytes(), new TypeRef<>() {});
       client.initialize();
       var request = CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build();
-      report(ofResult(client.callTool(request)));
+      return ofResult(client.callTool(request));
     } catch (IOException | RuntimeException e) {
-      report(session.called() ? ofFailedCall(e) : ofFailedHandshake(e));
+      return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
     }
   }
 
@@ -59,7 +76,8 @@ final class McpCall {
   private Outcome ofResult(CallToolResult result) throws IOException {
     byte[] body = output(result);
     boolean failed = Boolean.TRUE.equals(result.isError());
-    var reply = new Ending.Replied(failed ? 500 : 200, EmptyHttpHeaders.INSTANCE, body, false);
+    var reply =
+        new ToolReply(failed ? 500 : 200, _ -> null, new Payload.Value(Json.parse(body)), body);
     if (!failed || verdicts.isJudged(reply)) {
       return verdicts.of(reply);
     }
@@ -71,13 +89,13 @@ final class McpCall {
   }
 
   /** The structured content, or else a lone text (as JSON, if it is an object or list), or all. */
-  private static byte[] output(CallToolResult result) throws IOException {
+  private byte[] output(CallToolResult result) throws IOException {
     if (result.structuredContent() != null) {
       return Session.JSON.writeValueAsBytes(result.structuredContent());
     }
     if (result.content().size() == 1
         && result.content().getFirst() instanceof McpSchema.TextContent content) {
-      return isStructure(content.text())
+      return !verdicts.tool().endpoint().textReplies() && isStructure(content.text())
           ? content.text().getBytes(UTF_8)
           : Session.JSON.writeValueAsBytes(content.text());
     }
@@ -95,11 +113,15 @@ final class McpCall {
 
   private Outcome ofFailedCall(Exception cause) {
     return switch (session.failure()) {
+      // Servers pass on an error of any code from inside a tool, so none proves that it did
+      // nothing.
       case null ->
-          cause instanceof McpError error && fails(error.getJsonRpcError().code())
+          !verdicts.write()
+                  && cause instanceof McpError error
+                  && REFUSALS.contains(error.getJsonRpcError().code())
               ? new Outcome.Rejected(describe(cause), false)
               : new Outcome.Unknown(describe(cause), 0);
-      case Ending.Replied reply when reply.status() == 404 ->
+      case Ending.Replied reply when isLost(reply) ->
           new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
       // Unlike a plain tool's 2xx, this one may carry an error.
       case Ending.Replied reply when reply.isSuccess() && verdicts.write() ->
@@ -108,9 +130,9 @@ final class McpCall {
     };
   }
 
-  /** Servers also answer "invalid params" after the tool has run, if its output misses a schema. */
-  private boolean fails(int code) {
-    return REFUSALS.contains(code) || (code == ErrorCodes.INVALID_PARAMS && !verdicts.write());
+  /** MCP gives a 404 this meaning only for a request that names a session. */
+  private boolean isLost(Ending.Replied reply) {
+    return reply.status() == 404 && session.hasId();
   }
 
   /** The tool has not been called, so the outcome is never unknown. */
@@ -120,8 +142,8 @@ final class McpCall {
       case Ending.Replied reply -> {
         int status = reply.status();
         String why = "the MCP server answers its handshake with HTTP " + status;
-        yield status >= 500 || status == 408 || status == 429
-            ? new Outcome.NotApplied(why, RetryAfter.millis(reply.headers()), status == 429)
+        yield status >= 500 || status == 408 || status == 429 || isLost(reply)
+            ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);
       }
       case Ending ending -> {

@@ -1,7 +1,6 @@
 package dev.forkline.worker.mcp;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.runbook.Json;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Http;
@@ -11,8 +10,7 @@ import java.util.function.Consumer;
 /** Carries each call to an MCP tool on a thread of its own. It names no class of the SDK. */
 public final class McpCarrier implements Caller.Carrier {
   @Override
-  public void carry(
-      Http http, Order order, Json args, Verdicts verdicts, Consumer<Outcome> report) {
-    Thread.startVirtualThread(() -> new McpCall(http, order, verdicts, report).make(args));
+  public void carry(Http http, Order order, Verdicts verdicts, Consumer<Outcome> report) {
+    Thread.startVirtualThread(() -> new McpCall(http, order, verdicts, report).make());
   }
 }

@@ -1,10 +1,11 @@
 package dev.forkline.worker.mcp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.core.worker.Desk;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
@@ -27,7 +28,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;
@@ -43,7 +46,10 @@ final class Session implements McpClientTransport {
           new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS));
 
   private static final String SESSION_ID = "Mcp-Session-Id";
-  private static final long GOODBYE_MILLIS = 5_000;
+  private static final long ASIDE_MILLIS = 5_000;
+  private static final long LISTEN_START_MILLIS = 250;
+  private static final long MIN_RETRY_MILLIS = 50;
+  private static final int MAX_FAILED_RESUMES = 3;
 
   private final Http http;
   private final Order order;
@@ -52,6 +58,8 @@ final class Session implements McpClientTransport {
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
       Function.identity();
   private volatile boolean called;
+  private volatile boolean abandoned;
+  private volatile @Nullable Leg listening;
   private volatile @Nullable Ending failure;
 
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
@@ -79,6 +87,16 @@ final class Session implements McpClientTransport {
     return called;
   }
 
+  /** Whether the server has given the session an id, which a 404 then says that it has lost. */
+  boolean hasId() {
+    return sessionHeaders.containsKey(SESSION_ID);
+  }
+
+  /** Leaves the session to the server. Ending it would abort a tool that may be half done. */
+  void abandon() {
+    abandoned = true;
+  }
+
   /** How the request ended that brought no answer, if one did. */
   @Nullable Ending failure() {
     return failure;
@@ -100,7 +118,7 @@ final class Session implements McpClientTransport {
 
   @Override
   public Mono<Void> sendMessage(JSONRPCMessage message) {
-    return Mono.create(sink -> post(message, sink));
+    return Mono.create(sink -> Thread.startVirtualThread(() -> deliver(message, sink)));
   }
 
   @Override
@@ -110,87 +128,174 @@ final class Session implements McpClientTransport {
 
   @Override
   public Mono<Void> closeGracefully() {
-    if (sessionHeaders.containsKey(SESSION_ID)) {
-      var goodbye = request("DELETE", new byte[0], false);
-      long timeoutAt = http.now() + GOODBYE_MILLIS;
-      http.send(new Order(order.origin(), goodbye, false, Long.MAX_VALUE, timeoutAt), _ -> {});
-      sessionHeaders.clear();
+    Leg open = listening;
+    if (open != null) {
+      open.close();
     }
+    if (hasId() && !abandoned) {
+      aside(request("DELETE", new byte[0], false));
+    }
+    sessionHeaders.clear();
     return Mono.empty();
   }
 
-  private void post(JSONRPCMessage message, MonoSink<Void> sink) {
-    boolean isCall =
-        message instanceof JSONRPCRequest asked
-            && asked.method().equals(McpSchema.METHOD_TOOLS_CALL);
+  private void deliver(JSONRPCMessage message, MonoSink<Void> sink) {
+    try {
+      if (message instanceof JSONRPCResponse) {
+        // Such as to a ping. Whatever comes of it says nothing about the call.
+        aside(request("POST", encode(message), false));
+      } else if (message instanceof JSONRPCRequest request) {
+        client.apply(Mono.just(ask(request))).subscribe();
+      } else {
+        tell(message);
+      }
+      sink.success();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      sink.error(e);
+    }
+  }
+
+  private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
+    try (Leg leg = post(notification, false, new EventStream())) {
+      leg.awaitStart(order.timeoutAt() - http.now());
+      if (!leg.isStream()) {
+        awaitAnswer(leg, null);
+        if (!(leg.ending() instanceof Ending.Replied reply && reply.isSuccess())) {
+          throw failed(leg.ending());
+        }
+      }
+    }
+  }
+
+  private JSONRPCResponse ask(JSONRPCRequest request) throws IOException, InterruptedException {
+    boolean isCall = request.method().equals(McpSchema.METHOD_TOOLS_CALL);
     if (isCall && called) {
       throw new IllegalStateException("a tool call is never reissued");
     }
-    Request request = request("POST", encode(message), isCall);
-    boolean write = isCall && order.write();
-    if (isCall) {
-      called = true;
+    Leg open = listening;
+    if (isCall && open != null) {
+      open.awaitStart(LISTEN_START_MILLIS); // A server drops what it has no stream for.
     }
-    http.send(
-        new Order(order.origin(), request, write, order.sendBy(), order.timeoutAt()),
-        ending -> {
-          if (write && ending instanceof Ending.TimedOut) {
-            onWriteTimedOut.run();
-          } else {
-            Thread.startVirtualThread(() -> deliver(message, ending, sink));
-          }
-        });
-  }
-
-  private void deliver(JSONRPCMessage sent, Ending ending, MonoSink<Void> sink) {
-    if (!(ending instanceof Ending.Replied reply) || !reply.isSuccess() || reply.tooLarge()) {
-      fail(ending, sink);
-    } else if (sent instanceof JSONRPCRequest request) {
-      JSONRPCResponse answer = answer(request, reply);
+    var events = new EventStream();
+    try (Leg leg = post(request, isCall, events)) {
+      JSONRPCResponse answer = awaitAnswer(leg, request);
+      if (answer == null && leg.ending() instanceof Ending.Replied reply && reply.tooLarge()) {
+        throw failed(reply);
+      }
+      if (answer == null && events.lastId() != null) {
+        answer = resume(request, events, isCall && order.write());
+      }
       if (answer == null) {
-        fail(new Ending.Broken("the server's reply holds no answer to " + request.method()), sink);
-        return;
+        // Always by how the request itself ended: a refused resume does not undo it.
+        throw failed(
+            leg.ending() instanceof Ending.Replied reply && reply.isSuccess()
+                ? new Ending.Broken("the server's reply holds no answer to " + request.method())
+                : leg.ending());
       }
       if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
-        noteSession(reply, answer);
+        begin(answer);
       }
-      client.apply(Mono.just(answer)).subscribe();
-      sink.success();
-    } else {
-      sink.success();
+      return answer;
     }
   }
 
-  private void fail(Ending ending, MonoSink<Void> sink) {
-    failure = ending;
-    // The SDK may log this, so it says nothing of the reply.
-    sink.error(new IOException("the MCP server gave no answer"));
+  /** A server may close a stream while the tool runs, and send the rest to a GET. */
+  private @Nullable JSONRPCResponse resume(
+      JSONRPCRequest request, EventStream events, boolean write) throws InterruptedException {
+    long until = order.timeoutAt() + (write ? Desk.LATE_REPLY_MILLIS : 0);
+    var timeout = new CompletableFuture<Boolean>();
+    if (write) {
+      timeout
+          .completeOnTimeout(true, order.timeoutAt() - http.now(), MILLISECONDS)
+          .thenRun(onWriteTimedOut);
+    }
+    try {
+      for (int failures = 0; failures < MAX_FAILED_RESUMES && events.lastId() != null; ) {
+        long pause = Math.max(events.retryMillis(), MIN_RETRY_MILLIS);
+        if (http.now() + pause >= until) {
+          break;
+        }
+        Thread.sleep(pause);
+        try (Leg leg = get(events, until)) {
+          JSONRPCResponse answer = awaitAnswer(leg, request);
+          if (answer != null) {
+            return answer;
+          }
+          failures = leg.isStream() ? 0 : failures + 1;
+        }
+      }
+      return null;
+    } finally {
+      timeout.cancel(false);
+    }
   }
 
-  private void noteSession(Ending.Replied reply, JSONRPCResponse answer) {
-    if (reply.headers().contains(SESSION_ID)) {
-      sessionHeaders.put(SESSION_ID, reply.headers().get(SESSION_ID));
+  /** Passes the server's own requests to the SDK on the way. Null if the reply ends first. */
+  private @Nullable JSONRPCResponse awaitAnswer(Leg leg, @Nullable JSONRPCRequest request)
+      throws InterruptedException {
+    for (byte[] text = leg.next(); ; text = leg.next()) {
+      if (leg.headers().contains(SESSION_ID) && !called) {
+        sessionHeaders.putIfAbsent(SESSION_ID, leg.headers().get(SESSION_ID));
+      }
+      if (text == null) {
+        return null;
+      }
+      JSONRPCMessage message = decode(text);
+      if (message instanceof JSONRPCRequest) {
+        client.apply(Mono.just(message)).subscribe();
+      } else if (message instanceof JSONRPCResponse answer
+          && request != null
+          && request.id().equals(answer.id())) {
+        return answer;
+      }
     }
-    if (answer.result() instanceof Map<?, ?> result
+  }
+
+  private void begin(JSONRPCResponse hello) {
+    if (hello.result() instanceof Map<?, ?> result
         && result.get("protocolVersion") instanceof String version) {
       sessionHeaders.put("MCP-Protocol-Version", version);
     }
+    if (hasId()) {
+      // For a ping that the server ties to no request. A server without such a stream refuses it.
+      Leg leg = get(new EventStream(), order.timeoutAt() + Desk.LATE_REPLY_MILLIS);
+      listening = leg;
+      Thread.startVirtualThread(
+          new FutureTask<@Nullable JSONRPCResponse>(() -> awaitAnswer(leg, null)));
+    }
   }
 
-  private static @Nullable JSONRPCResponse answer(JSONRPCRequest request, Ending.Replied reply) {
-    String body = new String(reply.body(), UTF_8);
-    boolean stream = reply.headers().get("Content-Type", "").startsWith("text/event-stream");
-    for (String text : stream ? EventStream.data(body) : List.of(body)) {
-      try {
-        if (McpSchema.deserializeJsonRpcMessage(JSON, text) instanceof JSONRPCResponse response
-            && request.id().equals(response.id())) {
-          return response;
-        }
-      } catch (IOException | RuntimeException notAMessage) {
-        // Such as the empty event that opens a stream. The answer may come after it.
-      }
+  private IOException failed(Ending ending) {
+    failure = ending;
+    // The SDK may log this, so it says nothing of the reply.
+    return new IOException("the MCP server gave no answer");
+  }
+
+  private Leg post(JSONRPCMessage message, boolean isCall, EventStream events) {
+    Request request = request("POST", encode(message), isCall);
+    if (isCall) {
+      called = true;
     }
-    return null;
+    var post =
+        new Order(
+            order.origin(), request, isCall && order.write(), order.sendBy(), order.timeoutAt());
+    return Leg.send(http, post, events, onWriteTimedOut);
+  }
+
+  private Leg get(EventStream events, long timeoutAt) {
+    Request request = request("GET", new byte[0], false);
+    if (events.lastId() != null) {
+      request.headers().put("Last-Event-ID", events.lastId());
+    }
+    var get = new Order(order.origin(), request, false, Long.MAX_VALUE, timeoutAt);
+    return Leg.send(http, get, events, () -> {});
+  }
+
+  /** Sends a request whose reply does not matter. */
+  private void aside(Request request) {
+    var aside =
+        new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS);
+    http.send(aside, _ -> aside.portion().close());
   }
 
   private Request request(String method, byte[] body, boolean isCall) {
@@ -203,6 +308,15 @@ final class Session implements McpClientTransport {
       headers.remove("Idempotency-Key");
     }
     return new Request(method, order.request().target(), headers, body);
+  }
+
+  /** Null for what is no message, such as the empty event that opens a stream. */
+  private static @Nullable JSONRPCMessage decode(byte[] text) {
+    try {
+      return McpSchema.deserializeJsonRpcMessage(JSON, Json.parse(text).toString());
+    } catch (IOException | RuntimeException notAMessage) {
+      return null;
+    }
   }
 
   private static byte[] encode(JSONRPCMessage message) {

@@ -1,0 +1,50 @@
+package dev.forkline.runbook.tool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@code Content-Type}, read as leniently as servers write it.
+ *
+ * @param name such as {@code text/plain}, in lower case; empty if there is none
+ * @param parameters all that follows the name
+ */
+public record MediaType(String name, String parameters) {
+  /** Also {@code application/problem+json} and {@code application/x-amz-json-1.1}. */
+  private static final Pattern JSON = Pattern.compile(".*[/+-]json(-[0-9.]+)?");
+
+  private static final Pattern CHARSET =
+      Pattern.compile("(?i);\\s*charset\\s*=\\s*[\"']?([^\\s\"';,]+)");
+
+  public static MediaType of(@Nullable String header) {
+    String text = header == null ? "" : header;
+    int end = text.contains(";") ? text.indexOf(';') : text.length();
+    return new MediaType(
+        text.substring(0, end).strip().toLowerCase(Locale.ROOT), text.substring(end));
+  }
+
+  boolean isJson() {
+    return JSON.matcher(name).matches();
+  }
+
+  /**
+   * UTF-8 unless another is declared.
+   *
+   * @throws IllegalArgumentException if Java does not know it
+   */
+  Charset charset() {
+    var declared = CHARSET.matcher(parameters);
+    if (!declared.find()) {
+      return UTF_8;
+    }
+    Charset known = Charset.forName(declared.group(1), null);
+    if (known == null) {
+      throw new IllegalArgumentException("the charset " + declared.group(1) + " is unknown");
+    }
+    return known;
+  }
+}

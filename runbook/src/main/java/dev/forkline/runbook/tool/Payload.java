@@ -1,0 +1,125 @@
+package dev.forkline.runbook.tool;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.json.JsonScan;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What a reply's body holds. */
+public sealed interface Payload {
+  /** JSON, or text that was declared to be text, as a JSON string. */
+  record Value(Json json) implements Payload {}
+
+  /** Neither JSON nor declared text, such as XML. Only an expression may read it, as a string. */
+  record Other(Json text) implements Payload {}
+
+  /** Nothing that is read from it can be trusted. */
+  record Unreadable(String why) implements Payload {}
+
+  /** Reads a body from which any content coding has been taken off. */
+  static Payload of(Tool tool, int status, MediaType type, byte[] body) {
+    boolean asText = tool.endpoint().textReplies();
+    try {
+      byte[] utf8 = inUtf8(type, body);
+      if (asText) {
+        return new Value(quoted(decode(utf8, UTF_8)));
+      }
+      if (utf8.length == 0) {
+        return new Value(Json.NULL);
+      }
+      boolean plain = type.name().equals("text/plain");
+      Json json = plain && !opensStructure(utf8) ? null : parsed(utf8);
+      if (json != null) {
+        return new Value(json);
+      }
+      String text = decode(utf8, UTF_8);
+      return plain ? new Value(quoted(text)) : undeclared(status, type, utf8, text);
+    } catch (IllegalArgumentException e) {
+      return new Unreadable("the reply cannot be decoded: " + e.getMessage());
+    }
+  }
+
+  private static Payload undeclared(int status, MediaType type, byte[] utf8, String text) {
+    if (opensStructure(utf8)) {
+      JsonScan.Shape shape = JsonScan.shapeOf(utf8);
+      if (shape == JsonScan.Shape.CUT_OFF) {
+        return new Unreadable("the reply is not JSON: it is cut off");
+      }
+      if (shape == JsonScan.Shape.OTHER && type.isJson()) {
+        return new Unreadable("the reply is not JSON, though its Content-Type says so");
+      }
+    }
+    // With an error's status, a page does not pass for an answer.
+    if (status / 100 == 2 && isPage(type, text)) {
+      return new Unreadable(
+          "the reply is not JSON but an HTML page, perhaps for signing in."
+              + " If the tool is meant to read pages, give it replies: text");
+    }
+    return new Other(quoted(text));
+  }
+
+  /** Webhooks answer a bare "ok" as text/html, and gateways send their pages under any type. */
+  private static boolean isPage(MediaType type, String text) {
+    String start = type.name().contains("html") ? "<" : "<(!doctype\\s+html|html)";
+    return Pattern.compile("(?i)\\s*+" + start).matcher(text).lookingAt();
+  }
+
+  /** A byte order mark overrides the declared charset, and is dropped. */
+  private static byte[] inUtf8(MediaType type, byte[] body) {
+    if (body.length > 0 && body[0] < 0) {
+      String start = new String(body, 0, Math.min(body.length, 3), ISO_8859_1);
+      for (Charset charset : List.of(UTF_8, UTF_16BE, UTF_16LE)) {
+        String mark = new String("\uFEFF".getBytes(charset), ISO_8859_1);
+        if (start.startsWith(mark)) {
+          return recoded(Arrays.copyOfRange(body, mark.length(), body.length), charset);
+        }
+      }
+    }
+    return body.length == 0 ? body : recoded(body, type.charset());
+  }
+
+  private static byte[] recoded(byte[] bytes, Charset from) {
+    return from.equals(UTF_8) ? bytes : decode(bytes, from).getBytes(UTF_8);
+  }
+
+  private static String decode(byte[] bytes, Charset charset) {
+    try {
+      return charset.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("its bytes are not valid " + charset.name(), e);
+    }
+  }
+
+  private static boolean opensStructure(byte[] utf8) {
+    for (byte each : utf8) {
+      if (each < 0 || each > ' ') {
+        return each == '{' || each == '[';
+      }
+    }
+    return false;
+  }
+
+  private static @Nullable Json parsed(byte[] utf8) {
+    try {
+      return Json.parse(utf8);
+    } catch (IllegalArgumentException notJson) {
+      return null;
+    }
+  }
+
+  private static Json quoted(String text) {
+    return Json.of(TextNode.valueOf(text));
+  }
+}

@@ -1,0 +1,75 @@
+package dev.forkline.worker.http;
+
+import dev.forkline.runbook.tool.Replies;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+
+/**
+ * Takes the compression off a reply. The JDK's streams do it, since Netty's decoder passes a stream
+ * that is cut short for a whole one, and would run on the thread that sends heartbeats.
+ */
+public final class Codings {
+  private static final int MAX_LAYERS = 3;
+  private static final List<String> NO_CODING = List.of("", "identity", "chunked");
+
+  private Codings() {}
+
+  /** Those that the headers declare, in the order in which they were put on. */
+  public static List<String> of(HttpHeaders headers) {
+    return Stream.of("Content-Encoding", "Transfer-Encoding")
+        .flatMap(name -> headers.getAll(name).stream())
+        .flatMap(value -> Stream.of(value.split(",")))
+        .map(coding -> coding.strip().toLowerCase(Locale.ROOT))
+        .filter(coding -> !NO_CODING.contains(coding))
+        .toList();
+  }
+
+  /**
+   * @throws IOException with a message for the user, if it is damaged or too large
+   */
+  public static byte[] decoded(Ending.Replied reply, int maxBytes) throws IOException {
+    byte[] body = reply.body();
+    List<String> codings = body.length == 0 ? List.of() : of(reply.headers());
+    if (codings.size() > MAX_LAYERS) {
+      throw new IOException("the reply has more than " + MAX_LAYERS + " content codings");
+    }
+    for (String coding : codings.reversed()) {
+      body = body.length > maxBytes ? body : decoded(coding, body, maxBytes + 1);
+    }
+    if (reply.tooLarge() || body.length > maxBytes) {
+      throw new IOException(Replies.tooLarge(maxBytes));
+    }
+    return body;
+  }
+
+  private static byte[] decoded(String coding, byte[] body, int atMost) throws IOException {
+    var coded = new ByteArrayInputStream(body);
+    try (var inflater = new Inflater(!hasZlibHeader(body));
+        InputStream plain =
+            switch (coding) {
+              case "gzip", "x-gzip" -> new GZIPInputStream(coded);
+              case "deflate" -> new InflaterInputStream(coded, inflater);
+              default -> throw new IOException("only gzip and deflate are supported");
+            }) {
+      return plain.readNBytes(atMost);
+    } catch (IOException e) {
+      String why = e.getMessage() == null ? "it is cut off" : e.getMessage();
+      throw new IOException("the reply's coding " + coding + " cannot be decoded: " + why, e);
+    }
+  }
+
+  /** "deflate" means zlib's format, but some servers send the bare stream. */
+  private static boolean hasZlibHeader(byte[] body) {
+    return body.length > 1
+        && (body[0] & 0x0f) == 8
+        && (((body[0] & 0xff) << 8) | (body[1] & 0xff)) % 31 == 0;
+  }
+}

@@ -1,0 +1,138 @@
+package dev.forkline.worker.mcp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.core.worker.Desk;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.worker.http.Codings;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.Tap;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP request of a session, and the messages of its reply as they come. */
+final class Leg implements Tap, AutoCloseable {
+  private sealed interface Part {}
+
+  private record Bytes(byte[] bytes) implements Part {}
+
+  private record End(Ending ending) implements Part {}
+
+  private final Http http;
+  private final Order order;
+  private final EventStream events;
+  private final Runnable onWriteTimedOut;
+  private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+  private final Queue<byte[]> messages = new ArrayDeque<>();
+  private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
+  private final CountDownLatch heard = new CountDownLatch(1);
+  private volatile HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
+  private @Nullable Ending ending;
+
+  private Leg(Http http, Order order, EventStream events, Runnable onWriteTimedOut) {
+    this.http = http;
+    this.order = order;
+    this.events = events;
+    this.onWriteTimedOut = onWriteTimedOut;
+  }
+
+  /** A write's reply is still awaited after {@code onWriteTimedOut} has run. */
+  static Leg send(Http http, Order order, EventStream events, Runnable onWriteTimedOut) {
+    var leg = new Leg(http, order, events, onWriteTimedOut);
+    events.reconnect();
+    http.send(
+        order,
+        leg,
+        ending -> {
+          leg.parts.add(new End(ending));
+          leg.heard.countDown();
+        });
+    return leg;
+  }
+
+  /** Waits for the next message. Null means that there are no more. */
+  byte @Nullable [] next() throws InterruptedException {
+    while (messages.isEmpty() && ending == null) {
+      long left = order.timeoutAt() + Desk.LATE_REPLY_MILLIS - http.now();
+      switch (parts.poll(left, MILLISECONDS)) {
+        case null -> ending = new Ending.TimedOut();
+        case Bytes(var bytes) -> messages.addAll(events.read(bytes));
+        case End(Ending.TimedOut _) when order.write() -> onWriteTimedOut.run();
+        case End(Ending.Replied reply) when reply.isSuccess() && !reply.tooLarge() -> read(reply);
+        case End(var other) -> ending = other;
+      }
+    }
+    return messages.poll();
+  }
+
+  private void read(Ending.Replied reply) {
+    ending = reply;
+    try {
+      byte[] body = Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
+      if (isStream()) {
+        messages.addAll(events.read(body));
+      } else {
+        messages.add(body);
+      }
+    } catch (IOException e) {
+      ending = new Ending.Broken(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Waits this long at most for the reply to begin. */
+  void awaitStart(long millis) throws InterruptedException {
+    var _ = heard.await(millis, MILLISECONDS);
+  }
+
+  /** Those of a 2xx, and otherwise none. */
+  HttpHeaders headers() {
+    return headers;
+  }
+
+  boolean isStream() {
+    return MediaType.of(headers.get("Content-Type")).name().equals("text/event-stream");
+  }
+
+  /** Known once {@link #next} has given null. */
+  Ending ending() {
+    return Objects.requireNonNull(ending);
+  }
+
+  @Override
+  public boolean takes(HttpHeaders replied) {
+    headers = replied;
+    heard.countDown();
+    return isStream() && Codings.of(replied).isEmpty();
+  }
+
+  @Override
+  public void received(byte[] bytes) {
+    if (!closed.isDone()) {
+      parts.add(new Bytes(bytes));
+    }
+  }
+
+  @Override
+  public CompletionStage<?> enough() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    closed.complete(true);
+    order.portion().close();
+  }
+}
