@@ -3,16 +3,27 @@ package dev.forkline.replication;
 import java.util.List;
 
 /**
- * Knows whom to ask when a replica's files name no other member. They may date from before the
- * group grew, and nothing in them can show that.
+ * Knows of a group's members from outside its files. These may date from before the group grew or
+ * moved, and nothing in them can show that.
  */
 @FunctionalInterface
 public interface Witnesses {
   /** For groups that never change their members. */
   Witnesses NONE = _ -> new Ask(List.of());
 
-  /** Asked again and again until the replica knows. It may block for a moment. */
+  /**
+   * Whom to ask when the files name no other member. It is asked again and again, and may block for
+   * a moment.
+   */
   Answer of(int group);
+
+  /**
+   * Whether a node is known to have no place in the group any more. Its disk is then outside the
+   * limit on lost data, so its word must not count. This must not block.
+   */
+  default boolean hasLeft(int group, String node) {
+    return false;
+  }
 
   /** What is known of a group, apart from this node's files. */
   sealed interface Answer {}

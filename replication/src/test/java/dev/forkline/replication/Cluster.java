@@ -41,6 +41,7 @@ final class Cluster implements AutoCloseable {
   final Wires wires = new Wires();
   final History history = new History();
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
+  final List<String> replaced = new CopyOnWriteArrayList<>();
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
   volatile String[] witnesses = {};
@@ -78,13 +79,25 @@ final class Cluster implements AutoCloseable {
               "token of " + root,
               () -> "test",
               null,
-              _ ->
-                  new Witnesses.Ask(
-                      members(witnesses).stream().filter(m -> !m.id().equals(node)).toList()),
+              witnessesOf(node),
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
           node, new LocalHost(config, log -> ledgerFor(node, log), net -> wires.around(node, net)));
     }
+  }
+
+  private Witnesses witnessesOf(String node) {
+    return new Witnesses() {
+      @Override
+      public Answer of(int group) {
+        return new Ask(members(witnesses).stream().filter(m -> !m.id().equals(node)).toList());
+      }
+
+      @Override
+      public boolean hasLeft(int group, String other) {
+        return replaced.contains(other);
+      }
+    };
   }
 
   private Ledger ledgerFor(String node, Log log) {

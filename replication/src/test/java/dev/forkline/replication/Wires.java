@@ -1,9 +1,13 @@
 package dev.forkline.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.Network;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 
@@ -22,6 +26,14 @@ final class Wires {
       return request instanceof Message.Append append && append.raft().getEntriesCount() > 0;
     }
 
+    /** Whether it carries an entry that names this node as a member. */
+    boolean admits(String node) {
+      return request instanceof Message.Append append
+          && append.raft().getEntriesList().stream()
+              .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+              .anyMatch(peer -> peer.getId().toStringUtf8().equals(node));
+    }
+
     boolean isRealVote() {
       return request instanceof Message.Vote vote && !vote.raft().getPreVote();
     }
@@ -37,6 +49,7 @@ final class Wires {
   }
 
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
+  private final Map<String, Network> networks = new ConcurrentHashMap<>();
 
   Rule add(Rule rule) {
     rules.add(rule);
@@ -68,7 +81,13 @@ final class Wires {
     rules.clear();
   }
 
+  /** Sends a forged request, past all rules. */
+  Message.Reply send(String from, Member to, Message.Request request) throws IOException {
+    return requireNonNull(networks.get(from)).call(to, Cluster.GROUP, request, 10_000);
+  }
+
   Network around(String from, Network real) {
+    networks.put(from, real);
     return (to, group, request, timeout) -> {
       var call = new Call(from, to.id(), request);
       Delivery delivery = () -> real.call(to, group, request, timeout);

@@ -64,6 +64,12 @@ public final class Bystanders implements Witnesses {
     return group == Topology.METADATA ? ofMetadata() : ofShard(group);
   }
 
+  @Override
+  public boolean hasLeft(int group, String node) {
+    Topology topology = metadata.isCurrent() ? metadata.topology() : null;
+    return topology != null && !topology.group(group).isHeldBy(node);
+  }
+
   private Answer ofShard(int shard) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
     if (topology == null) {

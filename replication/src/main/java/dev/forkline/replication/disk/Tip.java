@@ -27,7 +27,8 @@ public record Tip(Position last, Roster roster) {
         : new Tip(new Position(entry.getTerm(), entry.getIndex()), rosterOf(entry, roster));
   }
 
-  private static Roster rosterOf(LogEntryProto entry, Roster before) {
+  /** The members after an entry. */
+  public static Roster rosterOf(LogEntryProto entry, Roster before) {
     var named = entry.getConfigurationEntry();
     return entry.hasConfigurationEntry()
         ? new Roster(members(named.getPeersList()), members(named.getOldPeersList()))

@@ -1,12 +1,17 @@
 package dev.forkline.replication.host;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.ratis.Engine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
+import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.JavaUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Driver {
   private static final long NONE = -1;
+  private static final long BUSY_MILLIS = 100;
 
   private final Supplier<Machine> machine;
+  private final Lock calling = new ReentrantLock();
   private final AtomicLong resignedTerm = new AtomicLong(NONE);
   private volatile long leadingTerm = NONE;
   private @Nullable String leader;
@@ -45,39 +52,62 @@ final class Driver {
     }
   }
 
-  synchronized void restore(@Nullable Path snapshot) throws IOException {
-    machine.get().restore(snapshot);
+  void restore(@Nullable Path snapshot) throws IOException {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      machine.get().restore(snapshot);
+    }
   }
 
   /** Looks first, so that a machine is deposed before it sees its successor's entries. */
-  synchronized void apply(@Nullable Engine engine, long index, byte[] entry) throws IOException {
-    look(engine);
-    machine.get().apply(index, entry);
-  }
-
-  synchronized void snapshot(Path directory) throws IOException {
-    machine.get().snapshot(directory);
-  }
-
-  synchronized void look(@Nullable Engine engine) {
-    long term = engine == null ? NONE : engine.readyTerm();
-    if (leadingTerm != NONE && !leads(term)) {
-      resign(leadingTerm);
-      leadingTerm = NONE;
-      machine.get().deposed();
-    }
-    String now = engine == null ? null : engine.leader();
-    if (!Objects.equals(leader, now)) {
-      leader = now;
-      machine.get().leaderChanged(now);
-    }
-    if (leadingTerm == NONE && term != NONE && !resigned(term)) {
-      leadingTerm = term;
-      machine.get().leading(term);
+  void apply(@Nullable Engine engine, long index, byte[] entry) throws IOException {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      look(engine);
+      machine.get().apply(index, entry);
     }
   }
 
-  synchronized void close(boolean removed) {
-    machine.get().close(removed);
+  void snapshot(Path directory) throws IOException {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      machine.get().snapshot(directory);
+    }
+  }
+
+  void look(@Nullable Engine engine) {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      long term = engine == null ? NONE : engine.readyTerm();
+      if (leadingTerm != NONE && !leads(term)) {
+        resign(leadingTerm);
+        leadingTerm = NONE;
+        machine.get().deposed();
+      }
+      String now = engine == null ? null : engine.leader();
+      if (!Objects.equals(leader, now)) {
+        leader = now;
+        machine.get().leaderChanged(now);
+      }
+      if (leadingTerm == NONE && term != NONE && !resigned(term)) {
+        leadingTerm = term;
+        machine.get().leading(term);
+      }
+    }
+  }
+
+  /** Returns false if the machine is busy. Its disk may hang, and then the lead must move on. */
+  boolean tryLook(Engine engine) throws InterruptedException {
+    if (!calling.tryLock(BUSY_MILLIS, MILLISECONDS)) {
+      return false;
+    }
+    try {
+      look(engine);
+      return true;
+    } finally {
+      calling.unlock();
+    }
+  }
+
+  void close(boolean removed) {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      machine.get().close(removed);
+    }
   }
 }

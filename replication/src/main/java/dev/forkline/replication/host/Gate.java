@@ -25,6 +25,7 @@ final class Gate {
   private final GroupDir dir;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
   private volatile boolean stale;
+  private @Nullable RequestVoteRequestProto newcomersVote;
 
   Gate(String self, Engine engine, Recovery recovery, Peers peers, GroupDir dir) {
     this.self = self;
@@ -62,7 +63,7 @@ final class Gate {
         engine.leads(term),
         Math.max(term, Math.max(last.term(), trust.floor())),
         last,
-        engine.roster());
+        engine.provenRoster());
   }
 
   /** A replica that has set its files aside cannot vote until it knows the members again. */
@@ -117,6 +118,37 @@ final class Gate {
     if (trust() instanceof Trust.Suspect) {
       return new Message.Recovering();
     }
+    return engine.isNewcomer() ? voteAsNewcomer(request) : voteAsMember(request);
+  }
+
+  /**
+   * The others count a newcomer as soon as their logs name it. If its leader fails before it has
+   * that entry itself, they may be unable to elect another without its vote.
+   */
+  private synchronized Message.Ballot voteAsNewcomer(RequestVoteRequestProto request)
+      throws IOException {
+    if (!engine.isNewcomer()) {
+      return voteAsMember(request);
+    }
+    if (!request.equals(newcomersVote)) {
+      if (stale
+          || !mayVote(request)
+          || termOf(request) <= engine.term()
+          || !Protos.position(request.getCandidateLastEntry()).reaches(engine.last())) {
+        return new Message.Ballot(
+            false, Math.max(engine.term(), trust().floor()), recovery.incarnation());
+      }
+      if (!request.getPreVote()) {
+        recovery.votedIn(termOf(request));
+        engine.saveVote(
+            termOf(request), request.getServerRequest().getRequestorId().toStringUtf8());
+        newcomersVote = request;
+      }
+    }
+    return new Message.Ballot(true, request.getCandidateTerm(), recovery.incarnation());
+  }
+
+  private Message.Ballot voteAsMember(RequestVoteRequestProto request) throws IOException {
     if (!mayVote(request)) {
       return refusedVote();
     }
@@ -166,9 +198,12 @@ final class Gate {
   }
 
   private boolean mayVote(RequestVoteRequestProto request) {
-    // Ratis's pre-vote carries the term before the one that it is about.
-    long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-    return trust().votes(term, Protos.position(request.getCandidateLastEntry()));
+    return trust().votes(termOf(request), Protos.position(request.getCandidateLastEntry()));
+  }
+
+  /** Ratis's pre-vote carries the term before the one that it is about. */
+  private static long termOf(RequestVoteRequestProto request) {
+    return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
   }
 
   /** Its term lifts the candidate past those in which this replica may have voted. */

@@ -81,7 +81,7 @@ public final class LocalHost implements Host {
   }
 
   private void open(GroupDir dir) {
-    var replica = new Replica(config, dir, network, machines);
+    var replica = new Replica(config, dir, syncs, network, machines);
     replicas.put(dir.group(), replica);
     replica.start();
   }

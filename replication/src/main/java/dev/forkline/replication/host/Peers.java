@@ -45,7 +45,8 @@ record Peers(Network network, int group, long electionMillis) {
       case Message.Append append ->
           append.raft().getSerializedSize() < BULK_BYTES ? QUICK_MILLIS : BULK_MILLIS;
       case Message.Chunk _, Message.Install _, Message.Reassign _ -> SLOW_MILLIS;
-      case Message.Vote _, Message.TakeOver _, Message.Probe _, Message.Resume _ -> QUICK_MILLIS;
+      case Message.Vote vote -> vote.raft().getPreVote() ? QUICK_MILLIS : SLOW_MILLIS;
+      case Message.TakeOver _, Message.Probe _, Message.Resume _ -> QUICK_MILLIS;
     };
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.replication.host;
 
 import dev.forkline.replication.Member;
+import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Poll;
 import dev.forkline.replication.recovery.Position;
@@ -23,11 +24,13 @@ final class Recovery {
   private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
   private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
   private final Peers peers;
+  private final Witnesses witnesses;
 
   private volatile Poll lastPoll = new Poll(List.of());
 
-  Recovery(Peers peers) {
+  Recovery(Peers peers, Witnesses witnesses) {
     this.peers = peers;
+    this.witnesses = witnesses;
   }
 
   long incarnation() {
@@ -57,6 +60,10 @@ final class Recovery {
     trust.updateAndGet(now -> now.polled(new Trust.Bound(last.term(), last)));
   }
 
+  void votedIn(long term) {
+    trust.updateAndGet(now -> now.votedIn(term));
+  }
+
   /** These nodes are worth asking. Which of them count is for the most complete log to say. */
   void hearOf(Collection<Member> members) {
     members.forEach(member -> heardOf.put(member.id(), member));
@@ -71,6 +78,9 @@ final class Recovery {
 
   /** Gives this replica, and each other that is recovering, the same forced bound. */
   void force(Supplier<Standing> own) throws IOException, InterruptedException {
+    if (witnesses.hasLeft(peers.group(), own.get().id())) {
+      throw new IOException("this replica has been replaced");
+    }
     ask(own.get()); // Finds the members, if this replica's own list is out of date.
     Poll poll = ask(own.get());
     Trust.Bound bound =
@@ -114,7 +124,11 @@ final class Recovery {
     var answers = new ArrayList<>(List.of(own));
     for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
       if (reply instanceof Message.Report(Standing standing)) {
-        answers.add(standing);
+        if (witnesses.hasLeft(peers.group(), standing.id())) {
+          hearOf(standing.roster().all());
+        } else {
+          answers.add(standing);
+        }
       } else if (reply instanceof Message.Absent(List<Member> members)) {
         hearOf(members);
       }

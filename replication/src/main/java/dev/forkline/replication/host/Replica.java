@@ -10,12 +10,15 @@ import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.MemberChange;
+import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.Network;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One group on this node, as its user and its peers address it, through all its restarts. */
 final class Replica implements Log {
-  /** An append that takes this long means that the leader's own disk hangs. */
+  /** An append that takes this long means that a majority's disks hang. */
   private static final long APPEND_NANOS = SECONDS.toNanos(15);
+
+  /** An append that takes this much longer than the followers did means that our own disk hangs. */
+  private static final long OUTRUN_NANOS = SECONDS.toNanos(3);
 
   /** A busy follower always trails its leader a little. */
   private static final long MAX_READY_LAG = 100;
@@ -51,13 +57,20 @@ final class Replica implements Log {
   private final AtomicInteger handingOver = new AtomicInteger();
   private final AtomicBoolean standing = new AtomicBoolean();
   private volatile @Nullable Pending pending;
+  private @Nullable Pending outrun;
+  private long outrunSinceNanos;
 
-  Replica(HostConfig config, GroupDir dir, Network network, Function<Log, Machine> machines) {
+  Replica(
+      HostConfig config,
+      GroupDir dir,
+      SyncTimer syncs,
+      Network network,
+      Function<Log, Machine> machines) {
     this.dir = dir;
     self = config.nodeId();
     peers = new Peers(network, dir.group(), config.tuning().electionMillis());
     driver = new Driver(() -> machines.apply(this));
-    supervisor = new Supervisor(config, dir, peers, driver, this::endStaleTerm);
+    supervisor = new Supervisor(config, dir, syncs, peers, driver, this::endStaleTerm);
   }
 
   void start() {
@@ -117,14 +130,25 @@ final class Replica implements Log {
 
   private void endStaleTerm(Engine engine) throws IOException {
     Pending last = pending;
-    if (last != null
-        && !last.outcome().isDone()
-        && System.nanoTime() - last.sinceNanos() > APPEND_NANOS) {
-      fail(last, new TimeoutException("the entry was not committed in time"));
+    if (last != null && !last.outcome().isDone()) {
+      watch(last, engine);
     }
     long term = engine.term();
     if (engine.leads(term) && driver.resigned(term) && handingOver.get() == 0) {
       engine.handOver(null);
+    }
+  }
+
+  private void watch(Pending append, Engine engine) {
+    long now = System.nanoTime();
+    if (now - append.sinceNanos() > APPEND_NANOS) {
+      fail(append, new TimeoutException("the entry was not committed in time"));
+    } else if (!append.equals(outrun) || !engine.followersHoldAll()) {
+      outrun = append;
+      outrunSinceNanos = now;
+    } else if (now - outrunSinceNanos > OUTRUN_NANOS) {
+      outrunSinceNanos = now;
+      var _ = handOff();
     }
   }
 
@@ -217,12 +241,12 @@ final class Replica implements Log {
     }
   }
 
-  private long leadingTerm(Engine engine) throws IOException {
+  private long leadingTerm(Engine engine) throws IOException, InterruptedException {
     long term = engine.readyTerm();
     if (term < 0) {
       throw new IOException(self + " does not lead group " + group());
     }
-    driver.look(engine);
+    driver.tryLook(engine);
     return term;
   }
 
@@ -240,7 +264,8 @@ final class Replica implements Log {
       throw new IOException("the members of group " + group() + " are being changed");
     }
     List<Member> from = engine.roster().current();
-    for (List<Member> step : MemberChange.steps(from, members)) {
+    List<Member> silent = silentAmong(MemberChange.lacking(members, from));
+    for (List<Member> step : MemberChange.steps(from, members, silent)) {
       if (step.stream().noneMatch(member -> member.id().equals(self))) {
         leave(engine, members);
         return;
@@ -248,6 +273,19 @@ final class Replica implements Log {
       engine.setMembers(from, step).get();
       from = step;
     }
+  }
+
+  /** A leader that has only just been elected has not heard from its followers, so it asks them. */
+  private List<Member> silentAmong(List<Member> members) throws IOException, InterruptedException {
+    var probe = new Message.Probe(supervisor.running().standing(), false);
+    var silent = new ArrayList<>(members);
+    silent.removeIf(member -> member.id().equals(self));
+    for (Message.Reply reply : peers.callAll(silent, probe)) {
+      if (reply instanceof Message.Report(Standing standing)) {
+        silent.removeIf(member -> member.id().equals(standing.id()));
+      }
+    }
+    return silent;
   }
 
   /** A leader that removed itself would leave the group to wait for an election time-out. */

@@ -7,6 +7,7 @@ import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Snapshot;
+import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.disk.Tip;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Owner;
@@ -56,6 +57,7 @@ final class Supervisor implements Owner {
 
   private final HostConfig config;
   private final GroupDir dir;
+  private final SyncTimer syncs;
   private final Peers peers;
   private final Driver driver;
   private final Chores chores;
@@ -70,9 +72,11 @@ final class Supervisor implements Owner {
   private volatile Position lastHeld = Position.EMPTY;
   private long backoffMillis;
 
-  Supervisor(HostConfig config, GroupDir dir, Peers peers, Driver driver, Chores chores) {
+  Supervisor(
+      HostConfig config, GroupDir dir, SyncTimer syncs, Peers peers, Driver driver, Chores chores) {
     this.config = config;
     this.dir = dir;
+    this.syncs = syncs;
     this.peers = peers;
     this.driver = driver;
     this.chores = chores;
@@ -119,7 +123,7 @@ final class Supervisor implements Owner {
   }
 
   private void supervise() {
-    var recovery = new Recovery(peers);
+    var recovery = new Recovery(peers, config.witnesses());
     try {
       while (!closed) {
         try {
@@ -129,7 +133,7 @@ final class Supervisor implements Owner {
         }
         Throwable cause = failure.get();
         if (cause != null) {
-          recovery = new Recovery(peers);
+          recovery = new Recovery(peers, config.witnesses());
           recoverFrom(cause);
           failure.set(null);
         }
@@ -158,7 +162,6 @@ final class Supervisor implements Owner {
       gate = current;
       installing = false;
       try {
-
         while (!closed && failure.get() == null && !current.stale()) {
           lastHeld = engine.last();
           tend(current);
@@ -194,7 +197,9 @@ final class Supervisor implements Owner {
     if (dir.freeBytes() < MIN_FREE_BYTES) {
       throw new IOException("the disk is full");
     }
-    driver.look(current.engine());
+    if (!driver.tryLook(current.engine())) {
+      changed();
+    }
     chores.run(current.engine());
     if (current.trust() instanceof Trust.Whole) {
       if (!awaitNews(IDLE_MILLIS) && current.engine().behind() <= 0) {
@@ -259,6 +264,11 @@ final class Supervisor implements Owner {
       }
       throw early;
     }
+  }
+
+  @Override
+  public long syncMillis() {
+    return syncs.millis();
   }
 
   @Override

@@ -33,13 +33,11 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +57,7 @@ public final class Engine implements AutoCloseable {
   private final RaftServer.Division division;
   private final DivisionInfo info;
   private final Intake intake;
+  private final Rosters rosters;
 
   /** A replica that is known to be {@code alone} elects itself at once. */
   public Engine(HostConfig config, GroupDir dir, GroupDir.Opened files, Owner owner, boolean alone)
@@ -89,6 +88,11 @@ public final class Engine implements AutoCloseable {
     }
     info = division.getInfo();
     intake = new Intake(division, owner);
+    rosters = new Rosters(division);
+    Insides.useTimeouts(division, new ElectionTimeouts(division, owner::syncMillis));
+    if (!alone) {
+      Insides.skipFirstTimeouts(division);
+    }
   }
 
   /** Ratis shuts down by itself when its log says that it is not a member. */
@@ -143,15 +147,22 @@ public final class Engine implements AutoCloseable {
   }
 
   public Roster roster() {
-    RaftConfiguration conf = division.getRaftConf();
-    return new Roster(
-        Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+    return rosters.named();
+  }
+
+  /** The members whose answers a poll needs. */
+  public Roster provenRoster() {
+    return rosters.proven();
   }
 
   public boolean membersCommitted() {
-    RaftConfiguration conf = division.getRaftConf();
-    return conf.getPreviousPeers().isEmpty()
-        && conf.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex();
+    return rosters.committed();
+  }
+
+  /** Whether a majority has synced this leader's whole log, if the leader is taken to have. */
+  public boolean followersHoldAll() {
+    Map<String, Long> lag = lag();
+    return roster().quorum(id -> lag.getOrDefault(id, 0L) == 0);
   }
 
   public Map<String, Long> lag() {
@@ -181,6 +192,18 @@ public final class Engine implements AutoCloseable {
       syncVote();
     }
     return reply;
+  }
+
+  /** Ratis takes no part in elections until its log has named this replica as a member. */
+  public boolean isNewcomer() {
+    return info.getLifeCycleState() == LifeCycle.State.STARTING;
+  }
+
+  /** Puts a newcomer's vote on the disk, where Ratis will find it at its next start. */
+  public void saveVote(long term, String candidate) throws IOException {
+    var vote = RaftStorageMetadata.valueOf(term, RaftPeerId.valueOf(candidate));
+    division.getRaftLog().persistMetadata(vote);
+    syncVote();
   }
 
   /** Makes the last vote outlast a power cut, and returns its term. */
@@ -281,7 +304,7 @@ public final class Engine implements AutoCloseable {
   @Override
   public void close() throws IOException {
     applier.halt();
-    stopCacheEviction();
+    Insides.stopCacheEviction(division.getRaftLog());
     server.close();
     // If Ratis had begun to close by itself, that returned at once, with its files still in use.
     while (info.getLifeCycleState() == LifeCycle.State.CLOSING) {
@@ -289,19 +312,5 @@ public final class Engine implements AutoCloseable {
     }
     applier.awaitSnapshot();
     log.releaseSegment();
-  }
-
-  /**
-   * Ratis 3.3.0 closes its log under the write lock, and there joins a thread that may be waiting
-   * for that lock, as it is just after a new term. So that thread is stopped first.
-   */
-  private void stopCacheEviction() {
-    try {
-      var eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-      eviction.setAccessible(true);
-      ((AwaitToRun) eviction.get(division.getRaftLog())).close();
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
-    }
   }
 }

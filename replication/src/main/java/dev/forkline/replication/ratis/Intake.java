@@ -76,11 +76,27 @@ final class Intake {
       known++;
     }
     var rest = request.toBuilder().setLeaderCommit(Math.min(request.getLeaderCommit(), end));
+    rest.setInitializing(!admits(request));
     if (known > 0) {
       rest.setPreviousLog(TermIndex.valueOf(entries.get(known - 1)).toProto());
       rest.clearEntries().addAllEntries(entries.subList(known, entries.size()));
     }
     return rest.build();
+  }
+
+  /**
+   * Whether the log names this replica as a member once it has this request. Only then may Ratis
+   * start its election timer, for it shuts down if that runs out while the replica is no member.
+   */
+  private boolean admits(AppendEntriesRequestProto request) {
+    if (division.getRaftConf().getPeer(division.getId()) != null) {
+      return true;
+    }
+    return request.hasPreviousLog()
+        && division.getRaftLog().contains(TermIndex.valueOf(request.getPreviousLog()))
+        && request.getEntriesList().stream()
+            .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+            .anyMatch(peer -> peer.getId().equals(division.getId().toByteString()));
   }
 
   /** Fails only on a replica that was written off by a forced resume, and has come back. */

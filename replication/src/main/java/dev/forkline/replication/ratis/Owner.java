@@ -16,6 +16,9 @@ public interface Owner {
   /** Throws if the replica may not lead. Ratis elects a sole member without asking for votes. */
   void checkMayLead();
 
+  /** How long a sync takes on this node. Must not block. */
+  long syncMillis();
+
   /** The role or the leader may be different now. Must not block. */
   void changed();
 

@@ -3,6 +3,7 @@ package dev.forkline.replication.recovery;
 import dev.forkline.replication.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Splits a change of members into steps of one member each.
@@ -14,22 +15,37 @@ import java.util.List;
 public final class MemberChange {
   private MemberChange() {}
 
-  /** The members after each step: all join before any leaves. */
-  public static List<List<Member>> steps(List<Member> from, List<Member> to) {
+  /**
+   * The members after each step. Newcomers join before a member that answers leaves. A silent one
+   * leaves first, or the group would need every other replica, the newcomer too, for each commit
+   * and election, and could not recover from a restart. A commit never needs fewer disks for that.
+   */
+  public static List<List<Member>> steps(List<Member> from, List<Member> to, List<Member> silent) {
     var steps = new ArrayList<List<Member>>();
     var members = new ArrayList<>(from);
-    for (Member joining : lacking(from, to)) {
-      members.add(joining);
+    int copies = majority(Math.min(from.size(), to.size()));
+    while (true) {
+      List<Member> joining = lacking(members, to);
+      List<Member> leaving = lacking(to, members);
+      Optional<Member> dead = leaving.stream().filter(silent::contains).findFirst();
+      if (dead.isPresent() && majority(members.size() - 1) >= copies) {
+        members.remove(dead.get());
+      } else if (!joining.isEmpty()) {
+        members.add(joining.getFirst());
+      } else if (!leaving.isEmpty()) {
+        members.remove(leaving.getFirst());
+      } else {
+        return steps;
+      }
       steps.add(List.copyOf(members));
     }
-    for (Member leaving : lacking(to, from)) {
-      members.remove(leaving);
-      steps.add(List.copyOf(members));
-    }
-    return steps;
   }
 
-  private static List<Member> lacking(List<Member> have, List<Member> want) {
+  private static int majority(int members) {
+    return members / 2 + 1;
+  }
+
+  public static List<Member> lacking(List<Member> have, List<Member> want) {
     return want.stream().filter(w -> have.stream().noneMatch(h -> h.id().equals(w.id()))).toList();
   }
 }

@@ -70,7 +70,11 @@ public record Poll(List<Standing> answers) {
   }
 
   private Standing best() {
-    var order = Comparator.comparing(Standing::last).thenComparing(a -> a.roster().known());
+    // Of two equal logs, only one may know that its last change of members has committed.
+    var order =
+        Comparator.comparing(Standing::last)
+            .thenComparing(a -> a.roster().known())
+            .thenComparing(a -> a.roster().previous().isEmpty());
     return answers.stream().max(order).orElseThrow();
   }
 

@@ -61,6 +61,15 @@ public sealed interface Trust {
     };
   }
 
+  /** After a vote that Raft's own state does not show. */
+  default Trust votedIn(long term) {
+    return switch (this) {
+      case Suspect _ -> this;
+      case Bound bound -> new Bound(Math.max(term, bound.term()), bound.owed());
+      case Whole whole -> new Whole(Math.max(term, whole.term()));
+    };
+  }
+
   /** The term must be on the disk too, or the next restart would forget it a second time. */
   default Trust holding(long term, Position last) {
     return this instanceof Bound bound && term >= bound.term() && last.reaches(bound.owed())

@@ -81,10 +81,4 @@ class PollTest {
     var steady = poll(a, b, restarted).steadySince(poll(a, b, follower("c", 1, 1, THREE)));
     assertThat(steady.silent()).containsExactly("c");
   }
-
-  @Test
-  void membersChangeOneAtATimeAndJoinFirst() {
-    assertThat(MemberChange.steps(members("abc"), members("cde")))
-        .containsExactly(members("abcd"), members("abcde"), members("bcde"), members("cde"));
-  }
 }

@@ -1,0 +1,48 @@
+package dev.forkline.replication.ratis;
+
+import java.lang.reflect.Field;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.AwaitToRun;
+
+/** All that we do to private fields of Ratis 3.3.0. Every replica's start or stop exercises it. */
+final class Insides {
+  private Insides() {}
+
+  static void useTimeouts(RaftServer.Division division, DivisionProperties timeouts) {
+    try {
+      field(division, "divisionProperties").set(division, timeouts);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: find where it keeps its time-outs", e);
+    }
+  }
+
+  /** Until its first election is over, Ratis uses other time-outs, which are fixed. */
+  static void skipFirstTimeouts(RaftServer.Division division) {
+    try {
+      ((AtomicBoolean) field(division, "firstElectionSinceStartup").get(division)).set(false);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see how it times a first election", e);
+    }
+  }
+
+  /**
+   * Ratis closes its log under the write lock, and there joins a thread that may be waiting for
+   * that lock, as it is just after a new term. So that thread must be stopped first.
+   */
+  static void stopCacheEviction(RaftLog log) {
+    try {
+      ((AwaitToRun) field(log, "cacheEviction").get(log)).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
+    }
+  }
+
+  private static Field field(Object holder, String name) throws NoSuchFieldException {
+    Field field = holder.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+}

@@ -1,0 +1,86 @@
+package dev.forkline.replication.ratis;
+
+import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.CONFIGURATIONENTRY;
+
+import dev.forkline.replication.disk.Tip;
+import dev.forkline.replication.recovery.Roster;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.LogEntryHeader;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a group's members from Ratis's log. */
+final class Rosters {
+  private record Finding(TermIndex last, long committed, Roster roster) {}
+
+  private final RaftServer.Division division;
+  private volatile @Nullable Finding found;
+
+  Rosters(RaftServer.Division division) {
+    this.division = division;
+  }
+
+  /** The members by which Ratis counts. */
+  Roster named() {
+    RaftConfiguration conf = division.getRaftConf();
+    return new Roster(
+        Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+  }
+
+  boolean committed() {
+    RaftConfiguration conf = division.getRaftConf();
+    return conf.getPreviousPeers().isEmpty()
+        && conf.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex();
+  }
+
+  /**
+   * A leader that is elected in the middle of a change names the new members alone, though the old
+   * ones may still go on without it. So the change counts as open until that entry is known to be
+   * committed, or is followed by one of the machine's, which a leader appends only after that.
+   */
+  Roster proven() {
+    RaftLog log = division.getRaftLog();
+    TermIndex last = log.getLastEntryTermIndex();
+    long committed = log.getLastCommittedIndex();
+    if (last == null
+        || last.getIndex() <= committed
+        || last.getIndex() != division.getRaftConf().getLogEntryIndex()) {
+      return named();
+    }
+    Finding known = found;
+    if (known == null || !known.last().equals(last) || known.committed() != committed) {
+      try {
+        known = new Finding(last, committed, search(log, committed + 1, last.getIndex()));
+      } catch (RaftLogIOException e) {
+        throw new UncheckedIOException(e);
+      }
+      found = known;
+    }
+    return known.roster();
+  }
+
+  private Roster search(RaftLog log, long from, long last) throws RaftLogIOException {
+    long nextTerm = -1;
+    boolean passedTheMachines = false;
+    for (LogEntryHeader header : List.of(log.getEntries(from, last + 1)).reversed()) {
+      LogEntryProto entry =
+          header.getLogEntryBodyCase() == CONFIGURATIONENTRY ? log.get(header.getIndex()) : null;
+      if (entry == null) {
+        passedTheMachines = true;
+      } else if (entry.getConfigurationEntry().getOldPeersCount() > 0) {
+        return entry.getTerm() == nextTerm ? named() : Tip.rosterOf(entry, named());
+      } else if (passedTheMachines) {
+        break;
+      } else {
+        nextTerm = entry.getTerm();
+      }
+    }
+    return named();
+  }
+}
