@@ -11,6 +11,7 @@ import dev.forkline.faults.clients.Pledges;
 import dev.forkline.faults.cluster.FaultKind;
 import dev.forkline.faults.cluster.LocalCluster;
 import dev.forkline.faults.cluster.Nemesis;
+import dev.forkline.faults.cluster.RollingUpgrade;
 import dev.forkline.faults.cluster.Setup;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Clock;
@@ -56,13 +57,15 @@ final class FaultRun {
     this.log = log;
   }
 
-  void onOwnCluster(String launcher, Setup setup, int workers, int port, Set<FaultKind> kinds)
+  /** If {@code founder} is another launcher, the cluster is upgraded from it under the load. */
+  void onOwnCluster(
+      String founder, String launcher, Setup setup, int workers, int port, Set<FaultKind> kinds)
       throws IOException {
     Path backup = plan.directory().resolve("backup.zip");
     var live = new LiveBackup(plan.directory(), namespace, recorder);
     var liveTaken = new CompletableFuture<Boolean>();
     Load load;
-    try (var cluster = new LocalCluster(launcher, plan.directory().resolve("cluster"), setup)) {
+    try (var cluster = new LocalCluster(founder, plan.directory().resolve("cluster"), setup)) {
       cluster.found(workers, port);
       if (!setup.history().isZero()) {
         recorder.add(new Retention(Clock.micros(setup.history())));
@@ -82,7 +85,12 @@ final class FaultRun {
                           Thread.ofPlatform().daemon()::start);
                   int newest = (int) (plan.rate() * plan.duration().toSeconds() / 2);
                   liveTaken.completeAsync(() -> live.take(cluster, api, newest), halfway);
-                  nemesis.run(kinds, plan.seed(), plan.duration());
+                  if (founder.equals(launcher)) {
+                    nemesis.run(kinds, plan.seed(), plan.duration());
+                  } else {
+                    new RollingUpgrade(cluster, api, recorder, log)
+                        .run(launcher, kinds, plan.seed(), plan.duration());
+                  }
                   liveTaken.join();
                 });
         new Inspector(api, recorder).scanLogs(cluster.logs());

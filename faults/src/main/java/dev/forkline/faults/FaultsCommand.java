@@ -109,6 +109,12 @@ public final class FaultsCommand implements Callable<Integer> {
   List<FaultKind> only = new ArrayList<>();
 
   @Option(
+      names = "--upgrade-from",
+      paramLabel = "LAUNCHER",
+      description = "Found the cluster with release 0.1's bin/forkline, and upgrade it under load.")
+  @Nullable Path older;
+
+  @Option(
       names = "--api",
       split = ",",
       paramLabel = "URL",
@@ -183,7 +189,7 @@ public final class FaultsCommand implements Callable<Integer> {
         "--seconds and --rate must be above 0, and --workers above 1.");
     require(apis.isEmpty() || token != null, "--api needs --token.");
     require(
-        apis.isEmpty() || (setup().equals(Setup.PLAIN) && only.isEmpty()),
+        apis.isEmpty() || (setup().equals(Setup.PLAIN) && only.isEmpty() && older == null),
         "With --api, the cluster is yours to build, and the faults to inject.");
     require(
         only.stream().allMatch(this::isPossible),
@@ -199,7 +205,8 @@ public final class FaultsCommand implements Callable<Integer> {
           new FaultRun.Plan(home, seed, rate, Duration.ofSeconds(seconds), toolHost, toolPort);
       var run = new FaultRun(plan, recorder, this::log);
       if (apis.isEmpty()) {
-        run.onOwnCluster(launcher(), setup(), workers, port, kinds());
+        String founder = older == null ? launcher() : older.toAbsolutePath().toString();
+        run.onOwnCluster(founder, launcher(), setup(), workers, port, kinds());
       } else {
         try (var api = new Api(() -> apis, Objects.requireNonNull(token), ca)) {
           run.onOtherCluster(api);

@@ -6,6 +6,7 @@ import dev.forkline.testkit.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -16,18 +17,29 @@ class ShortRunTest {
   @Test
   void aMinuteOfFaultsBreaksNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
+    passes(directory, "--seconds=60");
+  }
+
+  @Test
+  void anUpgradeFromTheFirstReleaseUnderLoadBreaksNoPromise(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    passes(
+        directory, "--seconds=180", "--upgrade-from=../target/servers/forkline-0.1.0/bin/forkline");
+  }
+
+  private static void passes(Path directory, String... options) throws Exception {
     Path output = directory.resolve("output");
     var command =
         new ProcessBuilder(
                 "../bin/forkline",
                 "faults",
                 "--dir=" + directory.resolve("run"),
-                "--seconds=60",
                 "--rate=20",
                 "--workers=3",
                 "--port=" + FreePorts.inARow(100))
             .redirectErrorStream(true)
             .redirectOutput(output.toFile());
+    command.command().addAll(List.of(options));
     // On two cores, seven young JVMs would give a third of the time to their optimizing compilers.
     command.environment().put("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1");
     Process run = command.start();

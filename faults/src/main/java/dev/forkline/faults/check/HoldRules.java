@@ -35,7 +35,7 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
             faults.stream()
                 .anyMatch(
                     fault ->
-                        fault.delaysCalls()
+                        (fault.delaysCalls() || fault.kind().equals(Fault.OLDER_LEADERS))
                             && fault.overlaps(hold.began(), hold.began() + WAY_MICROS));
         history.check(
             Rule.HOLD_STOPS_WRITES,

@@ -23,13 +23,13 @@ public final class LocalCluster implements AutoCloseable {
 
   private static final long FIRST_GROUP = 61_000;
 
-  private final String launcher;
   private final Path directory;
   private final Setup setup;
   private final Map<Node, Volume> volumes = new HashMap<>();
   private final List<Node> nodes = new CopyOnWriteArrayList<>();
   private final Set<String> retired = ConcurrentHashMap.newKeySet();
   private final Thread cleanup = new Thread(this::killAll);
+  private volatile String launcher;
   private String token = "";
 
   public LocalCluster(String launcher, Path directory, Setup setup) {
@@ -83,8 +83,21 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  Path config(Node node) {
+    return directory.resolve("config").resolve(node.id() + ".yaml");
+  }
+
+  String launcher() {
+    return launcher;
+  }
+
+  /** For the commands that are run from now on. */
+  void launchWith(String next) {
+    launcher = next;
+  }
+
   private void configure(Node node, String field, String value) {
-    Path config = directory.resolve("config").resolve(node.id() + ".yaml");
+    Path config = config(node);
     try {
       var lines = new ArrayList<>(Files.readAllLines(config));
       lines.removeIf(line -> line.startsWith(field + ":"));

@@ -57,6 +57,11 @@ final class Node {
     description.put(field, value);
   }
 
+  /** From its next start on. */
+  void launchWith(List<String> command) {
+    command.forEach(description.putArray("command")::add);
+  }
+
   long group() {
     return group.orElseThrow();
   }

@@ -1,0 +1,95 @@
+package dev.forkline.faults.cluster;
+
+import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.record.Clock;
+import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Recorder;
+import dev.forkline.faults.record.Rule;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Takes a cluster from an older release to this one, node by node, with faults while they are
+ * mixed. One coordinator is also rolled back on the way, as it may be until the format rises.
+ */
+public final class RollingUpgrade {
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+  private static final int OLDER_FORMAT = 1;
+
+  /**
+   * They move leaderships, logs and snapshots between the releases, and restart nodes as they are.
+   */
+  private static final Set<FaultKind> WHILE_MIXED =
+      EnumSet.of(
+          FaultKind.KILL_COORDINATOR,
+          FaultKind.PAUSE_COORDINATOR,
+          FaultKind.WIPE_DISK,
+          FaultKind.KILL_WORKER);
+
+  private final LocalCluster cluster;
+  private final Api api;
+  private final Recorder recorder;
+  private final Consumer<String> log;
+
+  public RollingUpgrade(LocalCluster cluster, Api api, Recorder recorder, Consumer<String> log) {
+    this.cluster = cluster;
+    this.api = api;
+    this.recorder = recorder;
+    this.log = log;
+  }
+
+  /** What the upgrade leaves of {@code duration} is spent on {@code kinds}. */
+  public void run(String launcher, Set<FaultKind> kinds, long seed, Duration duration) {
+    long end = Clock.now() + Clock.micros(duration);
+    var nemesis = new Nemesis(cluster, api, recorder, log);
+    String older = cluster.launcher();
+    List<Node> coordinators = cluster.coordinators();
+    Duration stage = duration.dividedBy(8L * coordinators.size());
+    for (Node node : coordinators) {
+      restart(node, launcher);
+      nemesis.run(WHILE_MIXED, seed + coordinators.indexOf(node), stage);
+    }
+    restart(coordinators.getFirst(), older);
+    restart(coordinators.getFirst(), launcher);
+    recorder.add(new Fault(Fault.OLDER_LEADERS, "any", 0, Clock.now(), false, false));
+    for (Node worker : cluster.workers()) {
+      check(format() == OLDER_FORMAT, "the format stays while " + worker.id() + " is older");
+      restart(worker, launcher);
+    }
+    check(Clock.await(LIMIT, () -> format() > OLDER_FORMAT), "the format rises by itself");
+    cluster.launchWith(launcher);
+    nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
+  }
+
+  private void restart(Node node, String launcher) {
+    long began = Clock.now();
+    node.terminate();
+    node.launchWith(List.of(launcher, "node", cluster.config(node).toString()));
+    node.start();
+    check(Clock.await(LIMIT, () -> isUp(node)), node.id() + " is up with " + launcher);
+    recorder.add(new Fault("UPGRADE", node.id(), began, Clock.now(), false, node.isCoordinator()));
+  }
+
+  private boolean isUp(Node node) {
+    return node.isCoordinator()
+        ? api.get(node.api(), "/readyz").status() == 200
+        : api.get(api.anyNode(), "/v1/cluster")
+            .json()
+            .path("workers")
+            .valueStream()
+            .anyMatch(
+                w -> w.path("id").asText().equals(node.id()) && !w.path("draining").asBoolean());
+  }
+
+  private int format() {
+    return api.get(api.anyNode(), "/v1/cluster").json().path("format").asInt(OLDER_FORMAT);
+  }
+
+  private void check(boolean holds, String expectation) {
+    recorder.probe(Rule.NODES_RECOVER, holds, expectation);
+    log.accept((holds ? "Upgrade: " : "VIOLATION: it is not true that ") + expectation);
+  }
+}
