@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tool's token buckets. A token that a node holds still takes up room in its bucket, until the
@@ -53,7 +54,10 @@ final class Buckets {
     buckets.forEach(
         (key, bucket) ->
             bucket.free = Math.min(bucket.free + earned, quota.burst() - held(key, holders)));
-    buckets.values().removeIf(bucket -> bucket.free >= quota.burst());
+    // A full one stays until the nodes have heard so, or the next keeper would start it empty.
+    buckets
+        .values()
+        .removeIf(it -> it.free >= quota.burst() && now - it.changedAt > 2 * Pacing.IDLE_MILLIS);
   }
 
   private static int held(String key, Collection<Holder> holders) {
@@ -64,8 +68,22 @@ final class Buckets {
     return held;
   }
 
-  void heard(List<Mail.Tokens> reports) {
-    reports.forEach(report -> bucket(report.key()).free += report.returned());
+  void heard(List<Mail.Tokens> reports, long now) {
+    for (Mail.Tokens report : reports) {
+      double back = report.returned() + worth(report.unused(), now);
+      if (back > 0) {
+        Bucket bucket = bucket(report.key());
+        bucket.free += back;
+        bucket.changedAt = now;
+      }
+    }
+  }
+
+  /** What has flowed in since may have taken their place in a bucket that was otherwise full. */
+  private double worth(Mail.@Nullable Unused unused, long now) {
+    return unused == null
+        ? 0
+        : Math.max(0, unused.tokens() - Math.max(0, now - unused.since()) * quota.rate() / 1_000);
   }
 
   /** Moves tokens towards the needs of {@code active}, and says what to tell each of them. */

@@ -49,7 +49,7 @@ public final class Exchange {
   public void receive(String from, Mail mail, long now) {
     for (Grant grant : mail.grants()) {
       changed.add(grant.tool());
-      guard.gate(grant.tool(), grant.quota()).obey(grant, now).forEach(Runnable::run);
+      guard.gate(grant.tool(), grant.quota()).obey(from, grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
       if (report.isWaiting() || report.need().used() > 0) {
@@ -106,8 +106,8 @@ public final class Exchange {
 
   private void report(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
     gate.tick(now).forEach(Runnable::run);
-    Report report = gate.report(!self.seats().isEmpty(), now);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));
+    Report report = gate.report(keeper, !self.seats().isEmpty(), guard.format(), now);
     if (keeper != null) {
       to(keeper, self, mail).reports().add(report);
     }

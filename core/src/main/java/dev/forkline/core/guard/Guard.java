@@ -171,6 +171,10 @@ public final class Guard implements Gate {
     return gates.values().stream().map(gate -> gate.statistics(now)).toList();
   }
 
+  int format() {
+    return catalog.format();
+  }
+
   @Nullable ToolGate find(ToolId id) {
     return gates.get(id);
   }

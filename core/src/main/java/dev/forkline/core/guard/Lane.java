@@ -2,6 +2,7 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Need;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The confirmed calls that wait for one token bucket, and this node's tokens of it. */
 final class Lane {
@@ -15,8 +16,10 @@ final class Lane {
   int tokens;
   int reserve;
 
-  private final String key;
+  final String key;
   private int returned;
+  private Mail.@Nullable Unused unused;
+  private long leasedAt;
   private long usedAt;
 
   Lane(String key) {
@@ -27,7 +30,22 @@ final class Lane {
     usedAt = now;
   }
 
-  void take(Mail.Transfer transfer) {
+  void giveBack(int count, long since) {
+    unused =
+        unused == null
+            ? new Mail.Unused(count, since)
+            : new Mail.Unused(unused.tokens() + count, Math.min(unused.since(), since));
+  }
+
+  void dropTokens() {
+    if (tokens > 0) {
+      giveBack(tokens, leasedAt);
+      tokens = 0;
+    }
+  }
+
+  void take(Mail.Transfer transfer, long now) {
+    leasedAt = now;
     int change = Math.max(transfer.tokens(), -tokens);
     tokens += change;
     returned += Math.max(0, -change);
@@ -38,10 +56,11 @@ final class Lane {
     return waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().workflowStartedAt;
   }
 
-  Mail.Tokens report(double weight, long now) {
+  Mail.Tokens report(double weight, boolean withUnused, long now) {
     var need = new Need(0, waiting.size(), oldest(), isIdle(now) ? 0 : weight);
-    var report = new Mail.Tokens(key, tokens, returned, need);
+    var report = new Mail.Tokens(key, tokens, returned, need, withUnused ? unused : null);
     returned = 0;
+    unused = withUnused ? null : unused;
     return report;
   }
 

@@ -50,7 +50,8 @@ final class Lanes {
     return !metered || lane.tokens > 0;
   }
 
-  void spend(Lane lane) {
+  void spend(Lane lane, Pass pass) {
+    pass.paidFrom = metered ? lane.key : null;
     lane.tokens = Math.max(0, lane.tokens - 1);
   }
 
@@ -80,7 +81,7 @@ final class Lanes {
       return null;
     }
     Pass pass = oldest.waiting.first();
-    spend(oldest);
+    spend(oldest, pass);
     leave(pass);
     return pass;
   }
@@ -107,18 +108,18 @@ final class Lanes {
         .orElse(Long.MAX_VALUE);
   }
 
-  void take(Mail.Transfer transfer) {
-    lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer);
+  void take(Mail.Transfer transfer, long now) {
+    lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer, now);
   }
 
   void dropTokens() {
-    lanes.values().forEach(lane -> lane.tokens = 0);
+    lanes.values().forEach(Lane::dropTokens);
   }
 
-  List<Mail.Tokens> report(double weight, long now) {
+  List<Mail.Tokens> report(double weight, boolean withUnused, long now) {
     var reports = new ArrayList<Mail.Tokens>();
     if (metered) {
-      lanes.values().forEach(lane -> reports.add(lane.report(weight, now)));
+      lanes.values().forEach(lane -> reports.add(lane.report(weight, withUnused, now)));
     }
     lanes.values().removeIf(lane -> lane.isIdle(now) && (lane.tokens == 0 || !metered));
     return reports;

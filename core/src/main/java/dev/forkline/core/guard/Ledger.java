@@ -51,7 +51,7 @@ final class Ledger {
   void hear(String node, Sender sender, Report report, long now) {
     buckets.fill(local.quota(), roll.holders(), now);
     if (roll.hear(node, sender, report, now)) {
-      buckets.heard(report.tokens());
+      buckets.heard(report.tokens(), now);
       finder.observe(report.signs(), roll.atTool(), roll.guesses(), local.quota(), now);
       refusals.observe(report.signs(), roll.atTool(), now);
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {

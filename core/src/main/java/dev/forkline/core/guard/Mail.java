@@ -1,5 +1,7 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +65,20 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
   }
 
   /** A gate's tokens of one bucket, and how many it has given back since its last report. */
-  public record Tokens(String key, int held, int returned, Need need) {}
+  public record Tokens(
+      String key,
+      int held,
+      int returned,
+      Need need,
+      @Since(Formats.SECOND) @Nullable Unused unused) {}
+
+  /**
+   * Tokens that paid for no call, though a ledger may have counted them as spent.
+   *
+   * @param since the earliest time from which it may have
+   */
+  @Since(Formats.SECOND)
+  public record Unused(int tokens, long since) {}
 
   /**
    * What a gate has seen of the tool's health since its last report.

@@ -18,6 +18,9 @@ final class Pass implements Gate.Permit {
   /** The queue that it waits in, until it is granted. */
   @Nullable Lane lane;
 
+  /** The bucket that it took a token from. */
+  @Nullable String paidFrom;
+
   /** Null for an adopted call, and for a guess with the guard switched off. */
   @Nullable WasteBudget budget;
 

@@ -12,15 +12,22 @@ final class Tenancy {
   private final Map<String, Long> fullAt = new TreeMap<>();
   private Serial obeyed = Serial.NONE;
   private @Nullable Lease lease;
+  private @Nullable String keeper;
   private Finding finding = Finding.NONE;
 
   /** Returns false for a grant that is late, or from a keeper that has been replaced. */
-  boolean obey(Serial serial) {
+  boolean obey(String from, Serial serial) {
     if (!serial.isAfter(obeyed)) {
       return false;
     }
     obeyed = serial;
+    keeper = from;
     return true;
+  }
+
+  /** Whether this node made the last grant. Any other will pass over the gate's next report. */
+  boolean isKeptBy(@Nullable String node) {
+    return node != null && node.equals(keeper);
   }
 
   void renew(Lease next, long now) {

@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate.Bid;
 import dev.forkline.core.guard.Mail.Finding;
 import dev.forkline.core.guard.Mail.Grant;
@@ -79,7 +80,7 @@ final class ToolGate {
     Lane lane = lanes.open(bucket, now);
     // Whatever frees a slot or brings a token serves the queue first, so this jumps no queue.
     if (open() < tenancy.slots(quota) && lanes.hasToken(lane)) {
-      lanes.spend(lane);
+      lanes.spend(lane, pass);
       grant(pass, now);
     } else {
       pass.workflowStartedAt = workflowStartedAt;
@@ -108,7 +109,7 @@ final class ToolGate {
     }
     pass.budget = budget;
     pass.bid = bid;
-    lanes.spend(lane);
+    lanes.spend(lane, pass);
     grant(pass, now);
     return pass;
   }
@@ -223,6 +224,9 @@ final class ToolGate {
     } else if (outcome instanceof Outcome.Succeeded) {
       retries.answered(took, quota);
       proven = Math.max(proven, pass.openWhenGranted);
+    } else if (outcome instanceof Outcome.NotSent && pass.paidFrom != null) {
+      lanes.open(pass.paidFrom, now).giveBack(1, pass.grantedAt);
+      hurry();
     }
     if (open() >= tenancy.slots(quota) || lanes.queued() > 0) {
       hurry(); // Another node is waiting for this slot, or may have an older workflow than ours.
@@ -254,15 +258,15 @@ final class ToolGate {
     return callbacks;
   }
 
-  synchronized List<Runnable> obey(Grant grant, long now) {
+  synchronized List<Runnable> obey(String from, Grant grant, long now) {
     Lease lease = grant.lease();
-    if (!tenancy.obey(grant.serial())) {
+    if (!tenancy.obey(from, grant.serial())) {
       return List.of();
     }
     int before = tenancy.slots(quota);
     if (lease != null && lease.life() == seats.life()) {
       tenancy.renew(lease, now);
-      lease.transfers().forEach(lanes::take);
+      lease.transfers().forEach(transfer -> lanes.take(transfer, now));
       lingering.free(lease.countedRevision(), now);
       endOutlivedLease();
     }
@@ -315,7 +319,7 @@ final class ToolGate {
     return reportedAt + (active ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
   }
 
-  synchronized Report report(boolean seated, long now) {
+  synchronized Report report(@Nullable String keeper, boolean seated, int format, long now) {
     reportedAt = now;
     urgent = false;
     busy = false;
@@ -328,7 +332,7 @@ final class ToolGate {
         tenancy.obeyed(),
         tenancy.slots(quota),
         lanes.need(open(), weight),
-        lanes.report(weight, now),
+        lanes.report(weight, format >= Formats.SECOND && tenancy.isKeptBy(keeper), now),
         symptoms.take(lingering.count(), now));
   }
 

@@ -15,7 +15,10 @@ class CoverageTest {
     var quota = new Quota(1, 0, 0, 1000);
     var deposed =
         new Holder(
-            "c0", seats.sender(), new ToolGate(tool, quota, seats, () -> {}).report(true, 0), 0);
+            "c0",
+            seats.sender(),
+            new ToolGate(tool, quota, seats, () -> {}).report(null, true, 2, 0),
+            0);
     for (long ownTerm : List.of(3L, 8L)) {
       var coverage = new Coverage(1, 0, ownTerm);
       coverage.heard(seats.sender());

@@ -110,7 +110,7 @@ class DeclaredLimitTest {
     seats.resigned(0);
     seats.seated(0, 3);
 
-    gate.obey(new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
+    gate.obey("keeper", new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 
     assertThat(gate.confirmed(Lane.COMMON, Guessing.DEFAULT, 0, () -> {}, 2_000).isGranted())
         .isFalse();
