@@ -2,12 +2,13 @@ package dev.forkline.runbook;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Reads durations such as {@code 250ms}, {@code 1.5s} and {@code 24h}. */
+/** Reads durations such as {@code 250ms}, {@code 1.5s} and {@code 1h30m}. */
 public final class Durations {
-  private static final Pattern FORM = Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?)(ms|s|m|h|d)");
+  private static final Pattern PART = Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?)(ms|s|m|h|d)");
+  private static final Pattern FORM = Pattern.compile("(?:" + PART + "){1,5}");
 
   private Durations() {}
 
@@ -17,24 +18,31 @@ public final class Durations {
    * @throws IllegalArgumentException with a message for the user
    */
   public static long parseMillis(String text) {
-    Matcher form = FORM.matcher(text);
-    if (!form.matches()) {
+    if (!FORM.matcher(text).matches()) {
       throw new IllegalArgumentException(
           Wording.quote(text)
               + " is not a duration. Write a number and one of ms, s, m, h, d, such as 30s.");
     }
+    BigDecimal millis =
+        PART.matcher(text)
+            .results()
+            .map(Durations::millis)
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    if (millis.compareTo(BigDecimal.valueOf(Limits.MAX_DURATION_MILLIS)) > 0) {
+      throw new IllegalArgumentException(Wording.quote(text) + " is too long. Use 3650d or less.");
+    }
+    return millis.setScale(0, RoundingMode.CEILING).longValueExact();
+  }
+
+  private static BigDecimal millis(MatchResult part) {
     long unit =
-        switch (form.group(2)) {
+        switch (part.group(2)) {
           case "ms" -> 1;
           case "s" -> 1_000;
           case "m" -> 60_000;
           case "h" -> 3_600_000;
           default -> 86_400_000;
         };
-    BigDecimal millis = new BigDecimal(form.group(1)).multiply(BigDecimal.valueOf(unit));
-    if (millis.compareTo(BigDecimal.valueOf(Limits.MAX_DURATION_MILLIS)) > 0) {
-      throw new IllegalArgumentException(Wording.quote(text) + " is too long. Use 3650d or less.");
-    }
-    return millis.setScale(0, RoundingMode.CEILING).longValueExact();
+    return new BigDecimal(part.group(1)).multiply(BigDecimal.valueOf(unit));
   }
 }

@@ -77,7 +77,7 @@ public final class Documents {
       Map<String, ToolEffect> knownTools,
       Function<String, @Nullable Tool> tools) {
     var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true));
-    Draft draft = only(Parsed.from(new SourceFile(BODY, body), true), reader.problems);
+    Draft draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
       reader.takeFromPath(draft, "name", name);
@@ -193,6 +193,7 @@ public final class Documents {
   private void check(Draft draft) {
     var found = new ArrayList<>(draft.slips());
     Document.Kind kind = draft.kind();
+    draft.dropExtensions();
     Json source = draft.source(Limits.MAX_DOCUMENT_BYTES, found);
     if (kind == null) {
       found.add(

@@ -3,6 +3,7 @@ package dev.forkline.runbook.file;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Mistake;
 import java.util.List;
@@ -20,6 +21,13 @@ record Draft(String file, Tree tree) {
 
   String text(String field) {
     return tree.root().path(field).asText();
+  }
+
+  /** A top-level {@code x-} key only holds anchors, which have been expanded by now. */
+  void dropExtensions() {
+    if (tree.root() instanceof ObjectNode object) {
+      object.properties().removeIf(member -> member.getKey().startsWith("x-"));
+    }
   }
 
   /** What was wrong in how it was written. */

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 
@@ -15,13 +17,16 @@ import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
  * @param stop why the rest of the file could not be read, if it could not
  */
 record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
+  private static final Pattern LOOKS_LIKE_JSON = Pattern.compile("[\\s\\[]*+\\{\\s*+\"");
+
   /**
    * Reads JSON or YAML. JSON has a parser of its own because YAML's refuses its tabs, and because
    * {@code 1.10} is not ambiguous there.
    *
-   * @param jsonExpected whether text that starts like JSON must be JSON, and not YAML's flow style
+   * @param jsonExpected says of text that is not JSON whether it was meant to be, or may be YAML's
+   *     flow style
    */
-  static Parsed from(SourceFile file, boolean jsonExpected) {
+  private static Parsed from(SourceFile file, Predicate<String> jsonExpected) {
     String text;
     try {
       text = decode(file.bytes());
@@ -31,7 +36,7 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
     String start = text.stripLeading();
     if (start.startsWith("{") || start.startsWith("[") || start.startsWith("/")) {
       Parsed json = parse(file.name(), text, JsonSyntax::read);
-      if (json.stop() == null || jsonExpected) {
+      if (json.stop() == null || jsonExpected.test(start)) {
         return json;
       }
     }
@@ -39,7 +44,12 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
   }
 
   static Parsed from(SourceFile file) {
-    return from(file, file.name().toLowerCase(Locale.ROOT).endsWith(".json"));
+    return from(file, _ -> file.name().toLowerCase(Locale.ROOT).endsWith(".json"));
+  }
+
+  /** A body has no name to tell by. If its first key is in double quotes, it is held to JSON. */
+  static Parsed fromBody(SourceFile body) {
+    return from(body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt());
   }
 
   private static Parsed parse(String file, String text, BiConsumer<String, TreeBuilder> syntax) {

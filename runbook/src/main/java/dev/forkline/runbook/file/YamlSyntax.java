@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Placeholders;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.AliasEvent;
@@ -29,16 +30,11 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 final class YamlSyntax {
   private static final String STRING_TAG = "tag:yaml.org,2002:str";
   private static final String MERGE_KEY = "<<";
-  private static final String QUOTE_IT = "Put the whole value in quotes.";
-
-  /** {@code channel: #ops} and {@code text: see #42}, where the comment was surely not meant. */
-  private static final Pattern LOST_VALUE = Pattern.compile(" +#[^\\s#].*");
-
-  private static final Pattern LOST_NUMBER = Pattern.compile(" #\\d.*");
 
   private final String text;
   private final List<String> lines;
   private final TreeBuilder to;
+  private final YamlTraps traps;
   private final Map<String, TreeBuilder.Sized> anchors = new HashMap<>();
   private final Deque<NodeEvent> open = new ArrayDeque<>();
 
@@ -46,6 +42,7 @@ final class YamlSyntax {
     this.text = text;
     this.lines = text.lines().toList();
     this.to = to;
+    traps = new YamlTraps(to);
   }
 
   static void read(String text, TreeBuilder to) {
@@ -91,6 +88,9 @@ final class YamlSyntax {
       }
       case ScalarEvent key when to.expectsKey() -> {
         to.key(key.getValue(), line);
+        if (open.peek() instanceof MappingStartEvent object && object.isFlow()) {
+          traps.checkKeyInBraces(key, line);
+        }
         if (key.isPlain()) {
           YamlScalars.checkTyping(key.getValue(), line, to);
         }
@@ -126,28 +126,31 @@ final class YamlSyntax {
 
   private JsonNode value(ScalarEvent scalar, int line) {
     scalar.getTag().filter(tag -> !tag.equals(STRING_TAG)).ifPresent(tag -> refuseTag(tag, line));
+    if (open.peek() instanceof MappingStartEvent object && object.isFlow()) {
+      traps.checkValueInBraces(scalar, line);
+    } else if (open.peek() instanceof CollectionStartEvent list && list.isFlow()) {
+      traps.checkItemInBrackets(scalar, line);
+    }
+    scalar.getAnchor().ifPresent(anchor -> traps.checkAnchor(anchor.getValue(), line));
+    traps.checkEscapes(scalar, line);
+    if (scalar.isFolded() || scalar.isLiteral()) {
+      return TextNode.valueOf(block(scalar.getValue()));
+    }
     if (!scalar.isPlain() || scalar.getTag().isPresent()) {
       return TextNode.valueOf(scalar.getValue());
     }
-    Pattern lost = scalar.getValue().isEmpty() ? LOST_VALUE : LOST_NUMBER;
-    if (lost.matcher(scalar.getEndMark().map(this::restOfLine).orElse("")).matches()) {
-      to.slip(
-          line,
-          "YAML drops everything from # on, as a comment.",
-          "Put the value in quotes, or a space after the #.");
-    }
-    return YamlScalars.plain(scalar.getValue(), line, to);
+    JsonNode value = YamlScalars.plain(scalar.getValue(), line, to);
+    traps.checkComment(scalar, value.isTextual(), line);
+    return value;
   }
 
-  /** Only the start of the rest, since one line may hold a whole large document. */
-  private String restOfLine(Mark mark) {
-    int[] buffer = mark.getBuffer();
-    int end = mark.getPointer();
-    while (end < buffer.length && (buffer[end] == ' ' || buffer[end] == '#')) {
-      end++;
+  /** A block ends in a line break, which would turn a lone placeholder's value into text. */
+  private static String block(String text) {
+    try {
+      return Placeholders.in(text.strip()).isOneValue() ? text.strip() : text;
+    } catch (ExpressionException unclosed) {
+      return text; // Whoever reads its expressions reports that.
     }
-    end = Math.min(buffer.length, end + 1);
-    return new String(buffer, mark.getPointer(), end - mark.getPointer());
   }
 
   private void refuseTag(String tag, int line) {
@@ -156,7 +159,7 @@ final class YamlSyntax {
         "YAML reads "
             + tag.replace("tag:yaml.org,2002:", "!!")
             + " as a tag, and would drop it from the value.",
-        QUOTE_IT);
+        YamlTraps.QUOTE_IT);
   }
 
   /** Fills in an object from those under its {@code <<} key. Its own keys win. */
@@ -203,7 +206,9 @@ final class YamlSyntax {
       return "Change the curly quotes to straight ones.";
     } else if ((before + line).contains("\u00a0")) {
       return "Change the non-breaking spaces to plain ones.";
-    } else if (line.contains("${{") || line.contains(" ? ") || line.contains(": !")) {
+    } else if (line.contains("${{")
+        || line.contains(" ? ")
+        || line.matches(".*: +(!|\\{[^:]*=).*")) {
       return "Put the whole value in quotes, and use the other kind of quote inside it.";
     }
     return "Check this line's indentation, and put quotes around a value that holds a colon or starts with a symbol.";
