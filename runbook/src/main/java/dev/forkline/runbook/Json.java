@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Immutable JSON text, as UTF-8 bytes on one line. Two are equal when their bytes are.
  *
  * <p>Outputs travel from a tool to the log and on to a client in this form, without becoming a
- * tree. Jackson writes one raw into JSON, and as binary into Smile or CBOR.
+ * tree. Jackson writes one raw into JSON, and as binary into Smile or CBOR. The only spaces between
+ * its tokens are the marks of {@link dev.forkline.runbook.json.Masks}, which {@link #parse} drops.
  */
 @JsonSerialize(using = JsonCodec.Writer.class)
 @JsonDeserialize(using = JsonCodec.Parser.class)

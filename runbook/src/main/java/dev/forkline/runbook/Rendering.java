@@ -33,7 +33,9 @@ final class Rendering {
 
   static Json json(String field, JsonNode value, int maxBytes) {
     try {
-      return Json.of(value, maxBytes);
+      Json json = Json.of(value, maxBytes);
+      Expression.refuseMasks(field, value);
+      return json;
     } catch (IllegalArgumentException e) {
       throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
     }
@@ -44,6 +46,7 @@ final class Rendering {
     if (!value.isValueNode() || value.isNull()) {
       throw wrongKind(field, "a string", value);
     }
+    Expression.refuseMasks(field, value);
     String text = JsonText.plain(value);
     if (text.isEmpty() || text.length() > maxChars) {
       throw new ExpressionException(

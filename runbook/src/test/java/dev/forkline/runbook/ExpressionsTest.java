@@ -18,7 +18,7 @@ class ExpressionsTest {
       "{'n':7,'s':'7','f':7.0,'big':9007199254740993,'max':18446744073709551615,'huge':123456789012345678901234567890,"
           + "'none':null,'m':{'b':2,'a':1},'list':[{'v':3},{'v':1.5}],'t':1700000000.5}";
 
-  private static String evaluate(String template, String output) {
+  static String evaluate(String template, String output) {
     Runbook runbook =
         runbook("steps: [{id: a, tool: logs}]\noutput: " + TextNode.valueOf(template));
     Evaluated result = runbook.output(scope(runbook, "{'key':'n'}", output));

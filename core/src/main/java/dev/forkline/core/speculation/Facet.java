@@ -11,6 +11,7 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
+import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 
@@ -80,9 +81,9 @@ final class Facet {
     return uses.size() == 1 ? meaning : meaning.get(use);
   }
 
-  /** The parts of a view that this facet reads. */
+  /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
-    return usage.read(Json.of(view).bytes());
+    return Masks.blank(usage.read(Json.of(view).bytes()));
   }
 
   /** Whether it stays clear of all that the tool marks as never to be guessed. */

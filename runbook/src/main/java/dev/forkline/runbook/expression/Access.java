@@ -2,6 +2,7 @@ package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,10 +16,24 @@ import org.jspecify.annotations.Nullable;
  * converted.
  */
 public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
-  /** One selection. If it is optional ({@code .?key}), a miss here or later is no error. */
+  /**
+   * One selection. If it is optional ({@code .?key}), a miss here or later is no error, unless the
+   * value is of a kind that could never have that part.
+   */
   public record Hop(String key, boolean isIndex, boolean optional) {
     @Nullable JsonNode from(JsonNode node) {
-      return isIndex ? node.get(Integer.parseInt(key)) : node.get(key);
+      if (isIndex) {
+        return node.get(Integer.parseInt(key));
+      }
+      return Masks.keysOf(node).contains(key) ? null : node.get(key);
+    }
+
+    boolean fits(JsonNode node) {
+      return isIndex ? node.isArray() : node.isObject();
+    }
+
+    boolean mayBeMaskedIn(JsonNode node) {
+      return Masks.keysOf(node).stream().anyMatch(masked -> Masks.mayHide(masked, key));
     }
   }
 
@@ -66,7 +81,9 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
       optional |= hops.get(i).optional();
       JsonNode next = hops.get(i).from(node);
       if (next == null) {
-        if (optional || (purpose == Purpose.PRESENCE && i == hops.size() - 1)) {
+        Hop hop = hops.get(i);
+        boolean absent = node.isNull() || (hop.fits(node) && !hop.mayBeMaskedIn(node));
+        if (absent && (optional || (purpose == Purpose.PRESENCE && i == hops.size() - 1))) {
           return MissingNode.getInstance();
         }
         throw miss(i, node);
@@ -81,8 +98,10 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
     var path = new Access(variable, hops.subList(0, failed), purpose);
     Hop hop = hops.get(failed);
     String wanted = hop.isIndex() ? "item " + hop.key() : "key \"" + hop.key() + "\"";
-    boolean rightKind = hop.isIndex() ? node.isArray() : node.isObject();
-    String why = rightKind ? "" : " is " + Expression.kindOf(node) + ", so it";
+    if (hop.mayBeMaskedIn(node)) {
+      return new ExpressionException(path + " has a key " + Masked.WHY);
+    }
+    String why = hop.fits(node) ? "" : " is " + Expression.kindOf(node) + ", so it";
     return new ExpressionException(path + why + " has no " + wanted);
   }
 

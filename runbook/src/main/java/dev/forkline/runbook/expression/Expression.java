@@ -1,10 +1,15 @@
 package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import dev.cel.common.ast.CelExpr;
 import dev.cel.runtime.CelEvaluationException;
+import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
+import dev.forkline.runbook.json.Masks;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One compiled CEL expression. Immutable, and safe to share between threads. */
@@ -18,7 +23,7 @@ public final class Expression {
   private final @Nullable Program program;
 
   /** The tariff is made first, because it refuses what would be too costly to plan. */
-  private record Program(Tariff tariff, CelRuntime.Program cel) {}
+  private record Program(Tariff tariff, MaskWatch masks, CelRuntime.Program cel) {}
 
   private Expression(String source, Hoisting hoisting) {
     this.source = source;
@@ -26,7 +31,10 @@ public final class Expression {
     this.program =
         hoisting.isOnePath()
             ? null
-            : new Program(new Tariff(hoisting.rewritten()), Language.plan(hoisting.rewritten()));
+            : new Program(
+                new Tariff(hoisting.rewritten()),
+                new MaskWatch(hoisting.rewritten()),
+                Language.plan(hoisting.rewritten()));
   }
 
   /** The expression that is just this path. */
@@ -57,12 +65,26 @@ public final class Expression {
 
   /**
    * Its value, which may share nodes with the bindings. An empty optional gives a missing node.
+   * Masked parts are handed on as they are, so whoever uses the value calls {@link #refuseMasks}.
    *
    * @throws ExpressionException naming the expression and the cause
    */
   public JsonNode evaluate(Bindings bindings) {
+    return evaluate(bindings, Values::toJson);
+  }
+
+  /** Its value for a place in a text, where NaN and the infinities can stand too. */
+  JsonNode evaluateForText(Bindings bindings) {
+    return evaluate(
+        bindings,
+        value -> Values.toJson(value instanceof Double number ? Numbers.text(number) : value));
+  }
+
+  private JsonNode evaluate(Bindings bindings, Function<Object, JsonNode> toJson) {
     try {
-      return program == null ? accesses.getFirst().follow(bindings) : run(program, bindings);
+      return program == null
+          ? accesses.getFirst().follow(bindings)
+          : toJson.apply(run(program, bindings));
     } catch (ExpressionException e) {
       // The library's messages quote the operands.
       boolean secret = accesses.stream().anyMatch(access -> access.variable() == Variable.SECRETS);
@@ -71,25 +93,28 @@ public final class Expression {
     }
   }
 
+  /** Throws an {@link ExpressionException} if any part of a value, so named, is masked. */
+  public static void refuseMasks(String name, JsonNode value) {
+    String path = Masks.find(value);
+    if (path != null) {
+      throw new ExpressionException(shorten(name + path) + " has a value " + Masked.WHY);
+    }
+  }
+
   /** An error that names this expression. */
   public ExpressionException failure(String cause) {
     return new ExpressionException("cannot evaluate " + this + ": " + cause);
   }
 
-  private JsonNode run(Program program, Bindings bindings) {
-    Object[] slots = new Object[accesses.size()];
+  private Object run(Program program, Bindings bindings) {
     Budget budget = bindings.budget();
-    Tariff.Meter meter = program.tariff().new Meter(budget);
+    var evaluation = new Evaluation(bindings, program.tariff().new Meter(budget), program.masks());
     try {
       Object value =
           ScopedValue.where(ExtractAll.BUDGET, budget)
-              .call(
-                  () ->
-                      program
-                          .cel()
-                          .trace(name -> resolve(Hoisting.slot(name), slots, bindings), meter));
+              .call(() -> program.cel().trace(evaluation::resolve, evaluation));
       budget.checkSolvent(); // An || can swallow the meter's error.
-      return Values.toJson(value);
+      return value;
     } catch (CelEvaluationException e) {
       budget.checkSolvent();
       throw new ExpressionException(cause(e));
@@ -99,18 +124,43 @@ public final class Expression {
     }
   }
 
-  private Optional<Object> resolve(int slot, Object[] slots, Bindings bindings) {
-    if (slot < 0) {
-      return Optional.empty();
+  /** One run of the program: it fills the slots, and sees each value that is worked out. */
+  private final class Evaluation implements CelEvaluationListener {
+    private final Object[] slots = new Object[accesses.size()];
+    private final Bindings bindings;
+    private final Tariff.Meter meter;
+    private final MaskWatch masks;
+    private boolean hasMasks;
+
+    Evaluation(Bindings bindings, Tariff.Meter meter, MaskWatch masks) {
+      this.bindings = bindings;
+      this.meter = meter;
+      this.masks = masks;
     }
-    if (slots[slot] == null) {
-      slots[slot] = operand(accesses.get(slot), bindings);
+
+    Optional<Object> resolve(String name) {
+      int slot = Hoisting.slot(name);
+      if (slot < 0) {
+        return Optional.empty();
+      }
+      if (slots[slot] == null) {
+        JsonNode end = accesses.get(slot).follow(bindings);
+        hasMasks |= Masks.find(end) != null;
+        slots[slot] = operand(accesses.get(slot), end);
+      }
+      return Optional.of(slots[slot]);
     }
-    return Optional.of(slots[slot]);
+
+    @Override
+    public void callback(CelExpr node, Object value) {
+      meter.callback(node, value);
+      if (hasMasks) {
+        masks.check(node, value);
+      }
+    }
   }
 
-  private static Object operand(Access access, Bindings bindings) {
-    JsonNode end = access.follow(bindings);
+  private static Object operand(Access access, JsonNode end) {
     if (access.purpose() == Access.Purpose.PRESENCE) {
       return !end.isMissingNode();
     }
@@ -123,12 +173,16 @@ public final class Expression {
   }
 
   private static String cause(CelEvaluationException failure) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof ExpressionException ours) {
-        return ours.getMessage();
-      }
+    Throwable root = Throwables.getRootCause(failure);
+    if (root instanceof ExpressionException ours) {
+      return ours.getMessage();
     }
-    return String.valueOf(failure.getMessage())
+    String message = String.valueOf(failure.getMessage());
+    if (message.contains("failed with arg(s)") && root instanceof IllegalArgumentException) {
+      return String.valueOf(root.getMessage());
+    }
+    return message
+        .replace(Functions.PREFIX, "")
         .replaceFirst("^evaluation error( at \\S+)?: ", "")
         .replaceFirst(
             "No matching overload for function '_?(.*?)_?'.*",

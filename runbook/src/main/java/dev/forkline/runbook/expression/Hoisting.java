@@ -99,7 +99,9 @@ final class Hoisting {
   private void visitCall(CelMutableCall call, Set<String> locals) {
     boolean equality = call.function().equals("_==_") || call.function().equals("_!=_");
     boolean nullTest =
-        equality && call.args().stream().anyMatch(arg -> is(arg, CelConstant.Kind.NULL_VALUE));
+        equality
+            && call.args().stream()
+                .anyMatch(arg -> is(withoutDyn(arg), CelConstant.Kind.NULL_VALUE));
     call.target().ifPresent(target -> visit(target, locals, Purpose.VALUE));
     call.args().forEach(arg -> visit(arg, locals, nullTest ? Purpose.NULLNESS : Purpose.VALUE));
   }
@@ -159,7 +161,7 @@ final class Hoisting {
     if (!optional && !call.function().equals("_[_]")) {
       return null;
     }
-    CelMutableExpr key = call.args().getLast();
+    CelMutableExpr key = withoutDyn(call.args().getLast());
     if (is(key, CelConstant.Kind.STRING_VALUE)) {
       return new Hop(key.constant().stringValue(), false, optional);
     }
@@ -170,9 +172,11 @@ final class Hoisting {
   }
 
   private static boolean is(CelMutableExpr node, CelConstant.Kind kind) {
-    return isDyn(node)
-        ? is(node.call().args().getFirst(), kind)
-        : node.getKind() == Kind.CONSTANT && node.constant().getKind() == kind;
+    return node.getKind() == Kind.CONSTANT && node.constant().getKind() == kind;
+  }
+
+  private static CelMutableExpr withoutDyn(CelMutableExpr node) {
+    return isDyn(node) ? withoutDyn(node.call().args().getFirst()) : node;
   }
 
   private static boolean isDyn(CelMutableExpr node) {

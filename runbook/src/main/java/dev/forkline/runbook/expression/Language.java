@@ -81,6 +81,8 @@ final class Language {
     }
     compiler.addFunctionDeclarations(ExtractAll.declaration());
     runtime.addFunctionBindings(ExtractAll.bindings());
+    compiler.addFunctionDeclarations(Functions.declarations());
+    runtime.addFunctionBindings(Functions.bindings());
     mixArithmetic(compiler, runtime, "_+_", (a, b) -> a + b);
     mixArithmetic(compiler, runtime, "_-_", (a, b) -> a - b);
     mixArithmetic(compiler, runtime, "_*_", (a, b) -> a * b);
@@ -175,7 +177,7 @@ final class Language {
 
   static CelRuntime.Program plan(CelAbstractSyntaxTree checked) {
     try {
-      return RUNTIME.createProgram(checked);
+      return RUNTIME.createProgram(Functions.link(checked));
     } catch (CelEvaluationException e) {
       throw new ExpressionException(String.valueOf(e.getMessage()));
     }

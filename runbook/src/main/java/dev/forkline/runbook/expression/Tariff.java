@@ -31,8 +31,11 @@ final class Tariff {
   private static final Set<String> PRODUCTS =
       Set.of("replace", "join", "split", "contains", "indexOf", "lastIndexOf", "duration");
 
-  /** Nodes that hand on a loop's growing list. Charging it at each turn would count it n times. */
-  private final Set<Long> accumulators = new HashSet<>();
+  /**
+   * Nodes that hand on a loop's growing list, which would be counted n times, and the objects of
+   * which {@code has} looks at one key.
+   */
+  private final Set<Long> free = new HashSet<>();
 
   /** The call that each operand of one of the {@link #PRODUCTS} or {@link #REGEXES} belongs to. */
   private final Map<Long, Product> products = new HashMap<>();
@@ -54,6 +57,8 @@ final class Tariff {
   private void classify(CelExpr node) {
     if (node.getKind() == Kind.COMPREHENSION) {
       isAccumulator(node.comprehension().loopStep(), node.comprehension().accuVar());
+    } else if (node.getKind() == Kind.SELECT && node.select().testOnly()) {
+      free.add(node.select().operand().id());
     } else if (node.getKind() == Kind.CALL
         && (PRODUCTS.contains(node.call().function())
             || REGEXES.contains(node.call().function()))) {
@@ -92,7 +97,7 @@ final class Tariff {
       }
     }
     if (found) {
-      accumulators.add(node.id());
+      free.add(node.id());
     }
     return found;
   }
@@ -108,7 +113,7 @@ final class Tariff {
 
     @Override
     public void callback(CelExpr node, Object value) {
-      if (accumulators.contains(node.id())) {
+      if (free.contains(node.id())) {
         return;
       }
       charge(value);

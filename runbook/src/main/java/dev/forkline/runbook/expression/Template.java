@@ -54,7 +54,8 @@ public sealed interface Template {
       var text = new StringBuilder(pieces.getFirst());
       for (int i = 0; i < expressions.size(); i++) {
         Expression expression = expressions.get(i);
-        text.append(plain(expression, expression.evaluate(bindings))).append(pieces.get(i + 1));
+        text.append(plain(expression, expression.evaluateForText(bindings)))
+            .append(pieces.get(i + 1));
         if (text.length() > Limits.MAX_ARGS_BYTES) {
           throw expression.failure("the text grows past " + Limits.MAX_ARGS_BYTES + " characters");
         }
@@ -67,6 +68,7 @@ public sealed interface Template {
       if (value.isMissingNode()) {
         throw expression.failure("it has no value to put in the text; give it one with .orValue()");
       }
+      Expression.refuseMasks(expression.toString(), value);
       try {
         return JsonText.plain(value);
       } catch (IllegalArgumentException e) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.UnsignedLong;
 import dev.cel.common.values.CelByteString;
 import dev.cel.common.values.NullValue;
+import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.TimeNode;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,9 +24,6 @@ import java.util.Optional;
 /** Converts between JSON and CEL's values, losing no integer's digits. */
 final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-
-  /** Past 64 bits an integer can be handed on, but not calculated with. */
-  private record HugeInteger(BigInteger value) {}
 
   private Values() {}
 
@@ -34,8 +33,12 @@ final class Values {
         // Sorted, so that a loop over a map does not depend on the order in which a tool wrote it.
         var fields = new ArrayList<>(node.properties());
         fields.sort(Map.Entry.comparingByKey());
-        Map<String, Object> map = LinkedHashMap.newLinkedHashMap(fields.size());
-        fields.forEach(field -> map.put(field.getKey(), toCel(field.getValue())));
+        Map<Object, Object> map = LinkedHashMap.newLinkedHashMap(fields.size());
+        for (var field : fields) {
+          String key = field.getKey();
+          map.put(
+              Masks.keysOf(node).contains(key) ? new Masked(key) : key, toCel(field.getValue()));
+        }
         yield map;
       }
       case ARRAY -> {
@@ -43,7 +46,12 @@ final class Values {
         node.forEach(item -> list.add(toCel(item)));
         yield list;
       }
-      case STRING -> node instanceof TimeNode time ? time.instant() : node.textValue();
+      case STRING ->
+          switch (node) {
+            case TimeNode time -> time.instant();
+            case Masks.Text masked -> new Masked(masked.textValue());
+            default -> node.textValue();
+          };
       case NUMBER -> number(node);
       case BOOLEAN -> node.booleanValue();
       case NULL, MISSING, BINARY, POJO -> NullValue.NULL_VALUE;
@@ -61,7 +69,7 @@ final class Values {
     if (big.signum() > 0 && big.bitLength() <= Long.SIZE) {
       return UnsignedLong.valueOf(big);
     }
-    return new HugeInteger(big);
+    return new Numbers.Huge(big);
   }
 
   /** An empty optional becomes a missing node. */
@@ -71,10 +79,15 @@ final class Values {
       case Boolean truth -> NODES.booleanNode(truth);
       case Long integer -> NODES.numberNode(integer.longValue());
       case UnsignedLong integer -> NODES.numberNode(integer.bigIntegerValue());
-      case HugeInteger(var integer) -> NODES.numberNode(integer);
+      case Numbers.Huge(var integer) -> NODES.numberNode(integer);
       case Double fraction when Double.isFinite(fraction) ->
           NODES.numberNode(fraction.doubleValue());
-      case Double fraction -> throw new ExpressionException("JSON has no number " + fraction);
+      case Double fraction ->
+          throw new ExpressionException(
+              "JSON has no number "
+                  + Numbers.text(fraction)
+                  + "; pass it as text with string(), or test for it with math.isFinite()");
+      case Masked(String text) -> new Masks.Text(text);
       case NullValue _ -> NODES.nullNode();
       case Instant instant -> new TimeNode(instant);
       case Duration duration -> NODES.textNode(seconds(duration) + "s");
@@ -94,9 +107,13 @@ final class Values {
 
   private static JsonNode object(Map<?, ?> map) {
     ObjectNode object = NODES.objectNode();
+    var masked = new HashSet<String>();
     map.forEach(
         (key, value) -> {
-          if (!(key instanceof String name)) {
+          if (key instanceof Masked(String text)) {
+            masked.add(text);
+          }
+          if (!((key instanceof Masked(String text) ? text : key) instanceof String name)) {
             throw new ExpressionException("a JSON object's keys must be strings");
           }
           JsonNode member = toJson(value);
@@ -104,7 +121,7 @@ final class Values {
             object.set(name, member);
           }
         });
-    return object;
+    return masked.isEmpty() ? object : new Masks.Keyed(object, masked);
   }
 
   private static String seconds(Duration duration) {

@@ -122,7 +122,7 @@ public final class JsonText {
     return kept.toByteArray();
   }
 
-  private static int endOfString(byte[] json, int start) {
+  static int endOfString(byte[] json, int start) {
     int end = start + 1;
     int bits = 0;
     for (; json[end] != '"'; end++) {
@@ -145,8 +145,14 @@ public final class JsonText {
         : new String(canonical(value, Limits.MAX_ARGS_BYTES, Limits.MAX_JSON_DEPTH), UTF_8);
   }
 
-  /** Java would give a Unix time such as 1700000000.5 an exponent, which few APIs expect. */
-  private static String fraction(double value) {
+  /**
+   * A fraction as text. Java would give a Unix time such as 1700000000.5 an exponent, which few
+   * APIs expect. An infinity, which JSON lacks, is spelled as Prometheus spells it.
+   */
+  public static String fraction(double value) {
+    if (!Double.isFinite(value)) {
+      return Double.isNaN(value) ? "NaN" : value > 0 ? "+Inf" : "-Inf";
+    }
     double size = Math.abs(value);
     if (size < 1e-6 || size >= 1e21) {
       return Double.toString(value);
@@ -179,6 +185,9 @@ public final class JsonText {
           for (var field : fields) {
             checkKey(field.getKey());
             to.writeFieldName(field.getKey());
+            if (Masks.keysOf(node).contains(field.getKey())) {
+              to.writeRaw(Masks.MARK);
+            }
             write(field.getValue(), depth + 1);
           }
           to.writeEndObject();
@@ -191,7 +200,12 @@ public final class JsonText {
           }
           to.writeEndArray();
         }
-        case STRING -> to.writeString(node.textValue());
+        case STRING -> {
+          to.writeString(node.textValue());
+          if (node instanceof Masks.Text) {
+            to.writeRaw(Masks.MARK);
+          }
+        }
         case NUMBER -> to.writeNumber(number(node));
         case BOOLEAN -> to.writeBoolean(node.booleanValue());
         case NULL, MISSING -> to.writeNull();

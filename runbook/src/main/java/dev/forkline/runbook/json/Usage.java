@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -95,24 +97,29 @@ public final class Usage {
   public JsonNode read(byte[] text) {
     try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();
-      return value(parser);
+      return value(parser, text);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private JsonNode value(JsonParser parser) throws IOException {
+  private JsonNode value(JsonParser parser, byte[] text) throws IOException {
     // A scalar that is read only for its kind gives way to a blank one, so that replies which
     // differ only there have equal views.
     return switch (parser.currentToken()) {
-      case START_OBJECT -> object(parser);
-      case START_ARRAY -> array(parser);
-      case VALUE_STRING -> NODES.textNode(whole ? parser.getText() : "");
+      case START_OBJECT -> object(parser, text);
+      case START_ARRAY -> array(parser, text);
+      case VALUE_STRING -> whole ? string(parser, text) : NODES.textNode("");
       case VALUE_NUMBER_INT -> whole ? integer(parser) : NODES.numberNode(0);
       case VALUE_NUMBER_FLOAT -> NODES.numberNode(whole ? parser.getDoubleValue() : 0.0);
       case VALUE_TRUE, VALUE_FALSE -> NODES.booleanNode(whole && parser.getBooleanValue());
       default -> NODES.nullNode();
     };
+  }
+
+  private static JsonNode string(JsonParser parser, byte[] text) throws IOException {
+    String value = parser.getText();
+    return Masks.isMarked(parser, value, text) ? new Masks.Text(value) : NODES.textNode(value);
   }
 
   private static JsonNode integer(JsonParser parser) throws IOException {
@@ -123,22 +130,29 @@ public final class Usage {
     };
   }
 
-  private JsonNode object(JsonParser parser) throws IOException {
+  private JsonNode object(JsonParser parser, byte[] text) throws IOException {
     ObjectNode object = NODES.objectNode();
+    Set<String> masked = null;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-      parser.nextToken();
       Usage part = part(key);
+      if (Masks.isMarked(parser, key, text)) {
+        // It may be one of the keys that are used, so the view must show that it is there.
+        masked = masked == null ? new HashSet<>() : masked;
+        masked.add(key);
+        part = part == null ? KIND : part;
+      }
+      parser.nextToken();
       if (part == null) {
         parser.skipChildren();
       } else {
-        object.set(key, part.value(parser));
+        object.set(key, part.value(parser, text));
       }
     }
-    return object;
+    return masked == null ? object : new Masks.Keyed(object, masked);
   }
 
   /** Unused items become nulls that hold the used ones' places, and those after the last one go. */
-  private JsonNode array(JsonParser parser) throws IOException {
+  private JsonNode array(JsonParser parser, byte[] text) throws IOException {
     ArrayNode array = NODES.arrayNode();
     for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
       Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
@@ -149,7 +163,7 @@ public final class Usage {
       while (array.size() < i) {
         array.addNull();
       }
-      array.add(part.value(parser));
+      array.add(part.value(parser, text));
     }
     return array;
   }

@@ -1,10 +1,11 @@
 package dev.forkline.worker.secret;
 
+import static dev.forkline.runbook.json.Masks.MIN_SECRET_CHARS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.Masks;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Base64;
@@ -16,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands one call its secrets, and then takes them out of whatever the tool says back. */
 public final class Keyring {
-  private static final String MASK = "[secret]";
-
-  /** A shorter text turns up in replies by chance, and masking it would falsify them. */
-  private static final int MIN_CHARS_IN_OUTPUTS = 6;
-
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private final Function<String, @Nullable String> source;
@@ -48,52 +44,37 @@ public final class Keyring {
     return mask(text, 1);
   }
 
-  /** For a reply's body, which is left as it is unless it holds a secret. */
+  /** For a reply. What is masked in it is marked, so that no expression takes it for the truth. */
+  public Json scrub(Json reply) {
+    return spellings.isEmpty()
+        ? reply
+        : Json.trusted(Masks.apply(reply.bytes(), text -> mask(text, MIN_SECRET_CHARS)));
+  }
+
+  /** For a body that an error will quote. JSON can spell a string in many ways. */
   public byte[] scrub(byte[] body) {
     if (spellings.isEmpty()) {
       return body;
     }
-    String text = new String(body, UTF_8);
-    String masked = mask(text, MIN_CHARS_IN_OUTPUTS);
-    byte[] asText = masked.equals(text) ? body : masked.getBytes(UTF_8);
-    if (masked.equals(text) && text.indexOf('\\') < 0) {
-      return body;
-    }
     try {
-      // JSON can spell a string in many ways, so look at the values.
-      JsonNode tree = Json.parse(body).tree();
-      JsonNode clean = scrub(tree);
-      return clean.equals(tree) ? body : Json.of(clean).bytes();
+      return scrub(Json.parse(body)).bytes();
     } catch (IllegalArgumentException notJson) {
-      return asText;
+      return mask(new String(body, UTF_8), MIN_SECRET_CHARS).getBytes(UTF_8);
     }
-  }
-
-  private JsonNode scrub(JsonNode node) {
-    if (node.isObject()) {
-      var object = NODES.objectNode();
-      node.forEachEntry((key, value) -> object.set(mask(key, MIN_CHARS_IN_OUTPUTS), scrub(value)));
-      return object;
-    }
-    if (node.isArray()) {
-      return NODES.arrayNode().addAll(node.valueStream().map(this::scrub).toList());
-    }
-    String masked = mask(node.asText(), MIN_CHARS_IN_OUTPUTS);
-    return masked.equals(node.asText()) ? node : NODES.textNode(masked);
   }
 
   private String mask(String text, int minChars) {
     String masked = text;
     for (String spelling : spellings) {
       if (spelling.length() >= minChars) {
-        masked = masked.replace(spelling, MASK);
+        masked = masked.replace(spelling, Masks.TEXT);
       }
     }
     return masked;
   }
 
   /** A tool may echo a secret as it got it: in a URL, in JSON inside JSON, or in Basic auth. */
-  private void remember(String value) {
+  public void remember(String value) {
     String inUrl = URLEncoder.encode(value, UTF_8);
     String quoted = NODES.textNode(value).toString();
     spellings.add(value);
@@ -102,7 +83,7 @@ public final class Keyring {
     spellings.add(quoted.substring(1, quoted.length() - 1));
     // Base 64 spells a text in one of three ways, according to what comes before it.
     byte[] bytes = value.getBytes(UTF_8);
-    for (int skip = 0; skip < 3 && bytes.length - skip >= MIN_CHARS_IN_OUTPUTS; skip++) {
+    for (int skip = 0; skip < 3 && bytes.length - skip >= MIN_SECRET_CHARS; skip++) {
       int end = bytes.length - (bytes.length - skip) % 3;
       spellings.add(Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, skip, end)));
     }

@@ -43,7 +43,7 @@ class SecretsTest {
             scrub(
                 keyring,
                 "{\"a\":[\"x s3cr\\/et \\\"\\u00e9\\\" 0123456789\"],\"n\":9007199254740993}"))
-        .isEqualTo("{\"a\":[\"x [secret]\"],\"n\":9007199254740993}");
+        .isEqualTo("{\"a\":[\"x [secret]\" ],\"n\":9007199254740993}");
     assertThat(scrub(keyring, "no /?k=s3cr%2Fet%20%22%C3%A9%22%200123456789"))
         .isEqualTo("no /?k=[secret]");
     for (String user : List.of("a:", "ab:", "abc:")) {

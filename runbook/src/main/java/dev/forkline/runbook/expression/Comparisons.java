@@ -1,0 +1,120 @@
+package dev.forkline.runbook.expression;
+
+import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Equality and order. NaN is neither equal to, less than nor greater than any number. */
+final class Comparisons {
+  private Comparisons() {}
+
+  static boolean equal(Object a, Object b) {
+    if (a instanceof NullValue || b instanceof NullValue) {
+      return a.equals(b);
+    }
+    Masked.refuse(a);
+    Masked.refuse(b);
+    if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
+      return ordered("==", a, b, order -> order == 0);
+    }
+    return switch (a) {
+      case Collection<?> items -> b instanceof Collection<?> others && equalItems(items, others);
+      case Map<?, ?> map -> b instanceof Map<?, ?> other && equalMembers(map, other);
+      case Optional<?> maybe when maybe.isPresent() ->
+          b instanceof Optional<?> other && other.isPresent() && equal(maybe.get(), other.get());
+      default -> a.equals(b);
+    };
+  }
+
+  private static boolean equalItems(Collection<?> items, Collection<?> others) {
+    Iterator<?> other = others.iterator();
+    return items.size() == others.size()
+        && items.stream().allMatch(item -> equal(item, other.next()));
+  }
+
+  private static boolean equalMembers(Map<?, ?> map, Map<?, ?> other) {
+    return map.size() == other.size()
+        && map.entrySet().stream()
+            .allMatch(
+                member ->
+                    Selections.member(other, member.getKey())
+                        .filter(value -> equal(member.getValue(), value))
+                        .isPresent());
+  }
+
+  static boolean contains(Object container, Object value) {
+    return switch (Masked.refuse(container)) {
+      case Map<?, ?> map -> Selections.member(map, value).isPresent();
+      // An item that is equal settles it, whatever the masked ones are.
+      case Collection<?> items ->
+          items.stream().anyMatch(item -> !(item instanceof Masked) && equal(item, value))
+              || items.stream().anyMatch(item -> item instanceof Masked && equal(item, value));
+      default -> throw Functions.misfit("in");
+    };
+  }
+
+  static boolean ordered(String operator, Object a, Object b, IntPredicate wanted) {
+    boolean unordered =
+        (Numbers.isNaN(a) && Numbers.isNumber(b)) || (Numbers.isNaN(b) && Numbers.isNumber(a));
+    return !unordered && wanted.test(compare(operator, a, b));
+  }
+
+  private static int compare(String function, Object a, Object b) {
+    if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
+      return Numbers.compare(a, b);
+    }
+    return switch (a) {
+      case String x when b instanceof String y -> x.compareTo(y);
+      case Boolean x when b instanceof Boolean y -> x.compareTo(y);
+      case Instant x when b instanceof Instant y -> x.compareTo(y);
+      case Duration x when b instanceof Duration y -> x.compareTo(y);
+      case CelByteString x when b instanceof CelByteString y ->
+          CelByteString.unsignedLexicographicalComparator().compare(x, y);
+      default -> throw Functions.misfit(function);
+    };
+  }
+
+  /** Wherever NaN went, a runbook that takes the first or last would blame it for being worst. */
+  static List<Object> sortBy(Collection<?> items, Collection<?> keys) {
+    List<Object> unsorted = new ArrayList<>(items);
+    List<Object> order = new ArrayList<>(keys);
+    if (order.size() > 1 && order.stream().map(Masked::refuse).anyMatch(Numbers::isNaN)) {
+      throw new ExpressionException(
+          "NaN has no place in a sorted list; leave it out with filter() and math.isNaN()");
+    }
+    return IntStream.range(0, order.size())
+        .boxed()
+        .sorted((i, j) -> compare("sort", order.get(i), order.get(j)))
+        .map(unsorted::get)
+        .toList();
+  }
+
+  static List<?> distinct(Collection<?> items) {
+    var seen = new HashSet<Object>();
+    return items.stream().filter(item -> seen.add(identity(item))).toList();
+  }
+
+  private static Object identity(Object value) {
+    return switch (value) {
+      case Collection<?> items -> items.stream().map(Comparisons::identity).toList();
+      case Map<?, ?> map -> {
+        var members = new HashMap<Object, Object>();
+        map.forEach((key, member) -> members.put(identity(key), identity(member)));
+        yield members;
+      }
+      case Optional<?> maybe -> maybe.map(Comparisons::identity);
+      default -> Numbers.isNumber(value) ? Numbers.identity(value) : value;
+    };
+  }
+}

@@ -1,0 +1,84 @@
+package dev.forkline.runbook.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.cel.common.internal.DateTimeHelpers;
+import dev.cel.common.values.CelByteString;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns text into values, and values into text. */
+final class Conversions {
+  private Conversions() {}
+
+  static double toFraction(Object value) {
+    return value instanceof String text
+        ? Numbers.parseFraction(text)
+        : Numbers.toFraction("double", value);
+  }
+
+  static long toInteger(Object value) {
+    return switch (value) {
+      case Long integer -> integer;
+      case String text -> Numbers.parseInteger(text);
+      case Instant instant -> instant.getEpochSecond();
+      case Object number when Numbers.isNumber(number) -> Numbers.toInteger(number);
+      default -> throw Functions.misfit("int");
+    };
+  }
+
+  static String toText(Object value) {
+    return switch (value) {
+      case String _, Boolean _, Instant _ -> value.toString();
+      case Duration duration -> DateTimeHelpers.toString(duration);
+      case CelByteString bytes when bytes.isValidUtf8() -> bytes.toStringUtf8();
+      case CelByteString _ -> throw new ExpressionException("the bytes are not valid UTF-8");
+      case Object number when Numbers.isNumber(number) -> Numbers.text(number);
+      default -> throw Functions.misfit("string");
+    };
+  }
+
+  static Object decode(Object text) {
+    return decode(textOf("json.decode", text), "the text");
+  }
+
+  /** One value for each line that is not blank. */
+  static List<Object> decodeLines(Object text) {
+    var values = new ArrayList<Object>();
+    int number = 0;
+    for (String line : textOf("json.decodeLines", text).lines().toList()) {
+      number++;
+      if (!line.isBlank()) {
+        values.add(decode(line, "line " + number));
+      }
+    }
+    return values;
+  }
+
+  private static String textOf(String function, Object value) {
+    if (value instanceof String || value instanceof CelByteString) {
+      return toText(value);
+    }
+    throw Functions.misfit(function);
+  }
+
+  private static Object decode(String text, String what) {
+    try {
+      return Values.toCel(Json.parse(text).tree());
+    } catch (IllegalArgumentException e) {
+      throw new ExpressionException(what + " cannot be read: " + e.getMessage());
+    }
+  }
+
+  static String encode(Object value) {
+    try {
+      return new String(Json.of(Values.toJson(value), Limits.MAX_ARGS_BYTES).bytes(), UTF_8);
+    } catch (IllegalArgumentException e) {
+      throw new ExpressionException("its JSON is " + e.getMessage());
+    }
+  }
+}
