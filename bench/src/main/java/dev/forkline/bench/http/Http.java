@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class Http implements AutoCloseable {
 
   private static final int MAX_CONNECTIONS = 128;
   private static final int CONNECT_MILLIS = 10_000;
-  private static final int SILENCE_MILLIS = 90_000;
+  private static final int ANSWER_MILLIS = 90_000;
 
   /** With much less patience, every slow moment makes all waiting clients reconnect and resend. */
   private static final int PING_MILLIS = 1_000;
@@ -106,8 +107,7 @@ public final class Http implements AutoCloseable {
         new RequestOptions()
             .setMethod(method)
             .setAbsoluteURI(url)
-            .setConnectTimeout(CONNECT_MILLIS)
-            .setIdleTimeout(SILENCE_MILLIS);
+            .setConnectTimeout(CONNECT_MILLIS);
     headers.forEach(options::putHeader);
     var bytes = body == null ? null : Buffer.buffer(Documents.write(body));
     try {
@@ -141,7 +141,10 @@ public final class Http implements AutoCloseable {
         body == null
             ? request.end()
             : request.putHeader("Content-Type", "application/json").end(body);
-    return sent.compose(_ -> answer);
+    // The request's own time-out would end with the answer's head, and a body can stall after it.
+    return sent.compose(_ -> answer)
+        .timeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+        .onFailure(_ -> request.reset());
   }
 
   // To a long poll, a paused node looks just like a slow workflow. Pings tell them apart.
