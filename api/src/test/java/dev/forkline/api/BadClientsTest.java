@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 class BadClientsTest {
   private static final Duration BRIEFLY = Duration.ofSeconds(1);
   private static final Rig RIG =
-      new Rig(Tracing.RELAY, new ApiLimits.Patience(BRIEFLY, BRIEFLY, Duration.ofMinutes(5)));
+      new Rig(
+          Tracing.RELAY, new ApiLimits.Patience(BRIEFLY, BRIEFLY, Duration.ofMinutes(5), BRIEFLY));
   private static final String SUBMIT =
       "PUT /v1/namespaces/default/workflows/w HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "
           + Rig.ROOT_TOKEN

@@ -18,7 +18,15 @@ import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
 import dev.forkline.transport.certs.Authority;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpVersion;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -29,39 +37,101 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerTest {
   private final int port = FreePorts.one();
   private final CountDownLatch parked = new CountDownLatch(1);
+  private final CompletableFuture<Answer> awaited = new CompletableFuture<>();
+  private HttpClient client = Client.HTTP;
+  private String scheme = "http";
 
   @Test
   void overTlsAClientThatTrustsTheClustersAuthorityGetsHttp2(@TempDir Path directory)
       throws IOException, GeneralSecurityException {
-    TlsFiles tls = Authority.in(directory).issue("c0", List.of("127.0.0.1"));
-
-    try (Server _ = start(tls);
-        HttpClient http = HttpClient.newBuilder().sslContext(trusting(tls.ca())).build()) {
-      var request = new Client("https://127.0.0.1:" + port, null).request("GET", "/healthz", "");
-      HttpResponse<String> response =
-          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    try (Server _ = start(useTls(directory))) {
+      HttpResponse<String> response = ask("/healthz").join();
 
       assertThat(response.statusCode()).isEqualTo(200);
       assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
     }
   }
 
+  /** As when a zone is lost, and all its clients come to the coordinators that are left. */
   @Test
-  void aNodeThatStopsSendsItsWaitingClientsElsewhere() throws IOException, InterruptedException {
+  void everyAnswerArrivesWholeOverAConnectionThatFillsWhileRequestsCome(@TempDir Path directory)
+      throws IOException, TimeoutException {
+    TlsFiles tls = Authority.in(directory).issue("c0", List.of("127.0.0.1"));
+    Vertx vertx = Vertx.vertx();
+    try (Server _ = start(tls)) {
+      var http =
+          vertx.createHttpClient(
+              new HttpClientOptions()
+                  .setProtocolVersion(HttpVersion.HTTP_2)
+                  .setSsl(true)
+                  .setUseAlpn(true)
+                  .setHttp2MultiplexingLimit(1_000)
+                  .setHttp2ConnectionWindowSize(16 << 20)
+                  .setTrustOptions(new PemTrustOptions().addCertPath(tls.ca().toString())),
+              new PoolOptions().setHttp2MaxSize(8));
+      List<Integer> sizes = new Random(1).ints(3_000, 1_000, 150_000).boxed().toList();
+      var received = new ArrayList<Future<Integer>>();
+      for (int size : sizes) {
+        received.add(
+            vertx
+                .timer(1 + size % 500)
+                .compose(_ -> http.request(HttpMethod.GET, port, "127.0.0.1", "/bytes/" + size))
+                .compose(request -> request.send().compose(HttpClientResponse::body))
+                .map(Buffer::length));
+      }
+
+      assertThat(Future.all(received).await(1, TimeUnit.MINUTES).list()).isEqualTo(sizes);
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatStopsTakesNoMoreRequestsAndLetsAnOpenPollEnd(
+      boolean secure, @TempDir Path directory) throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
+    Server server = start(tls);
+    CompletableFuture<HttpResponse<String>> waiting = ask("/wait");
+    parked.await();
+
+    var stopped = CompletableFuture.runAsync(server::close, Thread::startVirtualThread);
+    Rig.until(() -> ask("/healthz").handle((_, failure) -> failure != null).join());
+    awaited.complete(Answer.NO_CONTENT);
+
+    assertThat(waiting.join().statusCode()).isEqualTo(204);
+    stopped.join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPollThatOutlastsTheStopIsSentElsewhere(boolean secure, @TempDir Path directory)
+      throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
     CompletableFuture<HttpResponse<String>> waiting;
-    try (Server _ = start(null)) {
+    Duration minute = Duration.ofMinutes(1);
+    try (Server _ =
+        start(tls, new ApiLimits.Patience(minute, minute, minute, Duration.ofMillis(1)))) {
       waiting = ask("/wait");
       parked.await();
     }
@@ -70,10 +140,26 @@ class ServerTest {
     assertThat(waiting.join().headers().firstValue("retry-after")).isPresent();
   }
 
-  @Test
-  void aDownloadThatFailsPartWayDoesNotLookComplete() throws IOException {
-    try (Server _ = start(null)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDownloadThatFailsPartWayDoesNotLookComplete(boolean secure, @TempDir Path directory)
+      throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
+    try (Server _ = start(tls)) {
       assertThatThrownBy(() -> ask("/download").join()).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPollEndsWhenItsClientGivesUp(boolean secure, @TempDir Path directory) throws Exception {
+    try (Server _ = start(secure ? useTls(directory) : null)) {
+      CompletableFuture<HttpResponse<String>> waiting = ask("/wait");
+      parked.await();
+
+      waiting.cancel(true);
+
+      Rig.until(awaited::isCancelled);
     }
   }
 
@@ -85,17 +171,30 @@ class ServerTest {
     }
   }
 
+  /** From now on {@link #ask} speaks HTTP/2 over TLS, for which the server has other code. */
+  private TlsFiles useTls(Path directory) throws IOException, GeneralSecurityException {
+    TlsFiles tls = Authority.in(directory).issue("c0", List.of("127.0.0.1"));
+    client = HttpClient.newBuilder().sslContext(trusting(tls.ca())).build();
+    scheme = "https";
+    return tls;
+  }
+
   private CompletableFuture<HttpResponse<String>> ask(String path) {
-    return Client.HTTP.sendAsync(
-        new Client("http://127.0.0.1:" + port, null).request("GET", path, ""),
+    return client.sendAsync(
+        new Client(scheme + "://127.0.0.1:" + port, null).request("GET", path, ""),
         HttpResponse.BodyHandlers.ofString());
   }
 
   private Server start(@Nullable TlsFiles tls) throws IOException {
+    return start(tls, ApiLimits.Patience.DEFAULT);
+  }
+
+  private Server start(@Nullable TlsFiles tls, ApiLimits.Patience patience) throws IOException {
     Coordinator coordinator = Rig.shared().coordinator();
     List<Route> routes =
         List.of(
             Route.of(HttpMethod.GET, "/healthz", Access.NONE, Cluster::health),
+            Route.of(HttpMethod.GET, "/bytes/{size}", Access.NONE, ServerTest::bytes),
             Route.of(
                 HttpMethod.GET,
                 "/download",
@@ -107,12 +206,21 @@ class ServerTest {
                 Access.NONE,
                 exchange -> {
                   parked.countDown();
-                  return exchange.park(new CompletableFuture<>());
+                  return exchange.park(awaited);
                 }));
-    var settings =
-        new Server.Settings(new Address("127.0.0.1", port), tls, ApiLimits.Patience.DEFAULT);
+    var settings = new Server.Settings(new Address("127.0.0.1", port), tls, patience);
     return Server.start(
         settings, coordinator, new Gatekeeper(coordinator, Rig.ROOT_TOKEN), routes, (_, _) -> {});
+  }
+
+  /** Some at once, as submissions are answered, and some later, as long polls are. */
+  private static CompletableFuture<Answer> bytes(Exchange exchange) {
+    Answer answer =
+        new Answer.Content("text/plain", new byte[Integer.parseInt(exchange.path("size"))]);
+    long millis = ThreadLocalRandom.current().nextLong(-150, 300);
+    return millis < 0
+        ? CompletableFuture.completedFuture(answer)
+        : new CompletableFuture<Answer>().completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS);
   }
 
   private static Answer failPartWay(Exchange exchange) {

@@ -27,9 +27,14 @@ public final class ApiLimits {
    * @param firstHeaders from connecting to the end of the first request's headers
    * @param body from a request's headers to the end of its body
    * @param idle from one answer to the next request's headers, which includes reading that answer
+   * @param drain from when the node begins to stop, to the end of a long poll that is open
    */
-  public record Patience(Duration firstHeaders, Duration body, Duration idle) {
+  public record Patience(Duration firstHeaders, Duration body, Duration idle, Duration drain) {
     public static final Patience DEFAULT =
-        new Patience(Duration.ofSeconds(30), Duration.ofSeconds(30), Duration.ofMinutes(5));
+        new Patience(
+            Duration.ofSeconds(30),
+            Duration.ofSeconds(30),
+            Duration.ofMinutes(5),
+            Duration.ofSeconds(20));
   }
 }

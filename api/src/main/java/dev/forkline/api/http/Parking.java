@@ -9,20 +9,39 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 @SuppressWarnings("CollectionUndefinedEquality") // Waits are meant to be told apart by identity.
 final class Parking {
-  private final Set<CompletableFuture<?>> waits = ConcurrentHashMap.newKeySet();
-  private volatile boolean closed;
+  private final Lot polls = new Lot();
+  private final Lot streams = new Lot();
 
-  CompletableFuture<?> add(CompletableFuture<?> wait) {
-    waits.add(wait);
-    wait.whenComplete((_, _) -> waits.remove(wait));
-    if (closed) {
-      wait.cancel(false);
-    }
-    return wait;
+  CompletableFuture<?> add(CompletableFuture<?> wait, boolean ofAStream) {
+    return (ofAStream ? streams : polls).add(wait);
   }
 
-  void close() {
-    closed = true;
-    waits.forEach(wait -> wait.cancel(false));
+  /** A stream's client resumes elsewhere by itself, and loses nothing. */
+  void endStreams() {
+    streams.close();
+  }
+
+  void endAll() {
+    streams.close();
+    polls.close();
+  }
+
+  private static final class Lot {
+    private final Set<CompletableFuture<?>> waits = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    CompletableFuture<?> add(CompletableFuture<?> wait) {
+      waits.add(wait);
+      wait.whenComplete((_, _) -> waits.remove(wait));
+      if (closed) {
+        wait.cancel(false);
+      }
+      return wait;
+    }
+
+    void close() {
+      closed = true;
+      waits.forEach(wait -> wait.cancel(false));
+    }
   }
 }

@@ -54,7 +54,7 @@ final class Responder {
   }
 
   <T> CompletableFuture<T> park(CompletableFuture<T> next) {
-    wait = parking.add(next);
+    wait = parking.add(next, streaming);
     if (gone) {
       next.cancel(false);
     }

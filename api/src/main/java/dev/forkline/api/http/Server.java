@@ -45,11 +45,13 @@ public final class Server implements AutoCloseable {
   public record Settings(Address address, @Nullable TlsFiles tls, ApiLimits.Patience patience) {}
 
   private final Vertx vertx;
+  private final Duration drain;
   private final LoopLag lag = new LoopLag();
   private final Parking parking = new Parking();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
   private Server(ApiLimits.Patience patience) {
+    drain = patience.drain();
     var options =
         new VertxOptions()
             .setEventLoopPoolSize(LOOPS)
@@ -141,6 +143,9 @@ public final class Server implements AutoCloseable {
         : options
             .setSsl(true)
             .setUseAlpn(true)
+            // Under TLS, a connection can fill and empty before the default one is told of either.
+            // It then never sends the bodies of the answers that it held back meanwhile.
+            .setHttp2MultiplexImplementation(true)
             .setKeyCertOptions(
                 new PemKeyCertOptions()
                     .setCertPath(tls.cert().toString())
@@ -162,11 +167,16 @@ public final class Server implements AutoCloseable {
     request.connection().close();
   }
 
-  /** Tells waiting clients to ask another node, lets the other requests finish, and stops. */
+  /**
+   * Takes no more requests, and stops once the open ones have ended. Long polls that outlast its
+   * patience are told to ask another node.
+   */
   @Override
   public void close() {
-    parking.close();
-    Future.join(servers.stream().map(server -> server.shutdown(GRACE)).toList()).await();
+    parking.endStreams();
+    vertx.setTimer(drain.toMillis(), _ -> parking.endAll());
+    Future.join(servers.stream().map(server -> server.shutdown(drain.plus(GRACE))).toList())
+        .await();
     vertx.close().await();
   }
 }
