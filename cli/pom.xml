@@ -94,6 +94,20 @@
                   <outputDirectory>${project.build.directory}/lib</outputDirectory>
                 </configuration>
               </execution>
+              <!-- Or RocksDB unpacks itself into the data directory, which may be mounted noexec. -->
+              <execution>
+                <id>native</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>rocksdbjni</includeArtifactIds>
+                  <includes>*-linux64.so,*-linux-aarch64.so</includes>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                  <markersDirectory>${project.build.directory}/lib</markersDirectory>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

@@ -43,8 +43,8 @@ final class Engine implements AutoCloseable {
   private final Cache cache;
 
   Engine(Path directory) throws IOException {
-    // Left to itself, RocksDB unpacks its library under a new name in /tmp, and each kill leaks
-    // one.
+    // Where no library is installed for this system, RocksDB unpacks one. Left to itself, it would
+    // take a new name in /tmp, and each kill would leak one.
     NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
     cache = own(new LRUCache(CACHE_BYTES));

@@ -22,7 +22,8 @@ public final class WorkerMain {
   public static final List<String> JVM_FLAGS =
       List.of(
           "-Xms8m",
-          "-Xmx1g",
+          "-XX:MaxRAMPercentage=50", // Of its container, if it is in one.
+          "-XX:ErgoHeapSizeLimit=4g",
           "-XX:+UseSerialGC",
           "-XX:SurvivorRatio=4", // Room for the open calls, so that they are not promoted.
           "-XX:+UseCompactObjectHeaders",

@@ -46,9 +46,17 @@ final class OtlpTracing implements Tracing {
       Map.of(
           "otel.service.name", "forkline",
           "otel.exporter.otlp.protocol", "http/protobuf",
-          "otel.metrics.exporter", "none",
-          "otel.logs.exporter", "none",
           "otel.bsp.max.queue.size", "16384");
+
+  /** Platforms set these for every process. Only spans leave here, and only as traceparent. */
+  private static final Map<String, String> UNUSED =
+      Map.of(
+          "otel.metrics.exporter",
+          "none",
+          "otel.logs.exporter",
+          "none",
+          "otel.propagators",
+          "none");
 
   private final OpenTelemetrySdk sdk;
   private final Tracer tracer;
@@ -64,6 +72,7 @@ final class OtlpTracing implements Tracing {
     sdk =
         AutoConfiguredOpenTelemetrySdk.builder()
             .addPropertiesSupplier(() -> DEFAULTS)
+            .addPropertiesCustomizer(_ -> UNUSED)
             .addSpanExporterCustomizer((configured, _) -> exporter.apply(configured))
             .addResourceCustomizer((resource, _) -> instance.merge(resource))
             .addTracerProviderCustomizer((provider, _) -> provider.setIdGenerator(new ChosenIds()))

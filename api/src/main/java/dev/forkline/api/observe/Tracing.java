@@ -4,10 +4,12 @@ import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import io.opentelemetry.sdk.autoconfigure.spi.ConfigurationException;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Gives each workflow the trace context that its calls carry, and sees what it commits. */
 public interface Tracing extends Observer, AutoCloseable {
@@ -31,7 +33,14 @@ public interface Tracing extends Observer, AutoCloseable {
     boolean wanted =
         Stream.of("OTEL_EXPORTER_OTLP_ENDPOINT", "OTEL_EXPORTER_OTLP_TRACES_ENDPOINT")
             .anyMatch(name -> !System.getenv().getOrDefault(name, "").isBlank());
-    return wanted ? new OtlpTracing(node, UnaryOperator.identity()) : RELAY;
+    try {
+      return wanted ? new OtlpTracing(node, UnaryOperator.identity()) : RELAY;
+    } catch (ConfigurationException e) {
+      // Traces are not worth a node.
+      LoggerFactory.getLogger(Tracing.class)
+          .warn("No spans are exported, because of the OTEL_ variables: {}", e.getMessage());
+      return RELAY;
+    }
   }
 
   /** The context for a new workflow, given the {@code traceparent} of its submission. */

@@ -57,6 +57,7 @@ public final class NodeJvm {
     command.add(mark(config));
     command.addAll(role == Role.WORKER ? WorkerMain.JVM_FLAGS : COORDINATOR_FLAGS);
     command.addAll(role == Role.WORKER ? List.of() : LINUX_FLAGS);
+    command.add("-Djava.library.path=" + libraries());
     command.addAll(flags);
     Arrays.stream(System.getenv().getOrDefault("FORKLINE_JAVA_OPTS", "").split("\\s+"))
         .filter(flag -> !flag.isEmpty())
@@ -79,9 +80,17 @@ public final class NodeJvm {
     return "-Dforkline.node=" + config;
   }
 
+  /** The native libraries lie beside the jars. */
+  private static Path libraries() {
+    return Path.of(ownClassPath().getFirst()).toAbsolutePath().resolveSibling("");
+  }
+
+  private static List<String> ownClassPath() {
+    return List.of(System.getProperty("java.class.path").split(File.pathSeparator));
+  }
+
   private static String classPath(Role role) {
-    var entries =
-        new ArrayList<>(List.of(System.getProperty("java.class.path").split(File.pathSeparator)));
+    var entries = new ArrayList<>(ownClassPath());
     String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
     if (role == Role.COORDINATOR && !predictor.isEmpty()) {
       if (!Files.isRegularFile(Path.of(predictor))) {

@@ -5,6 +5,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 
 /** One entry of cluster.json, and the process that now runs it. */
@@ -44,9 +45,25 @@ public final class Node {
 
   /** Runs the entry's {@code command}, from a directory that has nothing to do with it. */
   public Process start() {
+    return run(
+        new ProcessBuilder(entry.path("command").valueStream().map(JsonNode::asText).toList()));
+  }
+
+  /** Runs {@code forkline node} on its config, as on a real machine. */
+  public Process launch(Map<String, String> variables) {
+    var builder = new ProcessBuilder(Command.LAUNCHER.toString(), "node", config().toString());
+    builder.environment().putAll(variables);
+    return run(builder);
+  }
+
+  public Path config() {
+    return log.resolveSibling("config").resolve(id() + ".yaml");
+  }
+
+  private Process run(ProcessBuilder builder) {
     try {
       Process started =
-          new ProcessBuilder(entry.path("command").valueStream().map(JsonNode::asText).toList())
+          builder
               .directory(new File("/"))
               .redirectErrorStream(true)
               .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
