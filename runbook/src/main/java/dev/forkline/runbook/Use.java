@@ -10,6 +10,7 @@ import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Questions;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +124,7 @@ public final class Use {
   /** Its answer, or a missing node if it has none. The scope needs only that one step's view. */
   public JsonNode answer(Scope scope) {
     try {
-      return question.evaluate(new ScopeBindings(scope, outline, step + 1));
+      return Masks.omit(question.evaluate(new ScopeBindings(scope, outline, step + 1)));
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
     }

@@ -160,8 +160,9 @@ class MasksTest {
 
   @Test
   void whatIsLearnedOfAReplyHoldsNoMask() {
-    assertThat(Json.of(Masks.blank(masked("{'a':['elastic',1],'elastic':2}").tree())))
-        .isEqualTo(json("{'a':[null,1]}"));
+    assertThat(
+            Json.of(Masks.omit(masked("{'a':[1,'elastic',2],'b':'elastic','elastic':2}").tree())))
+        .isEqualTo(json("{'a':[1]}"));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.Masks;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -243,7 +244,8 @@ class HttpCallsTest extends Rig {
     putSecret("api_key", "first-value\r\n");
     server.script =
         request -> request.reply(200, '"' + request.headers().get("Authorization") + '"');
-    assertThat(leader.read(tool, "{}")).isEqualTo(success("\"Bearer [secret]\""));
+    assertThat(leader.read(tool, "{}"))
+        .isEqualTo(new Outcome.Succeeded(Json.of(new Masks.Text("Bearer [secret]")), null));
 
     putSecret("api_key", "rotated-value");
     server.script = request -> request.reply(401, "bad " + request.headers().get("Authorization"));

@@ -83,7 +83,7 @@ final class Facet {
 
   /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
-    return Masks.blank(usage.read(Json.of(view).bytes()));
+    return Masks.omit(usage.read(Json.of(view).bytes()));
   }
 
   /** Whether it stays clear of all that the tool marks as never to be guessed. */

@@ -32,6 +32,14 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Masks extends MaskStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Expressions extends ExpressionStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Ordering extends OrderingStories {}
 
   @Nested

@@ -91,20 +91,21 @@ public final class Masks {
     return null;
   }
 
-  /** The value with null for each masked string, and without its masked keys. */
-  public static JsonNode blank(JsonNode node) {
+  /** The value less its masked parts. A list ends at the first, so that no item moves. */
+  public static JsonNode omit(JsonNode node) {
     if (find(node) == null) {
       return node;
     }
     JsonNodeFactory nodes = JsonNodeFactory.instance;
     if (node.isObject()) {
       ObjectNode object = nodes.objectNode();
-      node.forEachEntry((key, value) -> object.set(key, blank(value)));
+      node.propertyStream()
+          .filter(member -> !(member.getValue() instanceof Text))
+          .forEach(member -> object.set(member.getKey(), omit(member.getValue())));
       return object.remove(keysOf(node));
     }
-    return node.isArray()
-        ? nodes.arrayNode().addAll(node.valueStream().map(Masks::blank).toList())
-        : nodes.nullNode();
+    var items = node.valueStream().takeWhile(item -> !(item instanceof Text)).map(Masks::omit);
+    return node.isArray() ? nodes.arrayNode().addAll(items.toList()) : nodes.nullNode();
   }
 
   /** Whether the string or key at which a parser of this text stands is masked. */

@@ -81,8 +81,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
   }
 
   Replies replies() {
-    return new Replies(
-        tool, args, json -> Json.trusted(keyring.scrub(json.bytes())), ReplyRoom.MOST_VALUES);
+    return new Replies(tool, args, keyring::scrub, ReplyRoom.MOST_VALUES);
   }
 
   /** Whether the tool's {@code outcome} expression has something to say about this error. */
