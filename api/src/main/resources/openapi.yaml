@@ -246,6 +246,52 @@ paths:
           description: The preview, or what became of each workflow.
           content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/workflows:
+    get:
+      operationId: listWorkflowsEverywhere
+      summary: List the workflows of every namespace
+      tags: [workflows]
+      x-role: cluster read
+      parameters:
+        - {$ref: "#/components/parameters/status"}
+        - {$ref: "#/components/parameters/runbook"}
+        - {$ref: "#/components/parameters/since"}
+        - {$ref: "#/components/parameters/until"}
+        - {$ref: "#/components/parameters/limit"}
+        - {$ref: "#/components/parameters/cursor"}
+      responses:
+        "200":
+          description: One page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorkflowPage"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/bulk/cancel:
+    post:
+      operationId: cancelManyEverywhere
+      summary: Preview or cancel many workflows, in every namespace
+      tags: [workflows]
+      x-role: cluster approve
+      description: Like the route of one namespace. Each item of `workflows` needs its `namespace`.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkCancel"}}}
+      responses:
+        "200":
+          description: The preview, or what became of each workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/bulk/resolve:
+    post:
+      operationId: resolveManyEverywhere
+      summary: Preview or settle many doubts, in every namespace
+      tags: [workflows]
+      x-role: cluster approve
+      description: Like the route of one namespace. Each item of `workflows` needs its `namespace`.
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BulkResolve"}}}
+      responses:
+        "200":
+          description: The preview, or what became of each workflow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BulkResult"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces:
     get:
       operationId: listNamespaces
@@ -1100,6 +1146,7 @@ components:
         sender_stopped: {type: boolean}
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
+        restored: {const: true, description: "The cluster of a backup may have made this write. An ended workflow shows such a doubt about a notice."}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
     Step:
       type: object
@@ -1130,6 +1177,7 @@ components:
         outcome: {enum: [applied, not_applied]}
         output: {description: "With `applied`: what to commit as the tool's reply.", default: null}
         force: {type: boolean, description: "With `not_applied`: even if the sender might still send."}
+        send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     Decision:
       type: object
       required: [step]
@@ -1191,6 +1239,7 @@ components:
       required: [id, runbook, status, started_at, committed_steps]
       properties:
         id: {$ref: "#/components/schemas/WorkflowId"}
+        namespace: {$ref: "#/components/schemas/Name"}
         runbook: {$ref: "#/components/schemas/Name"}
         status: {$ref: "#/components/schemas/Status"}
         started_at: {$ref: "#/components/schemas/Time"}
@@ -1206,6 +1255,7 @@ components:
         runbook: {$ref: "#/components/schemas/Name"}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
+        restored: {type: boolean, description: Only doubts about what the cluster of a backup did.}
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
     BulkResolve:
       type: object
@@ -1215,19 +1265,23 @@ components:
         step: {type: string}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
+        restored: {type: boolean, description: Only doubts about what the cluster of a backup did.}
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
         outcome: {enum: [applied, not_applied]}
         output: {default: null}
         force: {type: boolean}
+        send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     BulkItem:
       type: object
       required: [id]
       properties:
         id: {$ref: "#/components/schemas/WorkflowId"}
+        namespace: {$ref: "#/components/schemas/Name"}
         runbook: {$ref: "#/components/schemas/Name"}
         status: {$ref: "#/components/schemas/Status"}
         step: {type: string, description: The step in doubt. Resolving needs it.}
         attempt: {type: integer, description: The attempt in doubt. Resolving needs it.}
+        restored: {const: true}
         error: {type: string, description: Why this one was refused.}
     BulkResult:
       type: object
@@ -1451,6 +1505,8 @@ components:
       required: [balanced, coordinators, shards, workers]
       properties:
         cluster_id: {type: string}
+        format: {type: integer, description: The format of what the cluster stores and sends.}
+        upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
         metadata: {$ref: "#/components/schemas/Group"}

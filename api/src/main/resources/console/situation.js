@@ -11,6 +11,7 @@ import { decisionButtons, resolveButtons, resumeButton } from "./workflow-action
 /** @param {Visit} visit @param {Workflow} workflow @param {PlannedStep} [next] the first step that is not committed @returns {Child} */
 export function situation(visit, workflow, next) {
   const { status, waiting, in_doubt, retrying, cancelled } = workflow;
+  if (in_doubt?.restored) return restoredDoubt(visit, workflow, in_doubt);
   if (in_doubt) return doubt(visit, workflow, in_doubt, next);
   if (waiting) return wait(visit, workflow, waiting);
   if (status === "failed") return failure(visit, workflow);
@@ -100,6 +101,26 @@ function doubt(visit, workflow, doubt, next) {
       workflow.cancelled && `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
     ),
     actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
+  );
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
+function restoredDoubt(visit, workflow, doubt) {
+  const { step, args, shared_from } = doubt;
+  return callout(
+    "bad",
+    workflow.ended_at
+      ? "Did the old cluster send its notice?"
+      : `Did the old cluster make the write of step “${step}”?`,
+    workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
+    args && h("div", "sent", p("This cluster would send:"), payload(args, `${step}-arguments`)),
+    p(
+      "This cluster was restored from a backup. The old one may have made this write since, perhaps with other arguments. Look in the system that it writes to, then say what you found. ",
+      shared_from && ["It belongs to ", link(workflowLink(visit.namespace, shared_from), shared_from), ". "],
+      !workflow.ended_at && "If the old cluster has dealt with the whole workflow, cancel it.",
+    ),
+    actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
+    note("To decide for many at once: forkline resolve --all -A --restored, or forkline cancel --all -A --restored."),
   );
 }
 

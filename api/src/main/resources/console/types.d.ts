@@ -41,6 +41,7 @@ interface Doubt {
   args?: Payload;
   reason: string;
   shared_from?: string;
+  restored?: true;
 }
 interface Summary {
   id: string;

@@ -35,7 +35,7 @@ export function decisionButtons(visit, workflow, { step, message }) {
 }
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
-export function resolveButtons(visit, workflow, { step, attempt, sender_stopped }) {
+export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, shared_from }) {
   function applied() {
     const output = h("textarea", { rows: 5, spellcheck: false, value: "null" });
     ask({
@@ -56,6 +56,8 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped 
 
   function notApplied() {
     const force = h("input", { type: "checkbox" });
+    const rest = h("input", { type: "checkbox" });
+    const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
     const verb = workflow.cancelled ? "Record as not applied" : "Send again";
     ask({
       title: workflow.cancelled
@@ -71,10 +73,18 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped 
         ),
         !sender_stopped &&
           h("label", "choice", force, "Go ahead even if its worker might still send the first attempt"),
+        hasRest && h("label", "choice", rest, "The old cluster got no further: send the later writes without asking"),
       ],
       verb,
       danger: true,
-      act: () => post(visit, workflow, "resolve", { step, attempt, outcome: "not_applied", force: force.checked }),
+      act: () =>
+        post(visit, workflow, "resolve", {
+          step,
+          attempt,
+          outcome: "not_applied",
+          force: force.checked,
+          send_rest: rest.checked || undefined,
+        }),
     });
   }
 

@@ -4,6 +4,7 @@ import static dev.forkline.api.http.Access.ADMIN;
 import static dev.forkline.api.http.Access.ANY;
 import static dev.forkline.api.http.Access.APPROVE;
 import static dev.forkline.api.http.Access.CLUSTER_ADMIN;
+import static dev.forkline.api.http.Access.CLUSTER_APPROVE;
 import static dev.forkline.api.http.Access.CLUSTER_READ;
 import static dev.forkline.api.http.Access.NONE;
 import static dev.forkline.api.http.Access.READ;
@@ -73,7 +74,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive)).withUpload(),
         Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list)),
         Route.of(POST, NAMESPACE + "/bulk/cancel", APPROVE, blocking(Bulk::cancel)),
-        Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(Bulk::resolve)));
+        Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(Bulk::resolve)),
+        Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(Listing::list)),
+        Route.of(POST, "/v1/bulk/cancel", CLUSTER_APPROVE, blocking(Bulk::cancel)),
+        Route.of(POST, "/v1/bulk/resolve", CLUSTER_APPROVE, blocking(Bulk::resolve)));
   }
 
   private List<Route> ofDefinitions() {

@@ -87,6 +87,11 @@ public final class Workflows {
     return act(id, "resolve", verdict(step, attempt, "not_applied").put("force", force));
   }
 
+  /** Settles a doubt with a whole request, which may hold {@code send_rest}. */
+  public JsonNode resolve(String id, ObjectNode verdict) throws InterruptedException {
+    return act(id, "resolve", verdict);
+  }
+
   /** Approves or refuses the step that waits for a person. */
   public JsonNode decide(String id, String step, boolean approved, String comment)
       throws InterruptedException {

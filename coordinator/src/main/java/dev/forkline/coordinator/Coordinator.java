@@ -13,6 +13,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.store.Query;
+import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
@@ -51,10 +52,13 @@ public interface Coordinator extends AutoCloseable {
    * Like {@link #found}, for a new cluster that starts with what a backup holds, and holds every
    * write until an operator releases it. It has the backup's shards and the config's replicas, and
    * must have a token of its own.
+   *
+   * @param now the same for every founder
    */
-  static void restore(NodeConfig config, List<Contact> founders, Path backup) throws IOException {
+  static void restore(NodeConfig config, List<Contact> founders, Path backup, long now)
+      throws IOException {
     try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
-      data.restore(config, founders, backup);
+      data.restore(config, founders, backup, now);
     }
   }
 
@@ -81,7 +85,11 @@ public interface Coordinator extends AutoCloseable {
   }
 
   /** One page of workflows from all shards. It fails if any shard cannot answer. */
-  CompletableFuture<List<Summary>> list(Query query);
+  CompletableFuture<List<Summary>> list(Span span);
+
+  default CompletableFuture<List<Summary>> list(Query query) {
+    return list(Span.of(query));
+  }
 
   /** This node's copy of the catalog. */
   LocalCatalog catalog();

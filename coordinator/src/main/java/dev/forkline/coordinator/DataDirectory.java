@@ -107,7 +107,7 @@ final class DataDirectory implements AutoCloseable {
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
-  void restore(NodeConfig config, List<Contact> founders, Path file) throws IOException {
+  void restore(NodeConfig config, List<Contact> founders, Path file, long now) throws IOException {
     String self = config.id();
     Path unpacked = checkpoints();
     try (var backup = new Unpacker(file)) {
@@ -129,7 +129,7 @@ final class DataDirectory implements AutoCloseable {
       requireFounder(self, topology);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
-        Metadata restored = manifest.restoredAs(topology);
+        Metadata restored = manifest.restoredAs(topology, now);
         // As a snapshot, since a catalog may be larger than a log entry.
         MetadataReplica.writeSnapshot(
             unpacked.resolve(Integer.toString(Topology.METADATA)), restored);

@@ -13,7 +13,7 @@ import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
-import dev.forkline.store.Query;
+import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,8 +47,8 @@ final class Node implements Coordinator {
   }
 
   @Override
-  public CompletableFuture<List<Summary>> list(Query query) {
-    return parts.listing.list(query, PATIENCE_MILLIS);
+  public CompletableFuture<List<Summary>> list(Span span) {
+    return parts.listing.list(span, PATIENCE_MILLIS);
   }
 
   @Override

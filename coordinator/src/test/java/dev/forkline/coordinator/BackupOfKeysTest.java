@@ -136,7 +136,7 @@ class BackupOfKeysTest {
       Backup.write(peers, parts.metadata, parts.config.token(), old.any().now(), out);
     }
     assertThat(pageStatus).isDone();
-    Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file);
+    Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
     restored.startAll();
     restored.change(new Change.ReleaseWrites(Level.CLUSTER));
   }

@@ -61,7 +61,7 @@ class BackupTest {
     }
 
     try (var restored = new TestCluster(directory.resolve("new"), 1)) {
-      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file);
+      Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);
       restored.startAll();
 
       assertThat(
@@ -89,10 +89,10 @@ class BackupTest {
       NodeConfig fresh = restored.configs().getFirst();
       String oldToken = old.configs().getFirst().token();
       var reused = new NodeConfig("c0", "a", fresh.coordinators(), oldToken, null, fresh.duties());
-      assertThatThrownBy(() -> Coordinator.restore(reused, restored.contacts(), file))
+      assertThatThrownBy(() -> Coordinator.restore(reused, restored.contacts(), file, 0))
           .hasMessageContaining("Give the new cluster a new one");
       for (NodeConfig config : restored.configs()) {
-        Coordinator.restore(config, restored.contacts(), file);
+        Coordinator.restore(config, restored.contacts(), file, 0);
       }
       restored.startAll();
       if (to > 1) {
@@ -117,6 +117,12 @@ class BackupTest {
 
       restored.change(new Change.ReleaseWrites(Level.CLUSTER));
       TestCluster.await(
+          "the doubt", () -> phase(restored) instanceof Phase.Doubting ? null : phase(restored));
+      assertThat(old.tools.pages("open")).isZero();
+
+      String step = ((Phase.Doubting) phase(restored)).step();
+      restored.ask(new Request.Resolve(key("open"), step, 1, null, false, "test"));
+      TestCluster.await(
           "the end", () -> phase(restored) instanceof Phase.Ended ? null : phase(restored));
       assertThat(old.tools.pages("open")).isOne();
     }
@@ -128,9 +134,9 @@ class BackupTest {
     Path text = Files.writeString(directory.resolve("notes.txt"), "not a backup");
     NodeConfig first = cluster.configs().getFirst();
 
-    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), half))
+    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), half, 0))
         .hasMessageContaining("damaged or incomplete");
-    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), text))
+    assertThatThrownBy(() -> Coordinator.restore(first, cluster.contacts(), text, 0))
         .hasMessageContaining("is not a Forkline backup");
   }
 

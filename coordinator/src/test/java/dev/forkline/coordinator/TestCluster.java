@@ -159,7 +159,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   Verdict change(Change change) {
-    return any().change(Command.of("test", 0, change)).join();
+    return any().change(Command.of("root", 0, change)).join();
   }
 
   void defineRunbook(String name, String steps, Map<String, ToolEffect> uses) {

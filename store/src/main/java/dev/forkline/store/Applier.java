@@ -59,8 +59,14 @@ final class Applier {
       case Fact.StepCommitted(var key, int index, var step) ->
           change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
       case Fact.Advanced last -> advance(last);
-      case Fact.WriteChanged(var write) -> change.put(Keys.write(write.order().id()), write);
-      case Fact.WriteForgotten(var id) -> change.delete(Keys.write(id));
+      case Fact.WriteChanged(var write) -> {
+        change.put(Keys.write(write.order().id()), write);
+        tables.note(write);
+      }
+      case Fact.WriteForgotten(var id) -> {
+        change.delete(Keys.write(id));
+        tables.noticesInDoubt.remove(id);
+      }
       case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
       case Fact.KeyChanged(var key) -> store(key);
       case Fact.FiringChanged(var firing) -> {

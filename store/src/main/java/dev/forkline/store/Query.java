@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,8 +35,24 @@ public record Query(
 
   /** The page that follows this row. */
   public Query next(Summary last) {
+    return after(last.cursor());
+  }
+
+  Query after(Cursor place) {
+    return new Query(namespace, statuses, runbook, needsPerson, since, before, place, limit);
+  }
+
+  /** Only those that also started at {@code from} or later, and before {@code to}. */
+  Query between(long from, long to) {
     return new Query(
-        namespace, statuses, runbook, needsPerson, since, before, last.cursor(), limit);
+        namespace,
+        statuses,
+        runbook,
+        needsPerson,
+        Math.max(since, from),
+        Math.min(before, to),
+        after,
+        limit);
   }
 
   /** One page out of several. Of two rows for one workflow, the one given first is kept. */
@@ -55,7 +72,8 @@ public record Query(
 
   boolean matches(Summary row) {
     return row.key().namespace().equals(namespace)
-        && wants(row.status())
+        && (wants(row.status())
+            || (row.phase() instanceof Phase.Doubting && wants(Status.IN_DOUBT)))
         && (runbook == null || runbook.equals(row.runbook()))
         && (!needsPerson || row.needsPerson())
         && row.startedAt() >= since

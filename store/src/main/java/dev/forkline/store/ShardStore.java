@@ -106,7 +106,11 @@ public final class ShardStore implements Store, AutoCloseable {
 
   /** One page of this shard's workflows that still have their history, newest first. */
   public List<Summary> list(Query query) {
-    return read(open -> open.list(query));
+    return list(Span.of(query));
+  }
+
+  public List<Summary> list(Span span) {
+    return read(open -> open.list(span));
   }
 
   /** A row for each live workflow of every namespace, in no order. It reads no disk. */

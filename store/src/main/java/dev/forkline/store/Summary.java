@@ -1,17 +1,19 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row of a listing.
  *
  * @param endedAt 0 while the workflow is live
- * @param phase what it is doing; null once it has ended
+ * @param phase what it is doing; null once it has ended, unless a notice of its is in doubt
  */
 public record Summary(
     WorkflowKey key,
@@ -36,6 +38,20 @@ public record Summary(
     return phase instanceof Phase.Ended ended
         ? new Summary(key, runbook, status, startedAt, ended.at(), committed, null)
         : new Summary(key, runbook, status, startedAt, 0, committed, phase);
+  }
+
+  /** The row of an ended workflow whose notice is in doubt. */
+  static Summary of(Ending ending, String runbook, Doubt notice) {
+    WriteId id = notice.write();
+    var phase = new Phase.Doubting(id.step(), notice);
+    return new Summary(
+        id.workflow(),
+        runbook,
+        ending.status(),
+        ending.startedAt(),
+        ending.endedAt(),
+        ending.committed(),
+        phase);
   }
 
   /** Whether it waits for an approval, a resolution or the release of a hold. */

@@ -2,6 +2,7 @@ package dev.forkline.store;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Progress;
@@ -10,12 +11,15 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -36,6 +40,10 @@ final class Tables {
    */
   final Map<WorkflowKey, Live> live = new ConcurrentHashMap<>();
 
+  record Notice(String runbook, Doubt doubt) {}
+
+  final Map<WriteId, Notice> noticesInDoubt = new ConcurrentHashMap<>();
+
   /** Held by whoever changes anything. It is fair, so that a long expiry lets batches through. */
   final ReentrantLock writer = new ReentrantLock(true);
 
@@ -51,6 +59,7 @@ final class Tables {
     for (Fact.Advanced last : database.all(Keys.ALL_LIVE, Fact.Advanced.class)) {
       live.put(last.key(), new Live(last, true));
     }
+    database.all(Keys.ALL_WRITES, Write.class).forEach(this::note);
   }
 
   void checkpoint(Path directory) throws RocksDBException {
@@ -110,16 +119,63 @@ final class Tables {
     return live.values().stream().map(Live::last).map(Summary::of);
   }
 
-  List<Summary> list(Query query) throws RocksDBException {
+  List<Summary> list(Span span) throws RocksDBException {
     // Live rows are read first, so a workflow that ends meanwhile is seen twice rather than never.
-    List<Summary> running = liveRows().filter(query::matches).toList();
+    Map<String, List<Summary>> running = byNamespace(liveRows());
+    Map<String, List<Summary>> noticing = byNamespace(noticeRows().stream());
+    List<Summary> page = List.of();
+    for (Query asked : span.queries()) {
+      // A row that is older than a full page need not be read.
+      Query query =
+          page.size() < span.limit()
+              ? asked
+              : asked.between(page.getLast().startedAt(), Long.MAX_VALUE);
+      page = span.merge(List.of(page, list(query, noticing, running)));
+    }
+    return page;
+  }
+
+  private static Map<String, List<Summary>> byNamespace(Stream<Summary> rows) {
+    return rows.collect(Collectors.groupingBy(row -> row.key().namespace()));
+  }
+
+  private static List<Summary> matching(Query query, Map<String, List<Summary>> rows) {
+    return rows.getOrDefault(query.namespace(), List.of()).stream().filter(query::matches).toList();
+  }
+
+  /** Keeps track of the notices in doubt. They outlast a batch only after a restore. */
+  void note(Write write) {
+    WriteId id = write.order().id();
+    Doubt doubt = id.isNotice() ? write.doubt(true) : null;
+    if (doubt == null) {
+      noticesInDoubt.remove(id);
+    } else {
+      noticesInDoubt.put(id, new Notice(write.order().runbook(), doubt.withoutArgs()));
+    }
+  }
+
+  private List<Summary> noticeRows() throws RocksDBException {
+    var rows = new ArrayList<Summary>();
+    for (Notice notice : noticesInDoubt.values()) {
+      Ending ending = database.get(Keys.id(notice.doubt().write().workflow()), Ending.class);
+      if (ending != null) {
+        rows.add(Summary.of(ending, notice.runbook(), notice.doubt()));
+      }
+    }
+    return rows;
+  }
+
+  private List<Summary> list(
+      Query query, Map<String, List<Summary>> noticing, Map<String, List<Summary>> running)
+      throws RocksDBException {
     var pages = new ArrayList<List<Summary>>();
+    pages.add(matching(query, noticing));
     for (Status status : Status.values()) {
       if (status.isEnded() && query.wants(status) && !query.needsPerson()) {
         pages.add(ended(query, status));
       }
     }
-    pages.add(running);
+    pages.add(matching(query, running));
     return query.merge(pages);
   }
 

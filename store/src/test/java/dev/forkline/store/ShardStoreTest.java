@@ -113,7 +113,8 @@ class ShardStoreTest extends StoreFixture {
                 0,
                 0,
                 null,
-                1));
+                1,
+                null));
 
     store.apply(new Batch(List.of(new Fact.ProgramLogged(program), new Fact.WriteChanged(write))));
     assertThat(store.writes()).containsExactly(write);

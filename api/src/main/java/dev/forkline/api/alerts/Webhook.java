@@ -16,6 +16,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Runbook;
@@ -88,7 +89,8 @@ public final class Webhook {
       return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
     }
     String id = alert.workflowId(route.runbook(), known.startsAt());
-    boolean started = start(exchange, new WorkflowKey(exchange.namespace(), id), route, alert);
+    boolean started =
+        start(exchange, new WorkflowKey(exchange.namespace(), id), route, alert, known.startsAt());
     memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
     return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, id);
   }
@@ -105,7 +107,8 @@ public final class Webhook {
   }
 
   /** Returns whether the workflow is new. */
-  private boolean start(Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert) {
+  private boolean start(
+      Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert, long startsAt) {
     Program program = exchange.coordinator().catalog().program(key.namespace(), route.runbook());
     if (program == null) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
@@ -119,6 +122,11 @@ public final class Webhook {
             false,
             exchange.token().name(),
             tracing.begin(key, exchange.header("traceparent")));
+    // The cluster of the backup may have answered this firing, and this one cannot know.
+    Restore restore = exchange.coordinator().catalog().restore();
+    if (restore != null && startsAt < restore.at()) {
+      submit = submit.asPossibleRepeat();
+    }
     return switch (exchange.coordinator().ask(submit).join()) {
       case Reply.Found found -> found.created();
       // The same firing with other annotations is a different request under the same id.

@@ -14,6 +14,7 @@ public enum Access {
   APPROVE(Role.APPROVE, true),
   ADMIN(Role.ADMIN, true),
   CLUSTER_READ(Role.READ, false),
+  CLUSTER_APPROVE(Role.APPROVE, false),
   CLUSTER_ADMIN(Role.ADMIN, false);
 
   private final @Nullable Role role;

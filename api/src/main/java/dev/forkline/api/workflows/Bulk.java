@@ -7,11 +7,10 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Names;
-import dev.forkline.store.Query;
+import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -33,20 +32,23 @@ public final class Bulk {
 
   private record Item(
       String id,
+      String namespace,
       @Nullable String runbook,
       @Nullable Status status,
       @Nullable String step,
       @Nullable Integer attempt,
+      @Nullable Boolean restored,
       @Nullable String error) {
 
-    static Item of(WorkflowKey key, String runbook, Status status, @Nullable Phase phase) {
-      DoubtView doubt = DoubtView.of(key, phase);
+    static Item of(WorkflowKey key, String runbook, Status status, @Nullable DoubtView doubt) {
       return new Item(
           key.id(),
+          key.namespace(),
           runbook,
           status,
           doubt == null ? null : doubt.step(),
           doubt == null ? null : doubt.attempt(),
+          doubt == null ? null : doubt.restored(),
           null);
     }
 
@@ -55,7 +57,7 @@ public final class Bulk {
           found.submission().key(),
           found.submission().runbook(),
           found.progress().status(),
-          found.progress().phase());
+          DoubtView.of(found));
     }
 
     static Item refused(WorkflowKey key, Throwable failure) {
@@ -63,7 +65,7 @@ public final class Bulk {
       if (problem == null) {
         throw new CompletionException(failure);
       }
-      return new Item(key.id(), null, null, null, null, problem.detail());
+      return new Item(key.id(), key.namespace(), null, null, null, null, null, problem.detail());
     }
   }
 
@@ -72,7 +74,7 @@ public final class Bulk {
   public static Answer cancel(Exchange exchange) {
     Fields body = exchange.body();
     if (!body.has("workflows")) {
-      body.only("status", "runbook", "since", "until", "workflows");
+      body.only("status", "runbook", "since", "until", "restored", "workflows");
       return preview(exchange, body, EnumSet.of(Status.RUNNING, Status.WAITING, Status.IN_DOUBT));
     }
     body.only("workflows");
@@ -83,33 +85,43 @@ public final class Bulk {
   public static Answer resolve(Exchange exchange) {
     Fields body = exchange.body();
     if (!body.has("workflows")) {
-      body.only("runbook", "step", "since", "until", "workflows", "outcome", "output", "force");
+      body.only(
+          "runbook",
+          "step",
+          "since",
+          "until",
+          "restored",
+          "workflows",
+          "outcome",
+          "output",
+          "force",
+          "send_rest");
       return preview(exchange, body, EnumSet.of(Status.IN_DOUBT));
     }
-    var settlement = Settlement.read(body.only("workflows", "outcome", "output", "force"));
-    return act(
-        exchange,
-        body,
-        "resolved",
-        (key, item) -> settlement.of(key, item, exchange.token().name()));
+    var settlement =
+        Settlement.read(body.only("workflows", "outcome", "output", "force", "send_rest"));
+    return act(exchange, body, "resolved", (key, item) -> settlement.of(key, item, exchange));
   }
 
   private static Answer preview(Exchange exchange, Fields body, Set<Status> allowed) {
     String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
-    Query query =
-        Filter.read(exchange.namespace(), body, allowed)
-            .query(false, null, ApiLimits.MAX_PAGE_ITEMS + 1);
+    boolean onlyRestored = body.flag("restored", false);
+    Span span = Filter.read(exchange, body, allowed).span(false, ApiLimits.MAX_PAGE_ITEMS + 1);
     var items = new ArrayList<Item>();
     while (items.size() <= ApiLimits.MAX_PAGE_ITEMS) {
-      List<Summary> rows = exchange.coordinator().list(query).join();
+      List<Summary> rows = exchange.coordinator().list(span).join();
       rows.stream()
-          .map(row -> Item.of(row.key(), row.runbook(), row.status(), row.phase()))
+          .map(
+              row ->
+                  Item.of(
+                      row.key(), row.runbook(), row.status(), DoubtView.of(row.key(), row.phase())))
           .filter(item -> step == null || step.equals(item.step()))
+          .filter(item -> !onlyRestored || item.restored() != null)
           .forEach(items::add);
-      if (rows.size() < query.limit()) {
+      if (rows.size() < span.limit()) {
         break;
       }
-      query = query.next(rows.getLast());
+      span = span.after(rows.getLast().key().namespace(), rows.getLast().cursor());
     }
     boolean more = items.size() > ApiLimits.MAX_PAGE_ITEMS;
     return Answer.ok(
@@ -121,11 +133,7 @@ public final class Bulk {
     // The whole list is read first, so that a mistake in it changes nothing.
     List<Request> requests =
         body.objects("workflows", ApiLimits.MAX_PAGE_ITEMS).stream()
-            .map(
-                item ->
-                    ask.apply(
-                        new WorkflowKey(exchange.namespace(), item.text("id", Names.WORKFLOW_ID)),
-                        item))
+            .map(item -> ask.apply(key(exchange, item), item))
             .toList();
     List<Item> items =
         requests.stream()
@@ -135,6 +143,16 @@ public final class Bulk {
         "%s %d workflows at once"
             .formatted(verb, items.stream().filter(item -> item.error() == null).count()));
     return Answer.ok(new Result(false, items, false));
+  }
+
+  private static WorkflowKey key(Exchange exchange, Fields item) {
+    String scope = exchange.scope();
+    String namespace =
+        scope == null || item.has("namespace") ? item.text("namespace", Names.NAME) : scope;
+    if (scope != null && !scope.equals(namespace)) {
+      throw item.wrong("namespace", "must be the path's. /v1/bulk spans namespaces");
+    }
+    return new WorkflowKey(namespace, item.text("id", Names.WORKFLOW_ID));
   }
 
   private static Item send(Exchange exchange, Request request) {

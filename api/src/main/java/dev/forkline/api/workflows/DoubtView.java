@@ -1,5 +1,7 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sharedFrom the workflow that sent it, if another did
  * @param args what this workflow sent; lists leave it out
+ * @param restored set if it is the cluster of a backup that may have made the write
  */
 record DoubtView(
     String step,
@@ -17,7 +20,8 @@ record DoubtView(
     boolean senderStopped,
     String reason,
     @Nullable String sharedFrom,
-    @Nullable Json args) {
+    @Nullable Json args,
+    @Nullable Boolean restored) {
   static @Nullable DoubtView of(WorkflowKey key, @Nullable Phase phase) {
     if (!(phase instanceof Phase.Doubting(var step, var doubt))) {
       return null;
@@ -29,6 +33,17 @@ record DoubtView(
         doubt.senderStopped(),
         doubt.reason(),
         sender.equals(key) ? null : sender.id(),
-        doubt.args().equals(Json.NULL) ? null : doubt.args());
+        doubt.args().equals(Json.NULL) ? null : doubt.args(),
+        doubt.restored());
+  }
+
+  /** An ended workflow shows a notice that a restore keeps back. */
+  static @Nullable DoubtView of(Reply.Found found) {
+    Doubt notice = found.remarks().notice();
+    return of(
+        found.submission().key(),
+        notice == null
+            ? found.progress().phase()
+            : new Phase.Doubting(notice.write().step(), notice));
   }
 }

@@ -1,33 +1,45 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.Wire;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
-import dev.forkline.store.Cursor;
 import dev.forkline.store.Query;
+import dev.forkline.store.Span;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which workflows a listing or a preview is about. */
 record Filter(
-    String namespace, Set<Status> statuses, @Nullable String runbook, long since, long until) {
+    List<String> namespaces,
+    Set<Status> statuses,
+    @Nullable String runbook,
+    long since,
+    long until) {
   /** Without a status among the fields, it takes all of {@code allowed}. */
-  static Filter read(String namespace, Fields fields, Set<Status> allowed) {
+  static Filter read(Exchange exchange, Fields fields, Set<Status> allowed) {
     Set<Status> statuses =
         fields.has("status") ? Set.of(fields.choice("status", Status.class)) : allowed;
     if (!allowed.containsAll(statuses)) {
       throw fields.wrong("status", "must be one of " + allowed.stream().map(Wire::word).toList());
     }
     return new Filter(
-        namespace,
+        exchange.scope() != null
+            ? List.of(exchange.namespace())
+            : List.copyOf(exchange.coordinator().catalog().state().namespaces().keySet()),
         statuses,
         fields.has("runbook") ? fields.text("runbook", Names.NAME) : null,
         fields.has("since") ? Math.max(0, fields.epochMillis("since")) : 0,
         fields.has("until") ? Math.max(0, fields.epochMillis("until")) : Long.MAX_VALUE);
   }
 
-  Query query(boolean needsPerson, @Nullable Cursor after, int limit) {
-    return new Query(namespace, statuses, runbook, needsPerson, since, until, after, limit);
+  /** The first page. */
+  Span span(boolean needsPerson, int limit) {
+    return new Span(
+        namespaces.stream()
+            .map(in -> new Query(in, statuses, runbook, needsPerson, since, until, null, limit))
+            .toList());
   }
 }

@@ -7,6 +7,7 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Cursor;
+import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists workflows in two parts: those that need a person, then the rest. Each is newest first. */
 public final class Listing {
-  private static final Pattern CURSOR = Pattern.compile("[pr][0-9]{1,18}-" + Names.WORKFLOW_ID);
+  /** A listing of the whole cluster adds the namespace of the last row. */
+  private static final Pattern CURSOR =
+      Pattern.compile("[pr][0-9]{1,18}-" + Names.WORKFLOW_ID + "(~" + Names.NAME + ")?");
 
   /** Past this many scans a page comes back short, with a cursor, instead of late. */
   private static final int MAX_SCANS = 10;
@@ -26,6 +29,7 @@ public final class Listing {
 
   private record Row(
       String id,
+      String namespace,
       String runbook,
       Status status,
       Instant startedAt,
@@ -37,6 +41,7 @@ public final class Listing {
     static Row of(Summary row) {
       return new Row(
           row.key().id(),
+          row.key().namespace(),
           row.runbook(),
           row.status(),
           Instant.ofEpochMilli(row.startedAt()),
@@ -51,15 +56,16 @@ public final class Listing {
 
   public static Answer list(Exchange exchange) {
     Fields query = exchange.query();
-    var filter = Filter.read(exchange.namespace(), query, EnumSet.allOf(Status.class));
+    var filter = Filter.read(exchange, query, EnumSet.allOf(Status.class));
     int size = query.pageSize();
     String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
     boolean people = cursor == null || cursor.startsWith("p");
-    Cursor after = cursor == null ? null : Cursor.parse(cursor.substring(1));
+    String after = cursor == null ? null : cursor.substring(1);
     var rows = new ArrayList<Row>();
     for (int scan = 0; scan < MAX_SCANS; scan++) {
       int limit = scan < 2 ? size + 1 : ApiLimits.MAX_PAGE_ITEMS + 1;
-      List<Summary> found = exchange.coordinator().list(filter.query(people, after, limit)).join();
+      List<Summary> found =
+          exchange.coordinator().list(from(after, filter.span(people, limit))).join();
       for (Summary row : found) {
         if (row.needsPerson() == people) {
           if (rows.size() == size) {
@@ -67,7 +73,7 @@ public final class Listing {
           }
           rows.add(Row.of(row));
         }
-        after = row.cursor();
+        after = row.cursor() + (exchange.scope() == null ? "~" + row.key().namespace() : "");
         cursor = (people ? "p" : "r") + after;
       }
       if (found.size() < limit) {
@@ -79,5 +85,14 @@ public final class Listing {
       }
     }
     return Answer.ok(new Page(rows, cursor));
+  }
+
+  private static Span from(@Nullable String after, Span span) {
+    if (after == null) {
+      return span;
+    }
+    String[] parts = after.split("~", 2);
+    String namespace = parts.length > 1 ? parts[1] : span.queries().getFirst().namespace();
+    return span.after(namespace, Cursor.parse(parts[0]));
   }
 }

@@ -1,19 +1,26 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a person says became of a write in doubt.
  *
  * @param output null if it was not applied
+ * @param sendRest whether, after a restore, its workflow's later writes are sent without asking
  */
-record Settlement(@Nullable Json output, boolean force) {
+record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
+  static final Pattern STEP =
+      Pattern.compile(Names.STEP_ID + "|" + WriteId.NOTICE_PREFIX + "[0-9a-z-]{1,64}");
+
   enum Outcome {
     APPLIED,
     NOT_APPLIED
@@ -21,26 +28,29 @@ record Settlement(@Nullable Json output, boolean force) {
 
   static Settlement read(Fields body) {
     boolean force = body.flag("force", false);
+    boolean sendRest = body.flag("send_rest", false);
     return switch (body.choice("outcome", Outcome.class)) {
       case APPLIED ->
-          new Settlement(body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES), false);
+          new Settlement(body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES), false, sendRest);
       case NOT_APPLIED -> {
         if (body.has("output")) {
           throw body.wrong("output", "goes only with the outcome \"applied\"");
         }
-        yield new Settlement(null, force);
+        yield new Settlement(null, force, sendRest);
       }
     };
   }
 
   /** The request for the attempt that {@code doubt} names. */
-  Request.Resolve of(WorkflowKey key, Fields doubt, String by) {
+  Request.Resolve of(WorkflowKey key, Fields doubt, Exchange exchange) {
+    boolean restored = exchange.coordinator().catalog().restore() != null;
     return new Request.Resolve(
         key,
-        doubt.text("step", Names.STEP_ID),
+        doubt.text("step", STEP),
         doubt.integer("attempt", 0, Integer.MAX_VALUE),
         output,
         force,
-        by);
+        exchange.token().name(),
+        (sendRest && restored) ? true : null);
   }
 }

@@ -70,7 +70,7 @@ record WorkflowView(
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
         found.remarks().retrying(),
         WaitingView.of(progress.phase()),
-        DoubtView.of(submission.key(), progress.phase()),
+        DoubtView.of(found),
         Cancelled.of(progress.stop()),
         ended == null ? null : Instant.ofEpochMilli(ended.at()),
         ended == null ? null : ended.error(),

@@ -75,8 +75,9 @@ public final class Workflows {
   }
 
   public static CompletableFuture<Answer> resolve(Exchange exchange) {
-    Fields body = exchange.body().only("step", "attempt", "outcome", "output", "force");
-    return ask(exchange, Settlement.read(body).of(key(exchange), body, exchange.token().name()));
+    Fields body =
+        exchange.body().only("step", "attempt", "outcome", "output", "force", "send_rest");
+    return ask(exchange, Settlement.read(body).of(key(exchange), body, exchange));
   }
 
   public static CompletableFuture<Answer> decide(Exchange exchange, boolean approved) {

@@ -35,8 +35,9 @@ public final class Founder {
   /** A cluster with what a backup holds. */
   public static void restore(List<NodeConfig> founders, Path backup) throws IOException {
     founders.forEach(Founder::duties);
+    long now = System.currentTimeMillis();
     for (NodeConfig founder : founders) {
-      Coordinator.restore(founder, contacts(founders), backup);
+      Coordinator.restore(founder, contacts(founders), backup, now);
     }
   }
 

@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Like init, but the new cluster starts with what a backup holds.",
       "It needs a new token, and empty data directories. It holds every write until `forkline release cluster`.",
+      "A write that the old cluster may have made then waits, in doubt, for `forkline resolve` or `forkline cancel`.",
       "For a cluster on this machine, use `up --restore`."
     })
 public final class RestoreCommand implements Callable<Integer> {
@@ -34,6 +35,8 @@ public final class RestoreCommand implements Callable<Integer> {
     Founder.restore(List.of(Founder.readLoneFounder(file)), backup);
     terminal.line("Restored, with every write held. The old cluster may have made some of them.");
     terminal.line(Founder.NEXT);
+    terminal.line("Then `forkline release cluster` lets new work through, and repeats no write.");
+    terminal.line("`forkline list --status in_doubt` then shows what you must decide.");
     return Exit.OK;
   }
 }

@@ -22,13 +22,29 @@ final class Bulk {
   @Option(names = "--yes", description = "With --all: do it.")
   boolean confirmed;
 
+  @Option(
+      names = "--restored",
+      description = "Only those in doubt about a write that the cluster of a backup may have made.")
+  boolean restored;
+
   @Mixin Filter filter;
+  @Mixin Reach reach;
 
   /** Refuses a command line that names both one workflow and many, or neither. */
   void check(@Nullable String id, Terminal terminal) {
-    if (id == null ? !all : all || confirmed || !filter.fields().isEmpty()) {
+    if (id == null
+        ? !all
+        : all || confirmed || restored || reach.everywhere || !filter.fields().isEmpty()) {
       throw terminal.misuse("Name one workflow, or give --all and any filters.");
     }
+  }
+
+  /** The route of a change. An empty list must not pass for an empty cluster, so it says where. */
+  Request route(String change, String namespace, boolean named, Terminal terminal) {
+    if (!reach.everywhere && !named) {
+      terminal.note("This is for namespace " + namespace + " alone. Add -A for every namespace.");
+    }
+    return reach.root(namespace).under("bulk", change);
   }
 
   /** A short name for exactly these workflows, steps and attempts. */
@@ -36,8 +52,9 @@ final class Bulk {
     var checksum = new CRC32C();
     for (JsonNode row : preview.path("workflows")) {
       checksum.update(
-          "%s %s %s\n"
-              .formatted(row.path("id"), row.path("step"), row.path("attempt"))
+          "%s %s %s %s\n"
+              .formatted(
+                  row.path("namespace"), row.path("id"), row.path("step"), row.path("attempt"))
               .getBytes(UTF_8));
     }
     return "%08x".formatted(checksum.getValue());
@@ -56,6 +73,9 @@ final class Bulk {
       @Nullable String seen)
       throws InterruptedException {
     filter.fields().forEach(selection::put);
+    if (restored) {
+      selection.put("restored", true);
+    }
     JsonNode preview = cluster.send(route.post(selection).safeToRepeat());
     if (!confirmed || preview.path("workflows").isEmpty()) {
       return preview;
@@ -78,7 +98,7 @@ final class Bulk {
     } else if (rows.isEmpty()) {
       terminal.line("No workflow fits.");
     } else {
-      terminal.table(rows, "id", "runbook", "status", "step", "attempt", "error");
+      terminal.table(rows, "id", "runbook", "status", "step", "attempt", "namespace", "error");
       terminal.line(
           confirmed
               ? "%d %s, %d refused.".formatted(rows.size() - refused, done, refused)

@@ -37,7 +37,12 @@ public final class CancelCommand extends WorkflowCommand {
     }
     ObjectNode selection = status == null ? object() : object().put("status", status);
     return bulk.report(
-        bulk.send(cluster, route("bulk", "cancel"), selection, object(), null),
+        bulk.send(
+            cluster,
+            bulk.route("cancel", namespace, namesNamespace(), terminal),
+            selection,
+            object(),
+            null),
         json,
         "cancelled",
         "--yes",

@@ -5,13 +5,19 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "list", description = "List workflows: those that need a person, then the newest.")
+@Command(
+    name = "list",
+    description = {
+      "List workflows: those that need a person, then the newest.",
+      "With a token of the cluster it lists every namespace, unless one is named."
+    })
 public final class ListCommand extends NamespaceCommand {
   private static final int MAX_PAGE = 1000;
 
@@ -22,13 +28,32 @@ public final class ListCommand extends NamespaceCommand {
   @Nullable String status;
 
   @Mixin Filter filter;
+  @Mixin Reach reach;
 
   @Option(names = "--limit", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int limit = 50;
 
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
-    Request query = route("workflows").with("status", status);
+    if (reach.everywhere || namesNamespace()) {
+      return list(cluster);
+    }
+    try {
+      reach.everywhere = true;
+      return list(cluster);
+    } catch (ForklineException.Refused refused) {
+      // A namespace's token gets 403, and a node of release 0.1 has no such route.
+      if (refused.status() != 403 && refused.status() != 404) {
+        throw refused;
+      }
+      terminal.note("Listing only namespace " + namespace + ".");
+      reach.everywhere = false;
+      return list(cluster);
+    }
+  }
+
+  private int list(Cluster cluster) throws InterruptedException {
+    Request query = reach.root(namespace).under("workflows").with("status", status);
     for (var field : filter.fields().entrySet()) {
       query = query.with(field.getKey(), field.getValue());
     }
@@ -49,6 +74,6 @@ public final class ListCommand extends NamespaceCommand {
       rows.forEach(
           row -> ((ObjectNode) row).put("note", WorkflowView.shorten(WorkflowView.waitsFor(row))));
     }
-    return showList(all, "workflows", "id", "runbook", "status", "started_at", "note");
+    return showList(all, "workflows", "id", "runbook", "status", "started_at", "namespace", "note");
   }
 }

@@ -40,6 +40,12 @@ public final class ResolveCommand extends WorkflowCommand {
       description = "With --not-applied: even if its worker might still send it.")
   boolean force;
 
+  @Option(
+      names = "--send-rest",
+      description =
+          "After a restore: the old cluster made none of its later writes. Send them without asking.")
+  boolean sendRest;
+
   @Option(names = "--step", paramLabel = "STEP", description = "Only if this step is in doubt.")
   @Nullable String step;
 
@@ -60,13 +66,21 @@ public final class ResolveCommand extends WorkflowCommand {
     if (applied == notApplied || (applied ? force : output != null)) {
       throw terminal.misuse("Give either --applied [--output JSON] or --not-applied [--force].");
     }
-    JsonNode reply = Inputs.json("--output", requireNonNullElse(output, "null"));
+    ObjectNode verdict =
+        applied
+            ? object()
+                .put("outcome", "applied")
+                .set("output", Inputs.json("--output", requireNonNullElse(output, "null")))
+            : object().put("outcome", "not_applied").put("force", force);
+    if (sendRest) {
+      verdict.put("send_rest", true);
+    }
     return id == null
-        ? resolveAll(cluster, reply)
-        : resolve(cluster.workflows(namespace), id, reply);
+        ? resolveAll(cluster, verdict)
+        : resolve(cluster.workflows(namespace), id, verdict);
   }
 
-  private int resolve(Workflows workflows, String workflow, JsonNode reply)
+  private int resolve(Workflows workflows, String workflow, ObjectNode verdict)
       throws InterruptedException {
     JsonNode state = workflows.get(workflow);
     JsonNode doubt = state.path("in_doubt");
@@ -83,12 +97,10 @@ public final class ResolveCommand extends WorkflowCommand {
               .formatted(which, number));
     }
     return showState(
-        applied
-            ? workflows.resolveApplied(workflow, which, number, reply)
-            : workflows.resolveNotApplied(workflow, which, number, force));
+        workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
   }
 
-  private int resolveAll(Cluster cluster, JsonNode reply) throws InterruptedException {
+  private int resolveAll(Cluster cluster, ObjectNode verdict) throws InterruptedException {
     if (attempt != null) {
       throw terminal.misuse("--attempt is for one workflow.");
     }
@@ -98,12 +110,14 @@ public final class ResolveCommand extends WorkflowCommand {
           "Run it without --yes first, and give the --preview code that it prints.");
     }
     ObjectNode selection = step == null ? object() : object().put("step", step);
-    ObjectNode verdict =
-        applied
-            ? object().put("outcome", "applied").set("output", reply)
-            : object().put("outcome", "not_applied").put("force", force);
     var result =
-        (ObjectNode) bulk.send(cluster, route("bulk", "resolve"), selection, verdict, preview);
+        (ObjectNode)
+            bulk.send(
+                cluster,
+                bulk.route("resolve", namespace, namesNamespace(), terminal),
+                selection,
+                verdict,
+                preview);
     String code = Bulk.code(result);
     if (!bulk.confirmed) {
       result.put("code", code);

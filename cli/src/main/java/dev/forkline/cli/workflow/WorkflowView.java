@@ -124,7 +124,8 @@ final class WorkflowView {
   }
 
   private void advise(JsonNode state) {
-    String id = text(state, "id");
+    String namespace = text(state, "namespace");
+    String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
     JsonNode doubt = state.path("in_doubt");
     if (doubt.isObject()) {
       String resolve =
@@ -133,10 +134,16 @@ final class WorkflowView {
       terminal.line(
           doubt.has("shared_from")
               ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
-              : "It was sent with: " + doubt.path("args"));
+              : (doubt.has("restored") ? "This cluster would send: " : "It was sent with: ")
+                  + doubt.path("args"));
       terminal.line("Look at the tool to see whether the write took effect. Then one of:");
       terminal.line("  " + resolve + " --applied [--output JSON]");
       terminal.line("  " + resolve + " --not-applied");
+      if (doubt.has("restored")) {
+        terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
+        terminal.line(
+            "The old cluster may have sent other arguments. If it got no further, add --send-rest.");
+      }
       if (!doubt.path("sender_stopped").asBoolean()) {
         terminal.line("Its worker might still send it.");
       }

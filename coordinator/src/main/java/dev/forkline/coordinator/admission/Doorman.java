@@ -3,6 +3,7 @@ package dev.forkline.coordinator.admission;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Tool;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +106,11 @@ public final class Doorman implements Admission {
       @Override
       public int format() {
         return catalog.format();
+      }
+
+      @Override
+      public @Nullable Restore restore() {
+        return catalog.restore();
       }
 
       @Override

@@ -9,6 +9,7 @@ import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.state.Restore;
 import java.time.Instant;
 
 /**
@@ -20,6 +21,9 @@ import java.time.Instant;
  */
 public record Manifest(long takenAt, int files, String tokenHash, Metadata metadata) {
   static final String ENTRY = "manifest";
+
+  /** Every change of a workflow logs the id, so it is short. */
+  private static final int ID_CHARS = 12;
 
   static Manifest of(long takenAt, int files, String token, Metadata metadata) {
     return new Manifest(takenAt, files, hash(token, metadata), metadata);
@@ -35,14 +39,18 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
   }
 
   /** The metadata of a cluster restored from it, which holds every write. */
-  public Metadata restoredAs(Topology topology) {
+  public Metadata restoredAs(Topology topology, long now) {
     String reason =
-        "Restored from a backup of %s. Writes made since then are unknown here, and could be repeated."
+        "Restored from a backup of %s. Release it once the old cluster has stopped. Any write that the old cluster may have made then waits, in doubt."
             .formatted(Instant.ofEpochMilli(takenAt));
     var hold =
         new Command(
             topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
-    CatalogState catalog = metadata.catalog().apply(hold).state();
+    var restore =
+        new Restore(
+            Token.hash(topology.clusterId() + "/" + now).substring(0, ID_CHARS),
+            Math.max(now, takenAt));
+    CatalogState catalog = metadata.catalog().apply(hold).state().restoredBy(restore);
     invariant(
         catalog.holds().stream().anyMatch(held -> held.level().equals(Level.CLUSTER)),
         "a restored cluster holds every write",

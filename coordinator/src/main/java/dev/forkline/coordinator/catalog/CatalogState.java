@@ -1,7 +1,11 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Restore;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole catalog at one revision. Nothing in it is ever modified.
@@ -10,6 +14,7 @@ import java.util.Map;
  * @param tokens by the hash of their secret
  * @param alerts when each alert was last heard of, by its workflow's key, oldest first
  * @param audit oldest first
+ * @param restore null unless the cluster was founded from a backup
  */
 public record CatalogState(
     long revision,
@@ -18,7 +23,8 @@ public record CatalogState(
     List<Hold> holds,
     List<GuessingRule> guessing,
     Map<String, Long> alerts,
-    List<AuditEntry> audit) {
+    List<AuditEntry> audit,
+    @Since(Formats.SECOND) @Nullable Restore restore) {
 
   public static final CatalogState INITIAL =
       new CatalogState(
@@ -28,7 +34,12 @@ public record CatalogState(
           List.of(),
           List.of(),
           Map.of(),
-          List.of());
+          List.of(),
+          null);
+
+  public CatalogState restoredBy(Restore latest) {
+    return new CatalogState(revision, namespaces, tokens, holds, guessing, alerts, audit, latest);
+  }
 
   /** The state after a command, and the answer for its sender. */
   public record Applied(CatalogState state, Verdict verdict) {}

@@ -1,14 +1,28 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the catalog's log. It is safe to append twice.
  *
  * @param id tells a retry from a second request for the same change
  * @param by the name of the token that asked
+ * @param byTenant whether that is a namespace's token; null until the metadata leader has looked,
+ *     and in the first format
  */
-public record Command(String id, String by, long at, Change change) {
+public record Command(
+    String id,
+    String by,
+    long at,
+    Change change,
+    @Since(Formats.SECOND) @Nullable Boolean byTenant) {
+  public Command(String id, String by, long at, Change change) {
+    this(id, by, at, change, null);
+  }
+
   /** A command with a new id. */
   public static Command of(String by, long at, Change change) {
     return new Command(UUID.randomUUID().toString(), by, at, change);

@@ -49,7 +49,14 @@ final class Edit {
     CatalogState after =
         changed
             ? new CatalogState(
-                before.revision() + 1, namespaces, tokens, holds, guessing, alerts, audit)
+                before.revision() + 1,
+                namespaces,
+                tokens,
+                holds,
+                guessing,
+                alerts,
+                audit,
+                before.restore())
             : before;
     return new CatalogState.Applied(after, new Verdict.Accepted(after.revision(), created));
   }
@@ -169,7 +176,7 @@ final class Edit {
   private void hold(Level level, String reason) {
     requireHoldable(level);
     created = !isHeld(level);
-    var hold = new Hold(level, reason, command.by(), command.at());
+    var hold = new Hold(level, reason, command.by(), command.at(), command.byTenant());
     holds = Copies.replaced(holds, old -> old.level().equals(level), hold);
     logAt(level, "held the writes of " + level + (reason.isEmpty() ? "" : ": " + reason));
   }
@@ -184,7 +191,9 @@ final class Edit {
   private void setGuessing(Level level, Catalog.@Nullable Guessing setting) {
     requireExists(level);
     var rule =
-        setting == null ? null : new GuessingRule(level, setting, command.by(), command.at());
+        setting == null
+            ? null
+            : new GuessingRule(level, setting, command.by(), command.at(), command.byTenant());
     guessing = Copies.replaced(guessing, old -> old.level().equals(level), rule);
     logAt(level, "set guessing for " + level + " to " + describe(setting));
   }

@@ -24,6 +24,18 @@ public record Level(Kind kind, String namespace, String name) {
     return new Level(Kind.TOOL, namespace, name);
   }
 
+  /** Whether all that is at the other level is also at this one. */
+  boolean covers(Level other) {
+    return equals(other) || kind == Kind.CLUSTER || equals(namespace(other.namespace));
+  }
+
+  /** Whether one call can be at both levels. */
+  boolean meets(Level other) {
+    return covers(other)
+        || other.covers(this)
+        || (namespace.equals(other.namespace) && kind != other.kind);
+  }
+
   @Override
   public String toString() {
     return switch (kind) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.Collections;
@@ -71,6 +72,11 @@ public final class LocalCatalog implements Catalog {
   public boolean holds(String namespace, String runbook, String tool) {
     Set<Level> held = index.held;
     return !held.isEmpty() && !Collections.disjoint(held, levels(namespace, runbook, tool));
+  }
+
+  @Override
+  public @Nullable Restore restore() {
+    return state().restore();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
 /** What became of a command. */
 public sealed interface Verdict {
   /** The catalog is as the command asked, from {@code revision} on. */
@@ -15,6 +18,9 @@ public sealed interface Verdict {
     /** The sender checked it against definitions that have changed since. It should check again. */
     STALE,
     /** The cluster cannot take it now. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** It would undo what an admin of the cluster has set. */
+    @Since(Formats.SECOND)
+    FORBIDDEN
   }
 }

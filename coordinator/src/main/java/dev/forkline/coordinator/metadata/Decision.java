@@ -1,11 +1,14 @@
 package dev.forkline.coordinator.metadata;
 
+import dev.forkline.coordinator.catalog.Authority;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
                   Verdict.Cause.UNAVAILABLE,
                   "The cluster is still forming, and takes no change until %d coordinators can keep it."
                       .formatted(needed)));
-      case Proposal.Edit(var command) -> {
-        CatalogState.Applied applied = now.catalog().apply(command);
-        boolean changed = applied.state().revision() != now.catalog().revision();
-        yield new Decision(changed ? new Update.Edited(command) : null, applied.verdict());
-      }
+      case Proposal.Edit(var command) -> edit(command, now);
       case Proposal.Remove(var id) -> {
         String objection = topology.objectionToRemoving(id);
         var cause =
@@ -67,6 +66,20 @@ record Decision(@Nullable Update update, Verdict verdict) {
       }
     }
     return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList()));
+  }
+
+  private static Decision edit(Command asked, Metadata now) {
+    var authority = new Authority(now.catalog());
+    boolean upgraded = now.format() >= Formats.SECOND;
+    String objection = authority.objection(asked);
+    if (objection != null) {
+      var cause = upgraded ? Verdict.Cause.FORBIDDEN : Verdict.Cause.CONFLICT;
+      return new Decision(null, new Verdict.Refused(cause, objection));
+    }
+    Command command = upgraded ? authority.marked(asked) : asked;
+    CatalogState.Applied applied = now.catalog().apply(command);
+    boolean changed = applied.state().revision() != now.catalog().revision();
+    return new Decision(changed ? new Update.Edited(command) : null, applied.verdict());
   }
 
   private static Decision reshape(Metadata now, Topology next) {

@@ -8,19 +8,32 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.store.Query;
+import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists workflows across all shards. Each leader first proves that it leads, so a row is never
  * older than an answer given before.
  */
 public final class Listing implements AutoCloseable {
-  record Ask(int shard, Query query) {}
+  /** {@code span} is set if there is more than this one query. */
+  record Ask(int shard, Query query, @Since(Formats.SECOND) @Nullable Span span) {
+    static Ask of(int shard, Span span) {
+      return new Ask(shard, span.queries().getFirst(), span.queries().size() > 1 ? span : null);
+    }
+
+    Span whole() {
+      return span == null ? Span.of(query) : span;
+    }
+  }
 
   record Page(List<Summary> rows) {}
 
@@ -40,22 +53,29 @@ public final class Listing implements AutoCloseable {
         ask ->
             shards
                 .confirm(ask.shard())
-                .thenApplyAsync(store -> new Page(store.list(ask.query())), scans));
+                .thenApplyAsync(store -> new Page(store.list(ask.whole())), scans));
   }
 
-  public CompletableFuture<List<Summary>> list(Query query, long patienceMillis) {
+  public CompletableFuture<List<Summary>> list(Span span, long patienceMillis) {
     return completedFuture(metadata)
-        .thenCompose(copy -> pages(query, copy.requireTopology().shards(), patienceMillis))
-        .thenApplyAsync(pages -> query.merge(pages.stream().map(Page::rows).toList()), scans);
+        .thenCompose(copy -> pages(span, copy.requireTopology().shards(), patienceMillis))
+        .thenApplyAsync(pages -> span.merge(pages.stream().map(Page::rows).toList()), scans);
   }
 
-  private CompletableFuture<List<Page>> pages(Query query, int shards, long patienceMillis) {
-    return Futures.all(
-        IntStream.range(0, shards)
-            .mapToObj(
-                shard ->
-                    peers.askLeader(shard, LIST, () -> new Ask(shard, query), 0, patienceMillis))
-            .toList());
+  private CompletableFuture<List<Page>> pages(Span span, int shards, long patienceMillis) {
+    // A leader of the first format takes one namespace at a time.
+    List<Span> parts =
+        metadata.catalog().format() >= Formats.SECOND
+            ? List.of(span)
+            : span.queries().stream().map(Span::of).toList();
+    var pages = new ArrayList<CompletableFuture<Page>>();
+    for (int shard = 0; shard < shards; shard++) {
+      for (Span part : parts) {
+        var ask = Ask.of(shard, part);
+        pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
+      }
+    }
+    return Futures.all(pages);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.forkline.core.port;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ public interface Catalog {
   /** The newest of the {@link Formats} that every node of the cluster reads. It only rises. */
   default int format() {
     return Formats.NEWEST;
+  }
+
+  /** Null unless the cluster was founded from a backup. It never changes. */
+  default @Nullable Restore restore() {
+    return null;
   }
 
   /** The strictest of the settings for the cluster, the namespace, the runbook and the tool. */

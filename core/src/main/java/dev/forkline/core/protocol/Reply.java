@@ -2,6 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
@@ -25,8 +26,12 @@ public sealed interface Reply {
    * What only this leader knows of a workflow. It helps a person, and no promise rests on it.
    *
    * @param endCommittedAt when its end became durable, or 0
+   * @param notice one that a restore keeps back, if the workflow has ended
    */
-  record Remarks(long endCommittedAt, @Nullable Retrying retrying) {}
+  record Remarks(
+      long endCommittedAt,
+      @Nullable Retrying retrying,
+      @Since(Formats.SECOND) @Nullable Doubt notice) {}
 
   /** Why the step after the committed ones is being tried again. Its arguments are real. */
   record Retrying(String step, int attempts, String reason) {}

@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Request {
   WorkflowKey key();
 
-  /** Starts a workflow. {@code input} is canonical. */
+  /**
+   * Starts a workflow. {@code input} is canonical.
+   *
+   * @param possibleRepeat true if the cluster of a backup may have run it, else null
+   */
   record Submit(
       WorkflowKey key,
       String runbook,
@@ -27,7 +31,8 @@ public sealed interface Request {
       boolean dryRun,
       String by,
       @Nullable String traceParent,
-      long ticket)
+      long ticket,
+      @Since(Formats.SECOND) @Nullable Boolean possibleRepeat)
       implements Request {
     public Submit(
         WorkflowKey key,
@@ -37,12 +42,17 @@ public sealed interface Request {
         boolean dryRun,
         String by,
         @Nullable String traceParent) {
-      this(key, runbook, input, mode, dryRun, by, traceParent, 0);
+      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null);
     }
 
     /** The workflow keeps the ticket, so a sender that had to ask twice can tell who started it. */
     public Submit withTicket(long mark) {
-      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, mark);
+      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, mark, possibleRepeat);
+    }
+
+    /** For a restored cluster only. Each of its writes waits for a person. */
+    public Submit asPossibleRepeat() {
+      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, ticket, true);
     }
   }
 
@@ -63,10 +73,30 @@ public sealed interface Request {
   /** Stops a workflow. */
   record Cancel(WorkflowKey key, String by) implements Request {}
 
-  /** Settles a doubt. {@code output} is null for "not applied". */
+  /**
+   * Settles a doubt. {@code output} is null for "not applied".
+   *
+   * @param sendRest true if the cluster of a backup made none of the later writes, else null
+   */
   record Resolve(
-      WorkflowKey key, String step, int attempt, @Nullable Json output, boolean force, String by)
-      implements Request {}
+      WorkflowKey key,
+      String step,
+      int attempt,
+      @Nullable Json output,
+      boolean force,
+      String by,
+      @Since(Formats.SECOND) @Nullable Boolean sendRest)
+      implements Request {
+    public Resolve(
+        WorkflowKey key,
+        String step,
+        int attempt,
+        @Nullable Json output,
+        boolean force,
+        String by) {
+      this(key, step, attempt, output, force, by, null);
+    }
+  }
 
   /** A {@link Resolve} on its way to the workflow that holds the shared key. */
   record ResolveShared(WriteId write, Resolve resolve) implements Request {

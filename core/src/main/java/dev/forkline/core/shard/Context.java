@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -16,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What every part of one leader shares: its node, its journal, the time, and its effects. */
 final class Context {
@@ -116,6 +119,17 @@ final class Context {
   /** Whether an operator holds this write. */
   boolean holds(Write.Order order, Tool tool) {
     return node.catalog().holds(order.id().workflow().namespace(), order.runbook(), tool.name());
+  }
+
+  /** Null unless the cluster was founded from a backup. */
+  @Nullable String restoreId() {
+    Restore restore = node.catalog().restore();
+    return restore == null ? null : restore.id();
+  }
+
+  /** Whether a workflow or a write with this mark is beyond the reach of a backup's cluster. */
+  boolean isCleared(@Nullable String clearedFor) {
+    return Objects.equals(clearedFor, restoreId());
   }
 
   /** Queues for a confirmed call. If the permit is not granted at once, {@code onGrant} follows. */

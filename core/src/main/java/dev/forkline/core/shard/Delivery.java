@@ -55,6 +55,9 @@ final class Delivery {
         state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
     alarm = context.alarms.make(this::proceed);
     senders = new Senders(context, order.id(), tool, this::wake);
+    if (!isCleared()) {
+      change(WriteMachine::onRestored);
+    }
     state.senders().forEach(attempt -> senders.inherit(attempt, target()));
     wake();
   }
@@ -72,9 +75,12 @@ final class Delivery {
   }
 
   @Nullable Doubt doubt() {
-    return state.stage() instanceof Write.Stage.InDoubt(String reason)
-        ? new Doubt(order.id(), state.attempts(), state.senders().isEmpty(), reason, order.args())
-        : null;
+    return new Write(order, state).doubt(!isCleared());
+  }
+
+  /** False while the cluster of a backup may have made it, and no person has decided. */
+  private boolean isCleared() {
+    return context.isCleared(state.clearedFor());
   }
 
   /** Names the worker to use for the first attempt, if it is still there. */
@@ -103,8 +109,8 @@ final class Delivery {
     change(machine -> machine.onOverdue(reason, context.now()));
   }
 
-  void halt() {
-    change(machine -> machine.halt(context.now()));
+  void halt(boolean byPerson) {
+    change(machine -> machine.halt(byPerson, context.now()));
   }
 
   void detach() {
@@ -122,15 +128,19 @@ final class Delivery {
   }
 
   private WriteMachine machine() {
-    return new WriteMachine(tool, state, context.skewAt(state.firstAt()));
+    return new WriteMachine(tool, state, context.skewAt(state.firstAt()), context.restoreId());
   }
 
   private void change(Consumer<WriteMachine> move) {
     var machine = machine();
     move.accept(machine);
     if (!machine.state(state.revision()).equals(state)) {
+      boolean wasInDoubt = doubt() != null;
       state = machine.state(state.revision() + 1);
       log();
+      if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
+        Notices.reportLost(context, order.id(), WriteMachine.RESTORED);
+      }
       reportAt = 0;
       onChange.run();
       wake();
@@ -199,6 +209,10 @@ final class Delivery {
     if (held || paused || context.now() < at) {
       leaveQueue();
       alarm.ringBy(held || paused ? context.now() + Backoff.RECHECK_MILLIS : at);
+      return;
+    }
+    if (!isCleared()) {
+      change(machine -> machine.askPerson(context.now()));
       return;
     }
     if (ticket == null) {
@@ -286,9 +300,13 @@ final class Delivery {
         && switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _ -> false;
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
-          case Write.Stage.InDoubt _ -> order.sharedKey() == null;
+          case Write.Stage.InDoubt _ -> order.sharedKey() == null && !isNoticeKeptBack();
           case Write.Stage.Applied _ -> order.sharedKey() == null || recorded;
         };
+  }
+
+  boolean isNoticeKeptBack() {
+    return order.id().isNotice() && !isCleared();
   }
 
   private void forget() {

@@ -53,7 +53,7 @@ public final class Leader {
       attempts = new Attempts(context);
       writes = new Writes(context);
       keys = new KeyGuard(context);
-      watchers = new Watchers(context, this::progress, this::run);
+      watchers = new Watchers(context, writes, this::progress, this::run);
       runs = new Runs(new Services(context, attempts, writes, watchers));
       adoption = new Adoption(context, attempts, runs, asked);
       requests = new Requests(context, runs, writes, watchers);

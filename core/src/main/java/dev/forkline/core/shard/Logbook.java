@@ -97,6 +97,12 @@ final class Logbook {
         new Progress.Stop(by, context.now()));
   }
 
+  /** A person has said that the cluster of the backup made none of its remaining writes. */
+  void clear() {
+    progress = progress.withClearedFor(context.restoreId());
+    log();
+  }
+
   void end(
       Status status,
       @Nullable Json output,
@@ -115,7 +121,9 @@ final class Logbook {
 
   private void update(
       int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
-    progress = new Progress(progress.request(), committed, phase, items, stop, numbering);
+    progress =
+        new Progress(
+            progress.request(), committed, phase, items, stop, numbering, progress.clearedFor());
     log();
     watchers.onChange(submission.key(), progress);
   }

@@ -11,32 +11,39 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells someone, through a runbook's own tool, that a workflow has failed or is in doubt. */
 final class Notices {
-  /** No step id has a colon. */
-  private static final String PREFIX = "notice:";
-
   private Notices() {}
 
-  static boolean isNotice(WriteId write) {
-    return write.step().startsWith(PREFIX);
-  }
-
-  /** Logs the notice as a write of its own, in the same batch as its cause. */
+  /**
+   * Logs the notice as a write of its own, in the same batch as its cause.
+   *
+   * @param cleared false if the cluster of a backup may have sent it
+   */
   static void send(
-      Services services, Prefix prefix, @Nullable Notice notice, String step, String reason) {
+      Services services,
+      Prefix prefix,
+      @Nullable Notice notice,
+      String step,
+      String reason,
+      boolean cleared) {
     Submission submission = prefix.submission();
     if (notice == null || submission.dryRun()) {
       return;
     }
     Context context = services.context();
-    String name = PREFIX + context.nextName();
+    String name = WriteId.NOTICE_PREFIX + context.nextName();
     Evaluated args = notice.args(prefix.scope(), step, reason);
     if (args.value() == null) {
       var id = new WriteId(submission.key(), submission.nonce(), name, 0);
-      var lost = new Effect.NoticeLost(id, requireNonNull(args.error()));
-      context.journal.eventually(() -> context.emit(lost));
+      reportLost(context, id, requireNonNull(args.error()));
       return;
     }
     var invocation = new Invocation(args.value(), null);
-    services.writes().begin(prefix.order(name, 0, prefix.tool(notice.tool()), invocation), true);
+    services
+        .writes()
+        .begin(prefix.order(name, 0, prefix.tool(notice.tool()), invocation), true, cleared);
+  }
+
+  static void reportLost(Context context, WriteId notice, String reason) {
+    context.journal.eventually(() -> context.emit(new Effect.NoticeLost(notice, reason)));
   }
 }

@@ -125,12 +125,16 @@ final class Prefix {
   Write.Order order(String step, int item, Tool tool, Invocation invocation) {
     WorkflowKey key = submission.key();
     String shared = invocation.sharedKey();
+    // The cluster of a backup may have sent this step with other arguments. Under its key, the
+    // tool would answer about those.
+    String restore = context.restoreId();
+    String nonce = restore == null ? submission.nonce() : submission.nonce() + "/" + restore;
     return new Write.Order(
         new WriteId(key, submission.nonce(), step, item),
         submission.runbook(),
         tool.source(),
         invocation.args(),
-        Digests.of(key.toString(), submission.nonce(), step, Integer.toString(item)),
+        Digests.of(key.toString(), nonce, step, Integer.toString(item)),
         shared == null ? null : new KeyId(key.namespace(), tool.name(), Digests.of(shared)),
         submission.traceParent(),
         submission.startedAt());

@@ -69,6 +69,8 @@ final class Requests {
         if (run != null) {
           run.stop(cancel.by());
         }
+        // Even an ended workflow can have these, and the person wants nothing more sent.
+        writes.unclearedNotices(cancel.key()).forEach(notice -> notice.halt(true));
         yield null;
       }
       case Request.Decide decide ->
@@ -139,10 +141,11 @@ final class Requests {
             submit.traceParent(),
             inherit == null ? null : inherit.from().key().id(),
             submit.ticket());
+    boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
-      runs.start(submission, program, request, List.of(), List.of());
+      runs.start(submission, program, request, List.of(), List.of(), cleared);
     } else {
-      runs.start(submission, program, request, inherit.steps(), inherit.items());
+      runs.start(submission, program, request, inherit.steps(), inherit.items(), cleared);
     }
     return null;
   }
@@ -158,14 +161,21 @@ final class Requests {
     WorkflowKey key = resolve.key();
     Doubt doubt = requireNonNull(progress.doubt());
     if (doubt.write().workflow().equals(key)) {
-      return settle(writes.get(doubt.write()), about(doubt, resolve));
+      Reply refusal = settle(writes.get(doubt.write()), about(doubt, resolve));
+      if (refusal == null && resolve.sendRest() != null) {
+        requireNonNull(runs.get(key)).logbook().clear();
+      }
+      return refusal;
     }
     return new Reply.Elsewhere(
         new Request.ResolveShared(doubt.write(), about(doubt, resolve)),
         new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
   }
 
-  /** A step that carried on still holds its shared keys, for which others may be waiting. */
+  /**
+   * A step that carried on still holds its shared keys, for which others may be waiting. A notice
+   * has no step.
+   */
   private @Nullable Reply resolveCarriedOn(Request.Resolve resolve) {
     Reply refusal = notInDoubt(resolve);
     for (Delivery write : writes.of(resolve.key())) {

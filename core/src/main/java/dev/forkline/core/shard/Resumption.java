@@ -55,8 +55,15 @@ final class Resumption {
             resume.by(),
             from.traceParent());
 
+    // The cluster of a backup may have resumed it too.
     return new Reply.Elsewhere(
-        new Request.Inherit(submit, from, program, steps, progress.items()), null);
+        new Request.Inherit(
+            context.isCleared(progress.clearedFor()) ? submit : submit.asPossibleRepeat(),
+            from,
+            program,
+            steps,
+            progress.items()),
+        null);
   }
 
   /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */

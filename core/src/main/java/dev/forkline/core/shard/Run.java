@@ -148,8 +148,8 @@ final class Run {
     if (!over && !isCancelled()) {
       logbook.stop(by);
       for (Delivery delivery : services.writes().of(prefix.submission().key())) {
-        if (by != null || !Notices.isNotice(delivery.order().id())) {
-          delivery.halt();
+        if (by != null || !delivery.order().id().isNotice()) {
+          delivery.halt(by != null);
         }
       }
       wake();
@@ -176,8 +176,16 @@ final class Run {
             && noticed.attempt() == doubt.attempt();
     if (!known && !isCancelled()) {
       noticed = doubt;
-      Notices.send(services, prefix, prefix.runbook().onDoubt(), step, doubt.reason());
+      // Its own write is in doubt for what this cluster did. Another's may have been told of
+      // before.
+      boolean cleared = isCleared() || doubt.write().workflow().equals(prefix.submission().key());
+      Notices.send(services, prefix, prefix.runbook().onDoubt(), step, doubt.reason(), cleared);
     }
+  }
+
+  /** False if the cluster of a backup may have gone on with it, and made any of its writes. */
+  boolean isCleared() {
+    return context.isCleared(progress().clearedFor());
   }
 
   private boolean isCancelled() {
@@ -213,8 +221,11 @@ final class Run {
   }
 
   private void fail(String step, String error) {
-    Notices.send(services, prefix, prefix.runbook().onFailure(), step, error);
-    end(Status.FAILED, null, error);
+    Notices.send(services, prefix, prefix.runbook().onFailure(), step, error, isCleared());
+    end(
+        Status.FAILED,
+        null,
+        isCleared() ? error : error + " (after a restore; the old cluster may have got further)");
   }
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {

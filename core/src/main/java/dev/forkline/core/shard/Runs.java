@@ -49,14 +49,16 @@ final class Runs {
       Program program,
       String request,
       List<StepRecord> steps,
-      List<StepRecord> items) {
+      List<StepRecord> items,
+      boolean cleared) {
     log(program);
     context.journal.record(new Fact.Started(submission), submission.input().size());
     for (int index = 0; index < steps.size(); index++) {
       StepRecord step = steps.get(index);
       context.journal.record(new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
-    add(submission, program, new Progress(request, steps.size(), Phase.RUNNING, items, null), steps)
+    var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
+    add(submission, program, progress.withClearedFor(cleared ? context.restoreId() : null), steps)
         .logbook()
         .log();
   }

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -24,14 +25,17 @@ final class Watchers {
   private final Function<WorkflowKey, @Nullable Progress> latest;
   private final Function<WorkflowKey, @Nullable Run> live;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
+  private final Writes writes;
   private final Endings endings = new Endings();
 
   /** {@code latest} gives the leader's own progress, which may not be committed yet. */
   Watchers(
       Context context,
+      Writes writes,
       Function<WorkflowKey, @Nullable Progress> latest,
       Function<WorkflowKey, @Nullable Run> live) {
     this.context = context;
+    this.writes = writes;
     this.latest = latest;
     this.live = live;
   }
@@ -125,7 +129,13 @@ final class Watchers {
             progress,
             steps,
             created,
-            new Reply.Remarks(endings.committedAt(key), retrying(key, progress)));
+            new Reply.Remarks(
+                endings.committedAt(key), retrying(key, progress), notice(key, progress)));
+  }
+
+  /** A live workflow's state has room for one doubt only, so its notices wait for its end. */
+  private @Nullable Doubt notice(WorkflowKey key, Progress committed) {
+    return committed.status().isEnded() ? writes.noticeInDoubt(key) : null;
   }
 
   /** A leader that is ahead of its log keeps quiet, or it would tell of steps not yet committed. */

@@ -10,6 +10,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +27,14 @@ import org.jspecify.annotations.Nullable;
  *           -> InDoubt    a silent sender reports a refusal, which becomes the reason
  * any three -> Applied    any attempt succeeded, or a person says so
  * </pre>
+ *
+ * After a restore, a write that the old cluster may have made goes to InDoubt in place of Released.
+ * Only a person's resolve or cancel clears it.
  */
 final class WriteMachine {
+  static final String RESTORED =
+      "this cluster was restored from a backup, and the old one may have made this write";
+
   /** Allows for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
 
@@ -36,6 +43,7 @@ final class WriteMachine {
 
   private final Tool tool;
   private final long skewMillis;
+  private final @Nullable String restore;
   private final List<Write.Attempt> senders;
   private Write.Stage stage;
   private int attempts;
@@ -46,9 +54,11 @@ final class WriteMachine {
   private long firstAt;
   private long retryUntil;
   private @Nullable Resolution resolved;
+  private @Nullable String clearedFor;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
-  WriteMachine(Tool tool, Write.State state, long skewMillis) {
+  WriteMachine(Tool tool, Write.State state, long skewMillis, @Nullable String restore) {
+    this.restore = restore;
     this.tool = tool;
     this.skewMillis = skewMillis;
     senders = new ArrayList<>(state.senders());
@@ -61,11 +71,13 @@ final class WriteMachine {
     firstAt = state.firstAt();
     retryUntil = state.retryUntil();
     resolved = state.resolved();
+    clearedFor = state.clearedFor();
   }
 
-  static Write.State fresh(boolean detached) {
+  static Write.State fresh(boolean detached, @Nullable String clearedFor) {
     var due = new Write.Stage.Due(0, "");
-    return new Write.State(due, 0, List.of(), false, false, false, detached, 0, 0, null, 0);
+    return new Write.State(
+        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor);
   }
 
   Write.State state(int revision) {
@@ -80,7 +92,8 @@ final class WriteMachine {
         firstAt,
         retryUntil,
         resolved,
-        revision);
+        revision,
+        clearedFor);
   }
 
   static boolean isSettled(Write.Stage stage) {
@@ -97,7 +110,28 @@ final class WriteMachine {
 
   /** Whether every attempt is known to have done nothing, with none written off by force. */
   private boolean isRefuted() {
-    return !isUnsure() && (resolved == null || !resolved.forced());
+    return !isUnsure() && isCleared() && (resolved == null || !resolved.forced());
+  }
+
+  private boolean isCleared() {
+    return Objects.equals(clearedFor, restore);
+  }
+
+  /** The senders were the old cluster's workers, which are gone, with whatever they knew. */
+  void onRestored() {
+    if (!senders.isEmpty() && !isSettled(stage)) {
+      senders.clear();
+      maybeApplied = true;
+      doubted = true;
+      stage = new Write.Stage.InDoubt(RESTORED);
+    }
+  }
+
+  /** The old cluster's attempt, if it made one, gets a number for the person's word to name. */
+  void askPerson(long now) {
+    attempts++;
+    firstAt = firstAt == 0 ? now : firstAt;
+    stage = new Write.Stage.InDoubt(RESTORED);
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
@@ -129,6 +163,7 @@ final class WriteMachine {
 
   void release(Write.Attempt attempt, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
+    invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
     if (!isUnsure() && !doubted && resolved == null) {
       firstAt = now;
@@ -228,7 +263,9 @@ final class WriteMachine {
    * window, and a workflow that must stop need not wait for a person if every attempt was refused.
    */
   void review(long now) {
-    if (stage instanceof Write.Stage.Due(long at, String reason)
+    if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
+      askPerson(now); // To withdraw it would say that it was not applied, and free its key.
+    } else if (stage instanceof Write.Stage.Due(long at, String reason)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
     } else if (stage instanceof Write.Stage.InDoubt && halted && !detached && isRefuted()) {
@@ -236,7 +273,8 @@ final class WriteMachine {
     }
   }
 
-  void halt(long now) {
+  void halt(boolean byPerson, long now) {
+    clearedFor = byPerson ? restore : clearedFor;
     halted = true;
     review(now);
   }
@@ -244,7 +282,7 @@ final class WriteMachine {
   /** Its step has moved on, so sending it now would put it out of order. */
   void detach(long now) {
     detached = true;
-    halt(now);
+    halt(false, now);
   }
 
   void resolve(@Nullable Json output, boolean force, String by, long now) {
@@ -252,6 +290,7 @@ final class WriteMachine {
     boolean forced = output == null && !senders.isEmpty();
     invariant(force || !forced, "a sender that may still send needs force", by);
     resolved = new Resolution(by, now, output != null, forced);
+    clearedFor = restore;
     if (output != null) {
       stage = new Write.Stage.Applied(output, null, firstAt, now);
       return;

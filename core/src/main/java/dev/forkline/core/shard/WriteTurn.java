@@ -115,7 +115,7 @@ final class WriteTurn implements Turn {
           }
         }
         claim = null;
-        delivery = writes.begin(order, false);
+        delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
       }
       delivery.onChange(run::wake);
@@ -204,8 +204,12 @@ final class WriteTurn implements Turn {
 
   private Verdict inDoubt(
       Doubt doubt, Json args, @Nullable String sharedFrom, StepRecord.Timing timing) {
-    run.noticeDoubt(step.id(), doubt);
-    if (!step.continuesOnDoubt()) {
+    // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
+    boolean awaitsDecision = doubt.restored() != null && !run.isCleared();
+    if (!awaitsDecision) {
+      run.noticeDoubt(step.id(), doubt);
+    }
+    if (awaitsDecision || !step.continuesOnDoubt()) {
       return new Verdict.Pending(run.logbook().doubting(step.id(), doubt));
     }
     return new Verdict.Confirmed(

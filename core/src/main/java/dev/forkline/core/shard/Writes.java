@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -13,6 +14,7 @@ import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
@@ -25,10 +27,15 @@ final class Writes {
     context.store.writes().forEach(this::add);
   }
 
-  /** Starts a write. A notice has no step that waits for it. */
-  Delivery begin(Write.Order order, boolean notice) {
+  /**
+   * Starts a write. A notice has no step that waits for it.
+   *
+   * @param cleared false if the cluster of a backup may have made it
+   */
+  Delivery begin(Write.Order order, boolean notice, boolean cleared) {
     invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
-    Delivery delivery = add(new Write(order, WriteMachine.fresh(notice)));
+    Delivery delivery =
+        add(new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)));
     delivery.log();
     return delivery;
   }
@@ -48,8 +55,8 @@ final class Writes {
           case Write.Stage.InDoubt(String reason) -> reason;
           default -> null;
         };
-    if (trouble != null && Notices.isNotice(id)) {
-      context.journal.eventually(() -> context.emit(new Effect.NoticeLost(id, trouble)));
+    if (trouble != null && id.isNotice()) {
+      Notices.reportLost(context, id, trouble);
     }
   }
 
@@ -61,6 +68,21 @@ final class Writes {
     return deliveries.values().stream()
         .filter(delivery -> delivery.order().id().workflow().equals(workflow))
         .toList();
+  }
+
+  /** The notices of a workflow that a restore keeps back until a person decides. */
+  List<Delivery> unclearedNotices(WorkflowKey workflow) {
+    return context.restoreId() == null
+        ? List.of()
+        : of(workflow).stream().filter(Delivery::isNoticeKeptBack).toList();
+  }
+
+  @Nullable Doubt noticeInDoubt(WorkflowKey workflow) {
+    return unclearedNotices(workflow).stream()
+        .map(Delivery::doubt)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {

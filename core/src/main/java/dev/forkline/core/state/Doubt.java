@@ -1,6 +1,9 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write whose outcome is unknown. With a shared key, {@code write} may be another workflow's.
@@ -8,18 +11,25 @@ import dev.forkline.runbook.Json;
  * @param senderStopped whether it is certain that no worker will still send it
  * @param args what every attempt sent, by which a person can look for it in the tool; JSON's null
  *     in any but the sender's own state
+ * @param restored true if it is the cluster of a backup that may have made the write, else null
  */
-public record Doubt(WriteId write, int attempt, boolean senderStopped, String reason, Json args) {
+public record Doubt(
+    WriteId write,
+    int attempt,
+    boolean senderStopped,
+    String reason,
+    Json args,
+    @Since(Formats.SECOND) @Nullable Boolean restored) {
   private static final int NUMBERS_PER_ITEM = 1000;
 
   /** The same doubt, with its attempt under another number. */
   public Doubt plus(int offset) {
-    return new Doubt(write, attempt + offset, senderStopped, reason, args);
+    return new Doubt(write, attempt + offset, senderStopped, reason, args, restored);
   }
 
   /** For lists and for those who share a key, of whom there may be thousands. */
   public Doubt withoutArgs() {
-    return new Doubt(write, attempt, senderStopped, reason, Json.NULL);
+    return new Doubt(write, attempt, senderStopped, reason, Json.NULL, restored);
   }
 
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */

@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param items the finished writes of the {@code for_each} step whose turn it is
  * @param stop set once no further write may be released
  * @param numbering set once the step whose turn it is has shown a doubt
+ * @param clearedFor the id of the {@link Restore} after which its writes need no person's word
  */
 public record Progress(
     String request,
@@ -18,11 +21,12 @@ public record Progress(
     Phase phase,
     List<StepRecord> items,
     @Nullable Stop stop,
-    @Nullable Numbering numbering) {
+    @Nullable Numbering numbering,
+    @Since(Formats.SECOND) @Nullable String clearedFor) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
-    this(request, committed, phase, items, stop, null);
+    this(request, committed, phase, items, stop, null, null);
   }
 
   /**
@@ -56,7 +60,11 @@ public record Progress(
 
   /** The same, with another count of committed steps. */
   public Progress withCommitted(int steps) {
-    return new Progress(request, steps, phase, items, stop, numbering);
+    return new Progress(request, steps, phase, items, stop, numbering, clearedFor);
+  }
+
+  public Progress withClearedFor(@Nullable String restore) {
+    return new Progress(request, committed, phase, items, stop, numbering, restore);
   }
 
   /** The size of its JSON values. */

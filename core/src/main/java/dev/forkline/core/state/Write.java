@@ -1,11 +1,26 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write that has not been settled and forgotten yet. */
 public record Write(Order order, State state) {
+
+  /** Null unless it is in doubt. */
+  public @Nullable Doubt doubt(boolean restored) {
+    return state.stage instanceof Stage.InDoubt(String reason)
+        ? new Doubt(
+            order.id,
+            state.attempts,
+            state.senders.isEmpty(),
+            reason,
+            order.args,
+            restored ? true : null)
+        : null;
+  }
 
   /**
    * What is to be sent. Every attempt uses this tool definition and these bytes.
@@ -32,6 +47,7 @@ public record Write(Order order, State state) {
    * @param detached whether no step waits for it
    * @param firstAt when the first attempt that the tool may remember was released
    * @param revision grows with each change
+   * @param clearedFor the id of the {@link Restore} after which it needs no person's word
    */
   public record State(
       Stage stage,
@@ -44,7 +60,8 @@ public record Write(Order order, State state) {
       long firstAt,
       long retryUntil,
       @Nullable Resolution resolved,
-      int revision) {}
+      int revision,
+      @Since(Formats.SECOND) @Nullable String clearedFor) {}
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}

@@ -10,6 +10,7 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -41,6 +42,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean workerStopped;
   boolean cutOff;
   @Nullable String refusal;
+  @Nullable Restore restore;
   int liveInNamespace;
 
   /** Of the workflow that was opened last. */
@@ -116,6 +118,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean holds(String namespace, String name, String tool) {
     return holding;
+  }
+
+  @Override
+  public @Nullable Restore restore() {
+    return restore;
   }
 
   @Override

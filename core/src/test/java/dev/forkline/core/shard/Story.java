@@ -16,6 +16,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
@@ -82,7 +83,7 @@ final class Story {
 
   final Deque<KeyMessage> keyMail = new ArrayDeque<>();
   private final Deque<Event> posted = new ArrayDeque<>();
-  private final Store store = new MemoryStore();
+  private Store store = new MemoryStore();
   private Leader leader;
   private long term;
   private long now = 1_000_000;
@@ -106,6 +107,16 @@ final class Story {
   void failOver(FromWorker.HeldRead... held) {
     elect();
     report(new FromWorker.Holding(0, term, List.of(held)));
+  }
+
+  /** A new cluster starts from a backup that holds the first so many batches. */
+  void restore(int backedUp) {
+    batches.subList(backedUp, batches.size()).clear();
+    store = new MemoryStore();
+    batches.forEach(store::apply);
+    keyMail.clear();
+    stage.restore = new Restore("restore-" + term, now);
+    failOver();
   }
 
   /** The worker tells the newest leader that it has these reads at their tools. */

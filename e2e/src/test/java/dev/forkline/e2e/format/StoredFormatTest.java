@@ -73,7 +73,15 @@ class StoredFormatTest {
         .exits(0);
     cluster.up();
     cluster.forkline("release", "cluster").exits(0);
-    carryOn(fixture.seen());
+    for (String id : List.of("retrying", "resending")) {
+      new Workflow(cluster.api(), id).entersDoubt();
+    }
+    List.of("busy", "resent", "unsure")
+        .forEach(tool -> assertThat(tools.tool(tool).calls()).isEmpty());
+    for (String id : List.of("retrying", "resending")) {
+      new Workflow(cluster.api(), id).resolve("outcome: 'not_applied'").is(200);
+    }
+    carryOn(fixture.seen(), true);
   }
 
   @Test
@@ -106,6 +114,10 @@ class StoredFormatTest {
   }
 
   private void carryOn(JsonNode seen) {
+    carryOn(seen, false);
+  }
+
+  private void carryOn(JsonNode seen, boolean restored) {
     cluster.up();
     Api api = cluster.api();
     Api reader = api.withToken(seen.at("/tokens/reader").asText());
@@ -115,6 +127,9 @@ class StoredFormatTest {
     assertThat(api.get("/workflows?status=failed").is(200).text()).contains("\"id\":\"failed\"");
 
     intervene(api);
+    if (restored) {
+      new Workflow(api, "holding").entersDoubt().resolve("outcome: 'not_applied'").is(200);
+    }
     seen.path("workflows").forEach(before -> assertCarriedOn(reader, before));
 
     api.put("/workflows/later", json("{runbook: 'paged', input: {n: 1}}")).isCreated();

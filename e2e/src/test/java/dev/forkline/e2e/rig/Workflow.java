@@ -39,6 +39,12 @@ public record Workflow(Api api, String id) {
     return state;
   }
 
+  /** Waits until it shows a doubt, whatever it has waited for on the way. */
+  public Workflow entersDoubt() {
+    Patience.await(id + " is in doubt").until(this::state, state -> state.has("in_doubt"));
+    return this;
+  }
+
   public JsonNode commits(int steps) {
     return Patience.await(id + " commits " + steps + " steps")
         .until(this::state, state -> state.path("steps").size() >= steps);

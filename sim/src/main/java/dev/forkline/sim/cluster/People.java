@@ -84,10 +84,8 @@ final class People {
   /** A step that carried on in doubt still holds its shared key. */
   private boolean lookAt(WriteId id) {
     for (Write write : cluster.logOf(id.workflow()).committed().writes()) {
-      Write.State state = write.state();
-      if (write.order().id().equals(id) && state.stage() instanceof Write.Stage.InDoubt(var why)) {
-        var doubt =
-            new Doubt(id, state.attempts(), state.senders().isEmpty(), why, write.order().args());
+      Doubt doubt = write.doubt(false);
+      if (write.order().id().equals(id) && doubt != null) {
         resolve(id.workflow(), id.step(), doubt.attemptOnceCarriedOn(), doubt);
         return true;
       }

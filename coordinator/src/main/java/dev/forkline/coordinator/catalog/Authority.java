@@ -1,0 +1,104 @@
+package dev.forkline.coordinator.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.port.Catalog.Guessing;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a namespace's admin from undoing what an admin of the cluster has set. Only the metadata
+ * leader asks it, before a command is logged, so old logs replay as they were.
+ */
+public record Authority(CatalogState catalog) {
+
+  /** The same command, marked so that what it sets stays its sender's when that token has gone. */
+  public Command marked(Command command) {
+    return new Command(
+        command.id(), command.by(), command.at(), command.change(), isByTenant(command));
+  }
+
+  /** Why the sender may not do this, or null if it may. */
+  public @Nullable String objection(Command command) {
+    Stream<? extends Control> touched =
+        switch (command.change()) {
+          case Change.HoldWrites(var level, _) -> holdsAt(level);
+          case Change.ReleaseWrites(var level) -> holdsAt(level);
+          case Change.SetGuessing(var level, var setting) ->
+              catalog.guessing().stream()
+                  .filter(
+                      rule ->
+                          rule.level().equals(level)
+                              || (setting != null && loosens(rule, level, setting)));
+          case Change.DeleteRunbook(var in, var name) -> allAt(Level.runbook(in, name));
+          case Change.DeleteTool(var in, var name) -> allAt(Level.tool(in, name));
+          default -> Stream.of();
+        };
+    return touched
+        .filter(control -> !isTenants(control) && isByTenant(command))
+        .findFirst()
+        .map(
+            control ->
+                "The %s of %s was set by %s, so only an admin of the cluster can change it."
+                    .formatted(
+                        control instanceof Hold ? "hold" : "guessing setting",
+                        control.level(),
+                        control.by()))
+        .orElse(null);
+  }
+
+  private Stream<Hold> holdsAt(Level level) {
+    return catalog.holds().stream().filter(hold -> hold.level().equals(level));
+  }
+
+  private Stream<Control> allAt(Level level) {
+    return Stream.<Control>concat(catalog.holds().stream(), catalog.guessing().stream())
+        .filter(control -> control.level().equals(level));
+  }
+
+  /**
+   * Of several levels the strictest applies, so a looser setting under a rule would seem to work
+   * and do nothing. And wherever it meets a rule that names no budget, its own budget would win.
+   */
+  private static boolean loosens(GuessingRule rule, Level level, Guessing setting) {
+    Guessing set = rule.setting();
+    if (!setting.enabled() || (set.unlimited() && set.enabled())) {
+      return false;
+    }
+    if (rule.level().covers(level)) {
+      return !set.enabled()
+          || setting.unlimited()
+          || (setting.budget() != null && setting.budget() > budget(set));
+    }
+    return rule.level().meets(level)
+        && set.enabled()
+        && set.budget() == null
+        && budget(setting) > budget(set);
+  }
+
+  private static double budget(Guessing setting) {
+    return requireNonNullElse(setting.budget(), Guessing.DEFAULT_BUDGET);
+  }
+
+  /** A token that was revoked while its request was on the way has no more rights than a tenant. */
+  private boolean isByTenant(Command command) {
+    return !command.by().equals(Token.ROOT)
+        && token(command.by()).map(token -> token.namespace() != null).orElse(true);
+  }
+
+  /** Release 0.1 kept only a name, which a later token can have taken. */
+  private boolean isTenants(Control control) {
+    Boolean marked = control.byTenant();
+    return marked != null
+        ? marked
+        : token(control.by())
+            .filter(token -> control.level().namespace().equals(token.namespace()))
+            .filter(token -> token.at() <= control.at())
+            .isPresent();
+  }
+
+  private Optional<Token> token(String name) {
+    return catalog.tokens().values().stream().filter(token -> token.name().equals(name)).findAny();
+  }
+}

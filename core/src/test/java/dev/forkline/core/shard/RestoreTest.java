@@ -1,0 +1,211 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Status;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The old cluster goes on after its backup, and the restored one cannot know how far. */
+class RestoreTest {
+  private static final Outcome DONE = Story.success("{}");
+  private static final String THREE_WRITES =
+      "steps: [{id: look, tool: logs}, {id: act, tool: page, for_each: [1, 2, 3]}]";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", ", on_doubt: continue", ", idempotency_key: k, idempotency_window: 1h"})
+  void writeWithNewArgumentsWaitsForAPersonAndGetsANewKey(String options) {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: look, tool: logs}
+              - {id: act, tool: ticket, args: {on: "${{ steps.look.culprit }}"}%s}
+            on_doubt: {tool: chat}
+            """
+                .formatted(options));
+    story.submit("a");
+    int backup = story.batches.size();
+    story.reply("look", "{'culprit':'cart'}");
+    story.endWrite(DONE);
+
+    story.restore(backup);
+    story.reply("look", "{'culprit':'db'}");
+    story.pass(60_000);
+    story.failOver();
+    story.pass(60_000);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.doubt("a").restored()).isTrue();
+
+    story.resolve("a", "act", 1, null, false);
+    assertThat(story.writtenArgs()).containsExactly("{'on':'cart'}", "{'on':'db'}");
+    assertThat(keys(story)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void writeWhoseBytesAreInTheBackupKeepsItsKeyAndIsNotResentUnasked() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.stage.workerStopped = true;
+    story.pass(10_000);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.doubt("a").senderStopped()).isTrue();
+
+    story.resolve("a", "act", 1, null, false);
+    assertThat(keys(story)).hasSize(2).containsOnly(keys(story).getFirst());
+  }
+
+  @Test
+  void releaseOfAHoldDecidesNothingAndACancelEndsItAtOnce() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.stage.holding = true;
+    story.submit("a");
+    story.restore(story.batches.size());
+    assertThat(story.status("a")).isEqualTo(Status.WAITING);
+    story.stage.holding = false;
+    story.pass(5000);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.writes).isEmpty();
+  }
+
+  @Test
+  void eachWriteIsAskedAboutUntilAPersonSendsTheRest() {
+    Story story = restoredBeforeItsWrites();
+    story.resolve("a", "act", 1, "{}", false);
+    assertThat(story.resolve("a", "act", 1, null, false)).isInstanceOf(Reply.Refused.class);
+    assertThat(story.writes).isEmpty();
+
+    sendRest(story, 2);
+    story.endWrite(DONE);
+    story.failOver();
+    story.endWrite(DONE);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(2);
+  }
+
+  @Test
+  void decisionDoesNotOutlastTheNextRestore() {
+    Story story = restoredBeforeItsWrites();
+    sendRest(story, 1);
+    int backup = story.batches.size();
+    story.endWrite(DONE);
+
+    story.restore(backup);
+    story.resolve("a", "act", story.doubt("a").attempt(), "{}", false);
+    assertThat(story.writes).hasSize(2);
+    story.resolve("a", "act", story.doubt("a").attempt(), null, false);
+    assertThat(keys(story)).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void newWorkflowsWriteFreelyUnlessTheyMayBeRepeats() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.submit("a");
+    story.restore(0);
+    story.submit("a");
+    story.ask(Story.submission("old-alert", "{}").asPossibleRepeat());
+    assertThat(keys(story)).hasSize(2).doesNotHaveDuplicates();
+    assertThat(story.doubt("old-alert").restored()).isTrue();
+  }
+
+  @Test
+  void newWorkflowSharesTheDoubtAboutAKeyThatTheOldClusterHad() {
+    var story =
+        new Story("steps: [{id: act, tool: page, idempotency_key: k, idempotency_window: 1h}]");
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.submit("b");
+    story.pass(5000);
+    assertThat(story.doubt("b").restored()).isTrue();
+    story.resolve("b", "act", 1, "{'incident':7}", false);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void resumeOfAWorkflowThatHadFailedWaitsForAPerson() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.submit("a");
+    story.endWrite(new Outcome.Rejected("400", false));
+    story.restore(story.batches.size());
+    story.ask(new Request.Resume(Story.key("a"), "test"));
+    assertThat(story.doubt("a:r1").restored()).isTrue();
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noticeWaitsForAPersonWhicheverClusterSawTheFailure(boolean failedInTheBackup) {
+    var story = new Story("deadline: 5s\nsteps: [{id: nap, wait: 1h}]\non_failure: {tool: ticket}");
+    story.submit("a");
+    int early = story.batches.size();
+    story.pass(6000);
+    story.restore(failedInTheBackup ? story.batches.size() : early);
+    story.pass(10_000);
+    story.failOver();
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.forOperators).filteredOn(Effect.NoticeLost.class::isInstance).hasSize(1);
+
+    Doubt notice = Objects.requireNonNull(story.get("a").remarks().notice());
+    story.resolve("a", notice.write().step(), notice.attempt(), null, false);
+    story.endWrite(DONE);
+    assertThat(story.writes).hasSize(2);
+    assertThat(story.census().writes()).isZero();
+  }
+
+  @Test
+  void cancelDropsANoticeThatWaits() {
+    var story = new Story("steps: [{id: look, tool: logs}]\non_failure: {tool: chat}");
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.end(story.reads.getLast(), new Outcome.Rejected("400", false));
+    assertThat(story.get("a").remarks().notice()).isNotNull();
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.census().writes()).isZero();
+    assertThat(story.writes).isEmpty();
+  }
+
+  @Test
+  void deadlineDoesNotSettleWhatTheOldClusterDid() {
+    var story = new Story("deadline: 5s\nsteps: [{id: act, tool: page}]");
+    story.stage.holding = true;
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.pass(10_000);
+    story.stage.holding = false;
+    story.resolve("a", "act", story.doubt("a").attempt(), null, false);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.writes).isEmpty();
+  }
+
+  private static Story restoredBeforeItsWrites() {
+    var story = new Story(THREE_WRITES);
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.reply("look", "{}");
+    return story;
+  }
+
+  private static void sendRest(Story story, int attempt) {
+    story.ask(new Request.Resolve(Story.key("a"), "act", attempt, null, false, "test", true));
+  }
+
+  private static List<String> keys(Story story) {
+    return story.writes.stream()
+        .map(write -> String.valueOf(write.call().idempotencyKey()))
+        .toList();
+  }
+}

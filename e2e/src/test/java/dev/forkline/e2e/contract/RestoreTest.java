@@ -1,0 +1,184 @@
+package dev.forkline.e2e.contract;
+
+import static dev.forkline.e2e.rig.Terse.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.e2e.rig.Api;
+import dev.forkline.e2e.rig.Call;
+import dev.forkline.e2e.rig.LocalCluster;
+import dev.forkline.e2e.rig.Patience;
+import dev.forkline.e2e.rig.Reply;
+import dev.forkline.e2e.rig.Terse;
+import dev.forkline.e2e.rig.Tool;
+import dev.forkline.e2e.rig.ToolServer;
+import dev.forkline.e2e.rig.Workflow;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The restore of docs/operations.md, after the old cluster has gone on past its backup. */
+@Tag("long")
+class RestoreTest {
+  private static final String TEAM = "/v1/namespaces/team";
+  private static final Instant LONG_AGO = Instant.parse("2020-01-01T00:00:00Z");
+
+  private final ToolServer tools = new ToolServer(0);
+  private final Tool culprit = tools.tool("culprit");
+  private final Tool act = tools.tool("act");
+  private final List<LocalCluster> clusters = new ArrayList<>();
+  @TempDir Path directory;
+
+  @AfterEach
+  void stop() {
+    clusters.forEach(LocalCluster::close);
+    tools.close();
+  }
+
+  @Test
+  void nothingIsRepeatedUntilAPersonDecides() throws IOException {
+    Path backup = backUpAndGoOn();
+    int made = act.calls().size();
+    culprit.answers(Reply.ok("{name: 'db'}"));
+
+    LocalCluster restored = start("--restore", backup);
+    Api api = restored.api();
+    Patience.await("the list shows both namespaces")
+        .until(
+            () -> restored.forkline("list", "--status", "waiting").exits(0),
+            table -> table.contains("open") && table.contains("theirs"));
+    restored.forkline("release", "cluster").exits(0);
+    String oldAlert = fire(api, "old", LONG_AGO);
+    api.post("/workflows/broken/resume", "").isCreated();
+    for (String id : List.of("open", "broken", "broken:r1", oldAlert)) {
+      assertThat(new Workflow(api, id).entersDoubt().state().at("/in_doubt/restored").asBoolean())
+          .isTrue();
+    }
+    Patience.await("the list shows every doubt")
+        .until(
+            () ->
+                Terse.strict(restored.forkline("list", "--status", "in_doubt", "--json").exits(0)),
+            list -> list.path("workflows").size() == 5);
+    assertThat(act.calls()).hasSize(made);
+    new Workflow(api, fire(api, "new", Instant.now())).ends("completed");
+    made += 2;
+
+    assertThat(restored.forkline("get", "open").exits(0)).contains("--send-rest", "db");
+    restored.forkline("resolve", "open", "--not-applied").exits(0);
+    Patience.await("the next write")
+        .until(
+            () -> new Workflow(api, "open").state().at("/in_doubt/step").asText(), "tell"::equals);
+    assertThat(act.calls()).hasSize(++made);
+    assertThat(act.calls().getLast().body()).contains("db");
+    Path second = directory.resolve("second.zip");
+    restored.forkline("backup", second).exits(0);
+
+    restored
+        .forkline("cancel", "--all", "-A", "--restored", "--runbook", "scale", "--yes")
+        .exits(0);
+    assertThat(api.ask("GET", TEAM + "/workflows/theirs", "").is(200).text()).contains("cancelled");
+    assertThat(act.calls()).hasSize(made);
+    sendAll(restored);
+    new Workflow(api, "broken:r1").ends("completed");
+    made = act.awaitCalls(made + 2).size();
+    assertThat(restored.forkline("list", "--status", "in_doubt").exits(0).lines()).hasSize(1);
+    restored.down();
+
+    LocalCluster again = start("--restore", second);
+    again.forkline("release", "cluster").exits(0);
+    new Workflow(again.api(), "open").entersDoubt();
+    assertThat(act.calls()).hasSize(made);
+    again.forkline("resolve", "open", "--step", "tell", "--not-applied").exits(0);
+    new Workflow(again.api(), "open").ends("completed");
+    assertOneBodyForEachKey();
+  }
+
+  private Path backUpAndGoOn() throws IOException {
+    LocalCluster old = start();
+    Api api = old.api();
+    api.ask("PUT", TEAM, "{}").isCreated();
+    Path file = Files.writeString(directory.resolve("all.yaml"), definitions());
+    old.forkline("apply", file).exits(0);
+    old.forkline("apply", "-n", "team", file).exits(0);
+    api.put("/alert-routes", json("{routes: [{match: {}, runbook: 'scale'}]}")).is(200);
+
+    culprit.answers(Reply.status(400));
+    old.forkline("hold", "cluster", "--reason", "so that the notice is in the backup").exits(0);
+    api.put("/workflows/broken", json("{runbook: 'noticed'}")).isCreated();
+    new Workflow(api, "broken").ends("failed");
+    culprit.hold().answers(Reply.ok("{name: 'cart'}"));
+    api.put("/workflows/open", json("{runbook: 'scale'}")).isCreated();
+    api.ask("PUT", TEAM + "/workflows/theirs", json("{runbook: 'scale'}")).isCreated();
+    Path backup = directory.resolve("backup.zip");
+    old.forkline("backup", backup).exits(0);
+
+    culprit.release();
+    old.forkline("release", "cluster").exits(0);
+    api.post("/workflows/broken/resume", "").isCreated();
+    fire(api, "old", LONG_AGO);
+    act.awaitCalls(8);
+    old.down();
+    return backup;
+  }
+
+  private String definitions() {
+    return """
+        {kind: tool, name: culprit, effect: live-read, url: "%s"}
+        ---
+        {kind: tool, name: act, effect: write, url: "%s", deduplicates: 24h}
+        ---
+        kind: runbook
+        name: scale
+        steps:
+          - {id: who, tool: culprit}
+          - {id: scale, tool: act, args: {up: "${{ steps.who.name }}"}}
+          - {id: tell, tool: act, args: {scaled: "${{ steps.scale.up }}"}}
+        ---
+        kind: runbook
+        name: noticed
+        steps: [{id: who, tool: culprit}, {id: tell, tool: act}]
+        on_failure: {tool: act}
+        """
+        .formatted(culprit.url(), act.url());
+  }
+
+  private static void sendAll(LocalCluster cluster) {
+    var words =
+        new ArrayList<Object>(
+            List.of("--all", "-A", "--restored", "--not-applied", "--send-rest", "--json"));
+    String code =
+        Terse.strict(cluster.forkline("resolve", words.toArray()).exits(0)).path("code").asText();
+    words.addAll(List.of("--yes", "--preview", code));
+    cluster.forkline("resolve", words.toArray()).exits(0);
+  }
+
+  private static String fire(Api api, String fingerprint, Instant startsAt) {
+    var delivery =
+        json(
+            "{alerts: [{status: 'firing', fingerprint: '%s', startsAt: '%s', labels: {}, annotations: {}}]}",
+            fingerprint, startsAt);
+    return api.post("/alertmanager", delivery).is(200).json().at("/alerts/0/workflow").asText();
+  }
+
+  private void assertOneBodyForEachKey() {
+    for (Call call : act.calls()) {
+      assertThat(act.calls())
+          .filteredOn(other -> other.key().equals(call.key()))
+          .extracting(Call::body)
+          .containsOnly(call.body());
+    }
+  }
+
+  private LocalCluster start(Object... options) {
+    var cluster = new LocalCluster(directory.resolve("cluster-" + clusters.size()), 1, 1, options);
+    clusters.add(cluster);
+    cluster.up();
+    return cluster;
+  }
+}
