@@ -1,14 +1,15 @@
 package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.NewerChanges;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
-import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -78,10 +79,11 @@ public final class MetadataCopy implements AutoCloseable {
 
   /** Completes once every node has the change, or knows that its copy is not current. */
   public CompletableFuture<Verdict> propose(Proposal proposal) {
-    if (proposal instanceof Proposal.Edit
-        && Codec.formatOf(Codec.encode(proposal)) > catalog.format()) {
-      return CompletableFuture.completedFuture(
-          new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade("This change")));
+    if (proposal instanceof Proposal.Edit(var command) && catalog.format() < Formats.NEWEST) {
+      Optional<Verdict> early = NewerChanges.refusal(command);
+      if (early.isPresent()) {
+        return CompletableFuture.completedFuture(early.get());
+      }
     }
     return peers.askLeader(
         Topology.METADATA, MetadataReplica.PROPOSE, () -> proposal, 0, PROPOSAL_PATIENCE_MILLIS);

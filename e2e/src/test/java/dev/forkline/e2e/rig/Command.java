@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** A command that has run to its end, with all that it printed. */
 public record Command(int exit, String printed) {
-  static final Path LAUNCHER = Path.of("../bin/forkline").toAbsolutePath().normalize();
+  public static final Path LAUNCHER = Path.of("../bin/forkline").toAbsolutePath().normalize();
 
   public static Command forkline(Object... words) {
     var all = new ArrayList<Object>(List.of(LAUNCHER));

@@ -30,7 +30,14 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void up() {
-    forkline("up", options.toArray()).exits(0);
+    up(Command.LAUNCHER);
+  }
+
+  /** With the bin/forkline of any release. */
+  public void up(Path launcher) {
+    var words = new ArrayList<Object>(List.of(launcher, "up", "--dir", directory));
+    words.addAll(options);
+    Command.run(words.toArray()).exits(0);
     nodes = file().path("nodes").valueStream().map(entry -> new Node(entry, directory)).toList();
   }
 

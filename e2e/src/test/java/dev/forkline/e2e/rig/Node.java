@@ -51,7 +51,11 @@ public final class Node {
 
   /** Runs {@code forkline node} on its config, as on a real machine. */
   public Process launch(Map<String, String> variables) {
-    var builder = new ProcessBuilder(Command.LAUNCHER.toString(), "node", config().toString());
+    return launch(Command.LAUNCHER, variables);
+  }
+
+  public Process launch(Path launcher, Map<String, String> variables) {
+    var builder = new ProcessBuilder(launcher.toString(), "node", config().toString());
     builder.environment().putAll(variables);
     return run(builder);
   }

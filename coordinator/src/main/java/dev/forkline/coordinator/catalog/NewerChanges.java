@@ -1,0 +1,34 @@
+package dev.forkline.coordinator.catalog;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.NewerSyntax;
+import java.util.Optional;
+
+/**
+ * The changes that a cluster of the first format cannot take, since an older node would meet them.
+ */
+public final class NewerChanges {
+  private NewerChanges() {}
+
+  public static Optional<Verdict> refusal(Command command) {
+    return newerPart(command)
+        .map(part -> new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade(part)));
+  }
+
+  private static Optional<String> newerPart(Command command) {
+    if (Codec.formatOf(Codec.encode(command)) > Formats.FIRST) {
+      return Optional.of("This change");
+    }
+    return switch (command.change()) {
+      case Change.PutTool put -> newerPart(put.source());
+      case Change.PutRunbook put -> newerPart(put.source());
+      default -> Optional.empty();
+    };
+  }
+
+  private static Optional<String> newerPart(Json definition) {
+    return NewerSyntax.in(definition).map("This use of \"%s\""::formatted);
+  }
+}

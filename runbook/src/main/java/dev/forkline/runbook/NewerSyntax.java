@@ -1,0 +1,109 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Finds what release 0.1 could not load in a valid definition. Every node parses the source for
+ * itself, so such a definition must wait for the end of an upgrade. In doubt, it counts as newer.
+ */
+public final class NewerSyntax {
+  private static final Set<String> TOOL =
+      words(
+          """
+          kind name description effect url fresh_for timeout retry_for max_concurrency max_rate
+          max_burst max_rate_per deduplicates not_applied affects never_guess method path query
+          headers body form output outcome tls mcp""");
+  private static final Set<String> RUNBOOK =
+      words("kind name description inputs deadline steps output on_failure on_doubt");
+  private static final Set<String> STEP =
+      words(
+          """
+          id description if tool args for_each until every for idempotency_key idempotency_window
+          wait approval on_error on_doubt""");
+  private static final Set<String> DURATIONS =
+      words("fresh_for timeout retry_for deduplicates deadline every for idempotency_window wait");
+  private static final Set<String> BARE_EXPRESSIONS = words("if for_each until output outcome");
+
+  private static final Pattern ONE_PART = Pattern.compile("[\\d.]+[a-z]+");
+  private static final Pattern FUNCTIONS =
+      name("json\\s*\\.|dyn\\s*\\(|math\\s*\\.\\s*(ceil|floor|round|trunc|is)");
+  private static final Pattern METHODS = Pattern.compile("\\.\\s*floor\\s*\\(");
+  private static final Pattern OF_AN_ITEM = name("index\\b");
+  private static final Pattern OF_A_REPLY = name("(args|headers)\\b");
+  private static final Pattern SECRETS = name("secrets\\b");
+
+  private NewerSyntax() {}
+
+  /** The name of a field that is newer, or that holds something newer. */
+  public static Optional<String> in(Json definition) {
+    JsonNode document = definition.tree();
+    return (document.has("steps") ? inRunbook(document) : inTool(document)).findFirst();
+  }
+
+  private static Stream<String> inTool(JsonNode tool) {
+    boolean read = !tool.path("effect").asText().equals(ToolEffect.WRITE.word());
+    return Stream.of(
+            inFields(tool, TOOL),
+            when(read && tool.has("outcome"), "outcome"),
+            when(URI.create(tool.path("url").asText()).getHost() == null, "url"),
+            when(uses("path", tool.path("path"), SECRETS), "path"),
+            Stream.of("output", "outcome").filter(key -> uses(key, tool.path(key), OF_A_REPLY)))
+        .flatMap(found -> found);
+  }
+
+  private static Stream<String> inRunbook(JsonNode runbook) {
+    return Stream.concat(
+        runbook.path("steps").valueStream().flatMap(NewerSyntax::inStep),
+        inFields(runbook, RUNBOOK));
+  }
+
+  private static Stream<String> inStep(JsonNode step) {
+    return Stream.of(
+            inFields(step, STEP),
+            inFields(step.path("approval"), Set.of("message", "timeout")),
+            when(step.has("for_each") && uses("", step, OF_AN_ITEM), "index"))
+        .flatMap(found -> found);
+  }
+
+  private static Stream<String> inFields(JsonNode object, Set<String> known) {
+    return object
+        .propertyStream()
+        .filter(
+            field -> !known.contains(field.getKey()) || isNewer(field.getKey(), field.getValue()))
+        .map(field -> field.getKey());
+  }
+
+  private static boolean isNewer(String key, JsonNode value) {
+    return DURATIONS.contains(key)
+        ? !ONE_PART.matcher(value.asText()).matches()
+        : uses(key, value, FUNCTIONS) || uses(key, value, METHODS);
+  }
+
+  private static boolean uses(String key, JsonNode value, Pattern syntax) {
+    if (value.isTextual()) {
+      int start = BARE_EXPRESSIONS.contains(key) ? 0 : value.textValue().indexOf("${{");
+      return start >= 0 && syntax.matcher(value.textValue()).find(start);
+    }
+    return value.isArray()
+        ? value.valueStream().anyMatch(item -> uses("", item, syntax))
+        : value.propertyStream().anyMatch(field -> uses(field.getKey(), field.getValue(), syntax));
+  }
+
+  private static Stream<String> when(boolean newer, String name) {
+    return newer ? Stream.of(name) : Stream.of();
+  }
+
+  /** At the start of a name, and not as a member of something else. */
+  private static Pattern name(String form) {
+    return Pattern.compile("(?<![\\w.?'\"])(" + form + ")");
+  }
+
+  private static Set<String> words(String text) {
+    return Set.of(text.split("\\s+"));
+  }
+}
