@@ -1,0 +1,126 @@
+package dev.forkline.e2e.format;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import dev.forkline.coordinator.peers.Question;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.core.codec.Since;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The names that records put into what is stored and sent, less those marked {@link Since}. */
+final class Shapes {
+  private final SortedSet<String> names = new TreeSet<>();
+  private final List<RecordComponent> added = new ArrayList<>();
+  private final Set<Class<?>> seen = new HashSet<>();
+
+  Shapes(Collection<Class<?>> roots) {
+    roots.forEach(this::visit);
+  }
+
+  /** Such as {@code Submission.runbook}, {@code Status.FAILED} and {@code Fact.KeyFreed}. */
+  SortedSet<String> names() {
+    return names;
+  }
+
+  /** The components that a later format gave to a record of the first. */
+  List<RecordComponent> added() {
+    return added;
+  }
+
+  static List<Class<?>> stored() {
+    return named(
+        "core.state.Batch",
+        "coordinator.metadata.Update",
+        "coordinator.backup.Manifest",
+        "store.Ending",
+        "store.Expiry$Due",
+        "store.Marks",
+        "store.Programs$Use",
+        "store.Summary");
+  }
+
+  /** By the name of the link, topic or question that carries them. */
+  static Map<String, List<Class<?>>> sent() throws IllegalAccessException {
+    var sent = new TreeMap<String, List<Class<?>>>();
+    sent.put(
+        "links", named("coordinator.peers.Frame", "core.worker.Uplink", "core.worker.Downlink"));
+    for (JavaClass owner :
+        new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("dev.forkline.coordinator", "dev.forkline.api")) {
+      for (Field field : owner.reflect().getDeclaredFields()) {
+        if (List.of(Question.class, Topic.class).contains(field.getType())
+            && Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          Object carrier = field.get(null);
+          if (carrier instanceof Question<?, ?> question) {
+            sent.put(question.name(), List.of(question.type(), question.answer()));
+          } else if (carrier instanceof Topic<?> topic) {
+            sent.put(topic.name(), List.of(topic.type()));
+          }
+        }
+      }
+    }
+    return sent;
+  }
+
+  private static List<Class<?>> named(String... names) {
+    ClassLoader loader = Shapes.class.getClassLoader();
+    return Stream.of(names)
+        .<Class<?>>map(name -> Class.forName(loader.getUnnamedModule(), "dev.forkline." + name))
+        .toList();
+  }
+
+  private void visit(Type type) {
+    if (type instanceof ParameterizedType container) {
+      Stream.of(container.getActualTypeArguments()).forEach(this::visit);
+    } else if (type instanceof Class<?> plain && seen.add(plain)) {
+      visitMembers(plain);
+    }
+  }
+
+  private void visitMembers(Class<?> type) {
+    if (type.isRecord()) {
+      for (RecordComponent component : type.getRecordComponents()) {
+        if (note(type, component, component.getName())) {
+          visit(component.getGenericType());
+        } else {
+          added.add(component);
+        }
+      }
+    } else if (type.isEnum()) {
+      Stream.of(type.getFields())
+          .filter(Field::isEnumConstant)
+          .forEach(constant -> note(type, constant, constant.getName()));
+    } else if (type.isInterface() && type.isSealed()) {
+      Stream.of(type.getPermittedSubclasses())
+          .filter(kind -> note(type, kind, kind.getSimpleName()))
+          .forEach(this::visit);
+    }
+  }
+
+  /** Returns whether the member belongs to the first format. */
+  private boolean note(Class<?> owner, AnnotatedElement member, String name) {
+    boolean first = !member.isAnnotationPresent(Since.class);
+    if (first) {
+      names.add(owner.getSimpleName() + "." + name);
+    }
+    return first;
+  }
+}
