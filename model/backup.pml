@@ -1,6 +1,7 @@
 /*
  * A backup (Backup.cut, KeyMail) of the shards of keys.pml, which it copies in any order while
  * they run. A restored cluster goes on from the copies, so they must agree on who has the key.
+ * restore.pml checks what it may then send.
  */
 #define FLOWS 2
 #define ALL ((1 << (FLOWS + 1)) - 1)

@@ -37,7 +37,6 @@ import java.util.function.Consumer;
 final class FaultRun {
   private static final int RESTORED_SAMPLE = 10_000;
   private static final int RESTORED_PORT_OFFSET = 20;
-  private static final long RESTORED_RUN_MILLIS = 8000;
 
   /** What a run does, wherever its cluster comes from. */
   record Plan(
@@ -49,12 +48,14 @@ final class FaultRun {
 
   // Ids and keys stay taken, so each run on one cluster needs a namespace of its own.
   private final String namespace = "faults-" + Clock.started().toEpochMilli();
+  private final RestoreDrill drill;
   private int toolPort;
 
   FaultRun(Plan plan, Recorder recorder, Consumer<String> log) {
     this.plan = plan;
     this.recorder = recorder;
     this.log = log;
+    drill = new RestoreDrill(namespace, recorder);
   }
 
   /** If {@code founder} is another launcher, the cluster is upgraded from it under the load. */
@@ -113,22 +114,24 @@ final class FaultRun {
     }
   }
 
-  /** Its open workflows go on, so the tools return, with a record that no rule reads. */
+  /** Its open workflows go on, so the tools return, with a record of their own. */
   private void restoreLive(LiveBackup live, String launcher, int port) throws IOException {
     log.accept("Restoring the backup that was taken under load.");
     Path home = plan.directory().resolve("restored-live");
-    Consumer<String> onWrite =
-        id -> recorder.probe(Rule.RESTORE_HOLDS_WRITES, false, id + " wrote");
     try (var aside = new Recorder(home.resolve("record"));
         var _ =
             new ToolServer(
-                plan.toolHost(), toolPort, new Draws(plan.seed()), new World(), aside, onWrite);
+                plan.toolHost(),
+                toolPort,
+                new Draws(plan.seed()),
+                new World(),
+                aside,
+                drill::onRestoredWrite);
         var restored = new LocalCluster(launcher, home.resolve("cluster"), Setup.PLAIN)) {
       if (attempt(() -> restored.found(1, port, "--restore=" + live.file()))) {
         try (var api = restored.connect()) {
-          Clock.sleep(RESTORED_RUN_MILLIS);
           attempt(() -> live.checkShown(api));
-          attempt(() -> live.countHeld(api));
+          attempt(() -> drill.run(api));
         }
       }
     }
@@ -150,7 +153,15 @@ final class FaultRun {
     var pledges = new Pledges(api, namespace, recorder);
     try (var tools =
             new ToolServer(
-                plan.toolHost(), plan.toolPort(), draws, world, recorder, load::onWrite);
+                plan.toolHost(),
+                plan.toolPort(),
+                draws,
+                world,
+                recorder,
+                write -> {
+                  load.onWrite(write.workflow());
+                  drill.onOldWrite(write);
+                });
         var background = Executors.newScheduledThreadPool(4)) {
       toolPort = URI.create(tools.url()).getPort();
       var canary = new Canary(tools.url(), recorder);

@@ -84,20 +84,6 @@ final class LiveBackup {
         });
   }
 
-  /** A workflow that waits at the hold is one that would have written without it. */
-  void countHeld(Api restored) {
-    for (JsonNode listed :
-        restored
-            .insist("GET", workflows + "?status=waiting", NullNode.instance)
-            .path("workflows")) {
-      String id = listed.path("id").asText();
-      JsonNode state = restored.insist("GET", pathOf(id), NullNode.instance);
-      if (state.path("waiting").path("for").asText().equals("hold")) {
-        recorder.probe(Rule.RESTORE_HOLDS_WRITES, true, id);
-      }
-    }
-  }
-
   private String pathOf(String id) {
     return workflows + "/" + id;
   }

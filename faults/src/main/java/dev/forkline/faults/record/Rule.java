@@ -35,7 +35,8 @@ public enum Rule {
   HOLD_STOPS_WRITES("2", "No write is released while its tool is held"),
   NOTICE_IS_REAL("2", "A notice names a real failure, and has one key"),
   DOUBT_NOTICE_IS_REAL("2", "A doubt's notice names a write whose turn had come, once a doubt"),
-  RESTORE_HOLDS_WRITES("2", "A restored cluster sends no write"),
+  RESTORE_HOLDS_WRITES("2", "A restored cluster sends no write until a person has decided"),
+  RESTORE_RENEWS_KEYS("2", "A restored cluster sends no old key with other bytes"),
   RESOLVE_IS_FENCED("2", "A resolve of another attempt gets 409"),
   DOUBT_HAS_CAUSE("2", "A doubt comes from a tool or a lost worker"),
   COORDINATOR_LOSS_NO_DOUBT(
@@ -89,6 +90,7 @@ public enum Rule {
             RESTORE_KEEPS_ALL,
             RESTORE_KEEPS_SHOWN,
             RESTORE_HOLDS_WRITES,
+            RESTORE_RENEWS_KEYS,
             RETRY_AFTER,
             NODES_STAY_UP,
             NO_BUG_IN_LOGS,

@@ -22,23 +22,26 @@ import java.util.function.Consumer;
 
 /** Serves every tool, and records each call when it is over. */
 public final class ToolServer implements AutoCloseable {
+  /** A write, before it is answered. */
+  public record Arrival(String workflow, String key, String body) {}
+
   private static final long NEIGHBOUR_MILLIS = 150;
 
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final Map<Tool, Integer> open = new EnumMap<>(Tool.class);
   private final Behaviour behaviour;
   private final Recorder recorder;
-  private final Consumer<String> onWrite;
+  private final Consumer<Arrival> onWrite;
   private final String url;
 
-  /** {@code onWrite} hears the workflow of each write as it arrives, and must not block. */
+  /** {@code onWrite} hears of each write as it arrives, and must not block. */
   public ToolServer(
       String host,
       int port,
       Draws draws,
       World world,
       Recorder recorder,
-      Consumer<String> onWrite) {
+      Consumer<Arrival> onWrite) {
     this.behaviour = new Behaviour(draws, world);
     this.recorder = recorder;
     this.onWrite = onWrite;
@@ -87,7 +90,7 @@ public final class ToolServer implements AutoCloseable {
     int openNow = open.merge(tool, 1, Integer::sum);
     Reply reply = behaviour.to(tool, workflow, step, key, Json.parse(body));
     if (tool.writes()) {
-      onWrite.accept(workflow);
+      onWrite.accept(new Arrival(workflow, key, body));
     }
     vertx.setTimer(
         reply.delayMillis(),

@@ -311,6 +311,7 @@ class CheckerTest {
           NODES_STAY_UP,
           NODES_RECOVER,
           RESTORE_KEEPS_SHOWN,
+          RESTORE_RENEWS_KEYS,
           RESTORE_HOLDS_WRITES ->
           () -> record.add(new Probe(rule, 0, false, "as seen in the run"));
     };

@@ -4,17 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator's copy of the definitions. Every namespace has the same. */
 final class CatalogCopy implements Catalog {
   Definitions definitions;
 
-  CatalogCopy(Definitions definitions) {
+  private final @Nullable Restore restore;
+
+  CatalogCopy(Definitions definitions, @Nullable Restore restore) {
     this.definitions = definitions;
+    this.restore = restore;
+  }
+
+  @Override
+  public @Nullable Restore restore() {
+    return restore;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -34,6 +35,7 @@ public final class Cluster {
   final List<Worker> workers = new ArrayList<>();
   final List<ShardLog> logs = new ArrayList<>();
   Definitions definitions;
+  @Nullable Restore restore;
   Consumer<Batch> onCommit = _ -> {};
   private final Map<WorkerId, Worker> everyWorker = new HashMap<>();
 

@@ -34,7 +34,7 @@ final class Coordinator extends Host {
     this.cluster = cluster;
     int most = world.maxSkewMillis() / 2;
     skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
-    catalog = new CatalogCopy(cluster.definitions);
+    catalog = new CatalogCopy(cluster.definitions, cluster.restore);
     links = new Links(cluster, this);
     limiter = new Limiter(cluster, this);
     gate = new CountedGate(world, cluster.setting.guarded() ? limiter.guard : new OpenGate());

@@ -2,6 +2,8 @@ package dev.forkline.sim.cluster;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Restore;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,13 @@ record FrontDesk(Cluster cluster) {
         };
     long wait = request instanceof Request.Get get ? get.waitMillis() : 0;
     cluster.world.after(wait + PATIENCE_MILLIS, () -> once.accept(null));
-    route(request, null, onArrival, once);
+    // A restored cluster has a new token, so nothing reaches it that the old one was passing on.
+    Restore cameTo = cluster.restore;
+    route(
+        request,
+        null,
+        next -> Objects.equals(cameTo, cluster.restore) && onArrival.test(next),
+        once);
   }
 
   private void route(

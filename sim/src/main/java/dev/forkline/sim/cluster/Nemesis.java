@@ -1,6 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Dice;
@@ -8,6 +9,7 @@ import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Strikes hosts and definitions: at random times, and at the boundaries that hosts report. */
 final class Nemesis {
@@ -42,6 +44,9 @@ final class Nemesis {
     }
     if (world.strikes(Fault.SHARD_MOVE)) {
       dice.among(cluster.logs).depose();
+    }
+    if (world.strikes(Fault.RESTORE)) {
+      restore();
     }
     if (world.now() > catalogChangedAt + CATALOG_LAG_MILLIS) {
       changeCatalog();
@@ -93,6 +98,16 @@ final class Nemesis {
     long downtime = dice.millis(100, 5_000);
     world.after(downtime, () -> cluster.restart(host));
     notice(host, downtime);
+  }
+
+  /** The backup is of this very moment, so the oracle still knows all. The new cluster cannot. */
+  private void restore() {
+    world.tell("operator", () -> "stops every node, and restores a backup");
+    Stream.concat(cluster.coordinators.stream(), cluster.workers.stream())
+        .filter(host -> !host.isDead())
+        .forEach(this::stop);
+    cluster.restore = new Restore("restore-" + world.events(), world.now());
+    cluster.oracle.restored();
   }
 
   private void partition(Host host) {

@@ -101,7 +101,8 @@ final class People {
     }
     // Long after the last fault, a sender that is still silent is surely gone.
     boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
-    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME);
+    Boolean sendRest = (doubt.restored() != null && dice.chance(0.3)) ? true : null;
+    var word = new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest);
     desk.ask(word, request -> request instanceof Request.Get || isStillTrue(doubt, word), _ -> {});
   }
 

@@ -36,6 +36,9 @@ final class Deed {
 
   boolean resolved;
 
+  /** Whether a restore has put it in doubt, which needs no intent. */
+  boolean restored;
+
   /** Whether its workflow shows it as applied or in doubt. */
   boolean shown;
 

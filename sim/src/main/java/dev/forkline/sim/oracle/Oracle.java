@@ -29,10 +29,12 @@ public final class Oracle {
   private final History history = new History();
   private final WriteRules writes;
   private final LogRules log;
+  private final RestoreRules restores;
 
   public Oracle(World world, List<Script> scripts) {
     this.world = world;
     writes = new WriteRules(world, history);
+    restores = new RestoreRules(world);
     log = new LogRules(world, history, scripts, writes);
   }
 
@@ -87,6 +89,10 @@ public final class Oracle {
   /** A leader takes its last look at a write. Its node may freeze before it is dispatched. */
   public void released(ToolCall write) {
     writes.checkNotHeld(write);
+    Deed deed = history.deedsByAttempt.get(write.id());
+    if (deed != null) { // One without an intent is caught when it is dispatched.
+      restores.checkRelease(deed);
+    }
   }
 
   /** A leader hands a write to a worker. */
@@ -156,6 +162,7 @@ public final class Oracle {
   public void resolving(WriteId write, int attempts, Request.Resolve word) {
     Deed deed = deed(write);
     deed.resolved = true;
+    restores.resolving(deed, word);
     if (word.output() == null) {
       deed.cleared = Math.max(deed.cleared, attempts);
       deed.writtenOff = Math.max(deed.writtenOff, word.force() ? attempts : 0);
@@ -169,6 +176,10 @@ public final class Oracle {
   /** Every coordinator now holds this tool's writes, or some no longer does. */
   public void held(String tool, boolean everywhere) {
     writes.held(tool, everywhere);
+  }
+
+  public void restored() {
+    restores.restored(history);
   }
 
   public void died(WorkerId worker) {

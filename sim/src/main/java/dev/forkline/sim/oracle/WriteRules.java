@@ -8,6 +8,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
 import dev.forkline.sim.world.World;
@@ -49,6 +50,7 @@ final class WriteRules {
       }
     }
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
+      deed.restored |= world.mix().has(Fault.RESTORE) && deed.intents.isEmpty();
       doubted(deed);
     }
   }

@@ -91,7 +91,7 @@ record WriteStepRules(World world, History history) {
     boolean doubted =
         use.continuesOnDoubt()
             && record.result() != StepRecord.Result.COMPLETED
-            && candidates.stream().anyMatch(deed -> !deed.intents.isEmpty());
+            && candidates.stream().anyMatch(deed -> deed.restored || !deed.intents.isEmpty());
     require(garbled || doubted, "rule 5: a write completes only on its tool's word", course);
     require(record.error() != null, "a write without an output says why", course);
   }

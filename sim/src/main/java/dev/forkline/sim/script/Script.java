@@ -23,7 +23,7 @@ public record Script(
           .putObject(notice)
           .put("tool", Toolbox.CHAT)
           .putObject("args")
-          .put("text", "${{ failure.step }}: ${{ failure.reason }}");
+          .put("text", notice + " ${{ failure.step }}: ${{ failure.reason }}");
     }
     return Json.of(runbook);
   }

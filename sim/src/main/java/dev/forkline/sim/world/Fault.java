@@ -31,7 +31,8 @@ public enum Fault {
   GUESS_SHED(0.8),
   SUBMISSION_REFUSED(0.4),
   CLIENT_HANGS_UP(0.5),
-  FORCED_RESOLVE(1);
+  FORCED_RESOLVE(1),
+  RESTORE(0.1);
 
   /** Whatever a seed draws from these, no write may ever be in doubt. */
   static final Set<Fault> OF_COORDINATORS =

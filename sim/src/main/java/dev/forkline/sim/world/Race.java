@@ -32,6 +32,7 @@ public enum Race {
   DEPOSED_LEADER_ASKED("a client asks a deposed leader"),
   PREDECESSOR_COMMITS_LATE("a deposed leader's batch commits after all"),
   KEY_SHARED("a workflow commits another's write"),
+  DECIDED_AFTER_RESTORE("a write from before a restore is released on a person's word"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;

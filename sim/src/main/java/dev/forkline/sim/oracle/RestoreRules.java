@@ -1,0 +1,52 @@
+package dev.forkline.sim.oracle;
+
+import static dev.forkline.sim.world.Violation.require;
+
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.sim.world.Race;
+import dev.forkline.sim.world.World;
+import java.util.HashSet;
+import java.util.Set;
+
+/** After a restore, whatever the old cluster could have written waits for a person's word. */
+final class RestoreRules {
+  private final World world;
+  private final Set<Deed> decided = new HashSet<>();
+  private final Set<WorkflowKey> sentOn = new HashSet<>();
+  private Set<Deed> backedUp = Set.of();
+  private long restoredAt = Long.MIN_VALUE;
+
+  RestoreRules(World world) {
+    this.world = world;
+  }
+
+  void restored(History history) {
+    restoredAt = world.now();
+    backedUp = new HashSet<>(history.deeds.values());
+    decided.clear();
+    sentOn.clear();
+  }
+
+  void resolving(Deed deed, Request.Resolve word) {
+    decided.add(deed);
+    if (word.sendRest() != null) {
+      sentOn.add(word.key());
+    }
+  }
+
+  void checkRelease(Deed deed) {
+    // A doubt that arises after the restore is news, which the old cluster cannot have told.
+    boolean news = deed.isNotice() && deed.order.args().toString().contains("on_doubt");
+    if (backedUp.contains(deed) || (!news && isFromBefore(deed.course))) {
+      require(decided.contains(deed), "after a restore, a person decides before a write", deed);
+      world.reachedIf(true, Race.DECIDED_AFTER_RESTORE);
+    }
+  }
+
+  private boolean isFromBefore(Course course) {
+    return !sentOn.contains(course.submission.key())
+        && (course.startedAt < restoredAt
+            || (course.parent != null && isFromBefore(course.parent)));
+  }
+}
