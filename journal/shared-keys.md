@@ -24,6 +24,21 @@ The holder's shard therefore keeps the write, even after its workflow has ended,
 shard has recorded the receipt. `model/keys.pml` with `BUG_FORGET_RECEIPT` shows the second page that
 is sent otherwise.
 
+## One waiter asks for its whole shard
+
+Every waiter claimed its key once a second, and each claim and answer asked for a Raft round. A review counted 402 messages a second for
+200 waiters on a key in doubt, and a doubt lasts until a person comes.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each waiter backs off | The cost still grows with the waiters, and a lost push costs the whole pause. |
+| Log the waiters at the key's shard, and only push | It brings back the tombstones that the lock avoided, and a push can still be lost. |
+| In each shard, one waiter asks and tells the others | Chosen. The cost depends on the shards alone: two messages a shard every 2 s. No message is new, so it works during an upgrade. |
+
+A waiter joins its shard's queue only after an answer of its own. Otherwise a step with `on_doubt: continue` could carry on from a doubt that
+was settled before it came. For the same reason, a reply is handed only to those who waited before the write was applied. In `SharedKeyTest`,
+201 waiters cost exactly the rounds of one.
+
 ## A backup must be a cut
 
 A backup used to copy each shard at its own moment, and a check from outside found 6 of 60 keys

@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
@@ -13,6 +14,7 @@ import dev.forkline.runbook.Tool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ final class Context {
   /** Every lease that has not ended. One can outlive the write or the step that it was for. */
   final Set<Lease> leases = new LinkedHashSet<>();
 
+  final Map<KeyId, KeyQueue> keyQueues = new HashMap<>();
   final Allowances allowances;
 
   private final Deque<Runnable> chores = new ArrayDeque<>();

@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SharedKeyTest {
@@ -43,6 +44,51 @@ class SharedKeyTest {
     story.pass(1000);
     story.submit("d");
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'d'}");
+  }
+
+  private static Story stormInDoubt(int waiters) {
+    Story story = twoPagers("");
+    story.stage.planning = false;
+    story.endWrite(new Outcome.Unknown("500", 0));
+    for (int i = 0; i < waiters; i++) {
+      story.submit("w" + i);
+      story.pass(7);
+    }
+    story.pass(10_000);
+    return story;
+  }
+
+  @Test
+  void roundsThatADoubtCostsDoNotGrowWithThoseWhoWait() {
+    List<Integer> rounds =
+        IntStream.of(0, 200)
+            .mapToObj(SharedKeyTest::stormInDoubt)
+            .map(
+                story -> {
+                  int before = story.batches.size();
+                  story.pass(20_000);
+                  return story.batches.size() - before;
+                })
+            .toList();
+    assertThat(rounds.getLast()).isEqualTo(rounds.getFirst());
+  }
+
+  @Test
+  void allWhoWaitHearOfAResolveAtOnce() {
+    Story story = stormInDoubt(200);
+    story.resolve("a", "wake", 1, "{}", false);
+    assertThat(story.census().workflows()).isZero();
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void keyThatIsFreedAgainAndAgainPassesDownTheQueueAtOnce() {
+    Story story = stormInDoubt(20);
+    story.resolve("a", "wake", 1, null, false);
+    for (int i = 0; i < 22; i++) {
+      story.endWrite(new Outcome.Rejected("400", false));
+    }
+    assertThat(story.census().workflows()).isZero();
   }
 
   @Test
