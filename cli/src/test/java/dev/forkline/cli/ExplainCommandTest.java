@@ -69,6 +69,32 @@ class ExplainCommandTest {
                 + " If scale cannot change what logs answers, say so with affects.");
   }
 
+  @Test
+  void onlyAReadThatHasNothingToDoWithAPollIsAdvisedToMoveAboveIt() throws IOException {
+    JsonNode said =
+        explain(
+            """
+            - {id: job, tool: logs}
+            - {id: done, tool: logs, args: {q: "${{ steps.job.id }}"}, until: output.done, every: 2s}
+            - {id: results, tool: logs, args: {q: "${{ steps.job.id }}"}}
+            - {id: cpu, tool: logs}
+            - {id: nap, wait: 1s}
+            - {id: again, tool: logs}
+            - {id: grow, tool: scale}
+            - {id: grown, tool: logs, args: {q: "${{ steps.grow.id }}"}}
+            """);
+
+    assertThat(said.path("unmeasured")).hasToString("[\"done\"]");
+    assertThat(said.path("brakes").valueStream().map(JsonNode::asText))
+        .containsExactly(
+            "done polls, and no guess shortens that. Each call after the first adds a pause of 2000 ms.",
+            "results cannot start before the poll done ends.",
+            "cpu cannot start before the poll done ends."
+                + " If its answer does not depend on that step, move it up.",
+            "again cannot start before the wait nap ends.",
+            "grown cannot start before the write grow ends.");
+  }
+
   private JsonNode explain(String steps) throws IOException {
     Path file = Files.writeString(directory.resolve("story.yaml"), TOOLS + steps);
     return forkline("explain", "story", file, "--json").exits(0).json();

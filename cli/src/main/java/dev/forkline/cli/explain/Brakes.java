@@ -6,7 +6,10 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.Use;
+import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +22,12 @@ record Brakes(Graph graph, Learned learned) {
         .filter(step -> step.tool() != null && graph.tool(step).effect() != ToolEffect.WRITE)
         .flatMap(
             read ->
-                graph.mayStartEarly(read)
-                    ? Stream.of(barrier(read), inputs(read), limits(graph.tool(read)))
-                        .flatMap(each -> each)
-                    : late(read))
+                Stream.concat(
+                    graph.mayStartEarly(read)
+                        ? Stream.of(barrier(read), inputs(read), limits(graph.tool(read)))
+                            .flatMap(each -> each)
+                        : late(read),
+                    poll(read)))
         .distinct()
         .toList();
   }
@@ -41,10 +46,42 @@ record Brakes(Graph graph, Learned learned) {
             barrier ->
                 "%s cannot start before the %s %s ends."
                         .formatted(read.id(), graph.kind(barrier), barrier.id())
-                    + (graph.kind(barrier).equals("write")
-                        ? " If %s cannot change what %s answers, say so with affects."
-                            .formatted(barrier.tool(), read.tool())
-                        : " If it need not follow that step, move it up."));
+                    + remedy(barrier, read));
+  }
+
+  /** None if the runbook itself shows that the order is meant. A wait has no other purpose. */
+  private String remedy(Step barrier, Step read) {
+    Set<Step> sources = graph.sources(read);
+    if (sources.contains(barrier) || graph.kind(barrier).equals("wait")) {
+      return "";
+    }
+    if (graph.kind(barrier).equals("write")) {
+      return " If %s cannot change what %s answers, say so with affects."
+          .formatted(barrier.tool(), read.tool());
+    }
+    // A read that shares a source with a poll, such as a job's id, fetches what the poll waits for.
+    boolean related =
+        sources.stream().anyMatch(source -> source.index() > barrier.index())
+            || (barrier.poll() != null && !Collections.disjoint(sources, graph.sources(barrier)));
+    return related ? "" : " If its answer does not depend on that step, move it up.";
+  }
+
+  private Stream<String> poll(Step read) {
+    if (read.poll() == null) {
+      return Stream.empty();
+    }
+    Learned.Repeats seen = learned.repeats(read);
+    String cost =
+        seen == null
+            ? "Each call after the first adds a pause of"
+            : String.format(
+                Locale.ROOT,
+                "It has taken %.1f calls and %d ms on average, with pauses of",
+                seen.calls(),
+                seen.millis());
+    return Stream.of(
+        "%s polls, and no guess shortens that. %s %d ms."
+            .formatted(read.id(), cost, read.poll().everyMillis()));
   }
 
   private Stream<String> inputs(Step read) {
@@ -69,7 +106,7 @@ record Brakes(Graph graph, Learned learned) {
             .map(Use::text)
             .distinct()
             .collect(joining("; "));
-    return "%s rests on %s, whose first guess is right %d%% of the time. A name or a comparison is easier to guess than a number or a whole list. It uses: %s"
+    return "%s rests on %s, whose first guess is right %d%% of the time. Guesses come from earlier workflows, so they miss what is new each time, such as a generated id or a measurement. It uses: %s"
         .formatted(read.id(), input.id(), Math.round(100 * accuracy), uses);
   }
 

@@ -9,6 +9,7 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unit of the schedules: {@code ms} if anything was learned, and otherwise {@code calls}
  * @param speculative supposes that every guess is right
+ * @param unmeasured the polls and {@code for_each} steps that the schedules count as one call
  */
 record Explanation(
     List<Row> steps,
@@ -23,6 +25,7 @@ record Explanation(
     Schedule serial,
     Schedule parallel,
     Schedule speculative,
+    List<String> unmeasured,
     List<String> brakes) {
   /**
    * @param after the step that must be confirmed first, whatever is guessed
@@ -38,22 +41,26 @@ record Explanation(
 
   static Explanation of(Graph graph, Learned learned) {
     boolean timed = graph.steps().stream().anyMatch(step -> learned.millis(step) != null);
-    Function<Mode, Schedule> schedule =
-        mode ->
-            Schedule.of(
-                graph,
-                mode,
-                step ->
-                    timed
-                        ? requireNonNullElse(learned.millis(step), 0L)
-                        : step.tool() == null ? 0 : 1);
+    ToLongFunction<Step> cost = measure(timed, learned::millis);
+    ToLongFunction<Step> firstCall = measure(timed, learned::callMillis);
+    Function<Mode, Schedule> schedule = mode -> Schedule.of(graph, mode, cost, firstCall);
     return new Explanation(
         graph.steps().stream().map(step -> row(step, graph, learned)).toList(),
         timed ? "ms" : "calls",
         schedule.apply(Mode.SERIAL),
         schedule.apply(Mode.PARALLEL),
         schedule.apply(Mode.SPECULATIVE),
+        graph.steps().stream()
+            .filter(
+                step -> (step.poll() != null || step.isForEach()) && learned.repeats(step) == null)
+            .map(Step::id)
+            .toList(),
         new Brakes(graph, learned).all());
+  }
+
+  private static ToLongFunction<Step> measure(
+      boolean timed, Function<Step, @Nullable Long> millis) {
+    return step -> timed ? requireNonNullElse(millis.apply(step), 0L) : step.tool() == null ? 0 : 1;
   }
 
   private static Row row(Step step, Graph graph, Learned learned) {
@@ -84,12 +91,16 @@ record Explanation(
     terminal.table(table);
     terminal.line("");
     terminal.line(
-        "Critical path, if no step is skipped or repeated, and without waits and approvals:");
+        "Critical path, if no step is skipped or retried, and without waits and approvals:");
     terminal.table(
         List.of(
             line("one step at a time", serial),
             line("without guesses", parallel),
             line("every guess right", speculative)));
+    if (!unmeasured.isEmpty()) {
+      terminal.line(
+          "Counted as one call, though each may make many: " + String.join(", ", unmeasured));
+    }
     terminal.line("");
     terminal.line(
         brakes.isEmpty()

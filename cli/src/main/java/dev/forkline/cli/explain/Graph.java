@@ -8,9 +8,11 @@ import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** What keeps each step of a runbook from starting, if no step is skipped. */
 final class Graph {
@@ -46,6 +48,17 @@ final class Graph {
   /** The steps whose outputs it reads. */
   List<Step> inputs(Step step) {
     return Arrays.stream(step.dependencies()).mapToObj(steps::get).toList();
+  }
+
+  /** The steps whose outputs it reads, directly or through others. */
+  Set<Step> sources(Step step) {
+    var found = new HashSet<>(inputs(step));
+    for (Step earlier : steps.subList(0, step.index()).reversed()) {
+      if (found.contains(earlier)) {
+        found.addAll(inputs(earlier));
+      }
+    }
+    return found;
   }
 
   /** The last step that must be confirmed, with all before it, before this one starts. */

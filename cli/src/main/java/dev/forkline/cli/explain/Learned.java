@@ -10,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** What a cluster's statistics say of one runbook. Without a cluster they are a missing node. */
 final class Learned {
+  /** The means for a step that makes several calls. */
+  record Repeats(double calls, long millis) {}
+
   private final Map<String, JsonNode> steps;
+  private final Map<String, JsonNode> repeated;
   private final Map<String, JsonNode> tools;
 
   Learned(JsonNode statistics, String runbook) {
     JsonNode row =
         by("name", statistics.path("runbooks")).getOrDefault(runbook, MissingNode.getInstance());
     steps = by("id", row.path("steps"));
+    repeated = by("id", row.path("repeated_steps"));
     tools = by("name", statistics.path("tools"));
   }
 
@@ -26,8 +31,22 @@ final class Learned {
     return named;
   }
 
-  /** The step's usual time, or else its tool's mean; null if nothing was ever called. */
+  /** The whole step's usual time; null if nothing was ever called. */
   @Nullable Long millis(Step step) {
+    Repeats seen = repeats(step);
+    return seen == null ? callMillis(step) : Long.valueOf(seen.millis());
+  }
+
+  /** Null unless it polls or has a {@code for_each}, and has been seen to end. */
+  @Nullable Repeats repeats(Step step) {
+    JsonNode row = repeated.get(step.id());
+    return row == null || (step.poll() == null && !step.isForEach())
+        ? null
+        : new Repeats(row.path("mean_calls").asDouble(), row.path("mean_ms").asLong());
+  }
+
+  /** The usual time of one of the step's calls, or else its tool's mean. */
+  @Nullable Long callMillis(Step step) {
     if (step.tool() == null) {
       return null;
     }

@@ -22,7 +22,9 @@ record Schedule(long time, List<String> path) {
     }
   }
 
-  static Schedule of(Graph graph, Mode mode, ToLongFunction<Step> cost) {
+  /** {@code firstCall} is the part of a step's {@code cost} that can pass before its turn. */
+  static Schedule of(
+      Graph graph, Mode mode, ToLongFunction<Step> cost, ToLongFunction<Step> firstCall) {
     var ends = new ArrayList<End>();
     var confirmed = new ArrayList<End>();
     End last = End.START;
@@ -37,6 +39,10 @@ record Schedule(long time, List<String> path) {
         }
       }
       var end = new End(start.at + cost.applyAsLong(step), step, start);
+      long laterRounds = cost.applyAsLong(step) - firstCall.applyAsLong(step);
+      if (step.poll() != null && laterRounds > 0) {
+        end = end.orLater(new End(last.at + laterRounds, step, last));
+      }
       last = last.orLater(end);
       ends.add(end);
       confirmed.add(last);
