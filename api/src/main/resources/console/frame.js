@@ -1,15 +1,17 @@
 // The bar at the top of every page.
 
+import { get } from "./api.js";
 import { h } from "./dom.js";
 import { holdBanner } from "./hold-banner.js";
+import { keepCurrent } from "./live.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { signOut } from "./session.js";
 import { button } from "./widgets.js";
 
 const SECTIONS = ["Workflows", "Runbooks", "Tools", "Cluster"];
 
-/** @param {Visit} visit @param {{name: string}[]} namespaces */
-export function frame(visit, namespaces) {
+/** @param {Visit} visit */
+export function frame(visit) {
   const { caller, namespace } = visit;
   const tabs = SECTIONS.map((title) => {
     const section = title.toLowerCase();
@@ -23,7 +25,7 @@ export function frame(visit, namespaces) {
     "header",
     "bar",
     h("span", "brand", h("img", { src: "/console/logo.svg", alt: "" }), "Forkline"),
-    namespacePicker(visit, namespaces),
+    namespacePicker(visit),
     h("nav", { "aria-label": "Sections" }, tabs),
     finder(namespace),
     h("span", "caller", `${caller.name} (${caller.role})`),
@@ -32,14 +34,17 @@ export function frame(visit, namespaces) {
   return [bar, holdBanner(visit)];
 }
 
-/** @param {Visit} visit @param {{name: string}[]} namespaces */
-function namespacePicker({ namespace, section }, namespaces) {
-  const names = new Set([...namespaces.map(({ name }) => name), namespace]);
-  const picker = h(
-    "select",
-    { id: "namespace", "aria-label": "Namespace", title: "Namespace" },
-    [...names].map((name) => h("option", { selected: name === namespace }, name)),
-  );
+/** @param {Visit} visit */
+function namespacePicker({ namespace, section, signal: left }) {
+  const option = (/** @type {string} */ name) => h("option", { selected: name === namespace }, name);
+  const picker = h("select", { id: "namespace", "aria-label": "Namespace", title: "Namespace" }, option(namespace));
+  // The list needs a quorum, and the Cluster page must open without one.
+  keepCurrent(left, async (signal) => {
+    /** @type {{namespaces: {name: string}[]}} */
+    const { namespaces } = await get("/v1/namespaces", signal);
+    picker.replaceChildren(...[...new Set([...namespaces.map(({ name }) => name), namespace])].map(option));
+    return "ended";
+  });
   picker.onchange = () => location.assign(sectionLink(picker.value, section));
   return picker;
 }

@@ -28,8 +28,8 @@ function start(whySignedOut) {
     return;
   }
   const notice = keepCurrent(session.signal, async (signal) => {
-    const [caller, { namespaces }] = await Promise.all([get("/v1/whoami", signal), get("/v1/namespaces", signal)]);
-    const show = () => open(caller, namespaces);
+    const caller = await get("/v1/whoami", signal);
+    const show = () => open(caller);
     addEventListener("hashchange", show, { signal: session.signal });
     show();
     return "ended";
@@ -37,8 +37,8 @@ function start(whySignedOut) {
   document.body.replaceChildren(h("main", {}, notice));
 }
 
-/** @param {Caller} caller @param {{name: string}[]} namespaces */
-function open(caller, namespaces) {
+/** @param {Caller} caller */
+function open(caller) {
   visit.abort();
   visit = new AbortController();
   const place = here(caller.namespace ?? "default");
@@ -46,7 +46,7 @@ function open(caller, namespaces) {
   const focused = document.activeElement?.id ?? "";
   const main = h("main", { tabIndex: -1 }, page(context));
   document.title = `${place.id ?? place.section} · ${place.namespace} · Forkline`;
-  document.body.replaceChildren(...frame(context, namespaces), main);
+  document.body.replaceChildren(...frame(context), main);
   // Changing a filter changes the address, and must not cost the keyboard its place.
   (document.getElementById(focused) ?? main).focus({ preventScroll: true });
   scrollTo(0, 0);
