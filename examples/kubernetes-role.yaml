@@ -4,7 +4,7 @@ kind: Role
 metadata: {name: forkline, namespace: shop}
 rules:
   - {apiGroups: [apps], resources: [deployments], verbs: [get]}
-  - {apiGroups: [apps], resources: [deployments/scale], verbs: [update]}
+  - {apiGroups: [apps], resources: [deployments/scale], verbs: [patch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

@@ -1,7 +1,7 @@
 # yaml-language-server: $schema=../../schema/forkline.schema.json
 kind: runbook
 name: error-triage
-description: Gathers logs from a service's worst pods, tells the channel, and pages once.
+description: Pages if a service has too many errors, and tells the channel, with its worst pods' logs.
 inputs:
   service: string
   channel: {type: string, default: "#incidents"}
@@ -12,12 +12,32 @@ steps:
     args:
       query: sum(pod:errors:rate5m{service=${{ strings.quote(input.service) }}}) or vector(0)
       time: ${{ workflow.started_at }}
+    # If Prometheus cannot say, the alert is taken at its word.
+    on_error: continue
+    timeout: 10s
+    retry_for: 5s
+  # The page comes first, because no time limit covers a queue at Loki or Slack in an alert storm.
+  - id: wake
+    tool: pagerduty
+    # NaN is above no threshold, and +Inf is above all.
+    if: steps.errors == null || double(steps.errors[0].value[1]) > input.threshold
+    args:
+      action: trigger
+      # PagerDuty merges triggers with one key while its alert is open, and pages again after a
+      # relapse. An idempotency_key would swallow that second page.
+      key: errors/${{ input.service }}
+      summary: >-
+        ${{ input.service }} ${{ steps.errors == null ? 'may be failing, and Prometheus cannot say' : 'is failing' }}
+      source: ${{ input.service }}
+  # These reads do not wait for the page, since its tool affects none.
   - id: pods
     tool: prometheus
-    if: double(steps.errors[0].value[1]) > input.threshold
+    if: steps.errors != null && double(steps.errors[0].value[1]) > input.threshold
     args:
       query: topk(3, pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
       time: ${{ workflow.started_at }}
+    on_error: continue
+    retry_for: 15s
   - id: logs
     tool: loki
     if: steps.pods != null
@@ -27,28 +47,22 @@ steps:
       start: ${{ workflow.started_at - duration('15m') }}
       end: ${{ workflow.started_at }}
       limit: 5
-    # A page without logs is better than no page.
     on_error: continue
+    timeout: 15s
+    retry_for: 15s
   - id: tell
     tool: slack
     args:
       channel: ${{ input.channel }}
-      text: ${{ input.service }} has ${{ int(double(steps.errors[0].value[1])) }} errors a second
-    # Neither a failed nor a doubtful message may hold up the page.
+      # A log line can have 256 KB, so each is cut.
+      text: >-
+        ${{ input.service }} has
+        ${{ steps.errors == null ? 'an unknown number of' : steps.errors[0].value[1].split('.')[0] }}
+        errors a second${{
+          (steps.logs == null ? [] : steps.logs.map(found, found.lines).flatten())
+          .map(line, '\n' + line.substring(0, math.least(size(line), 250))).join() }}
     on_error: continue
     on_doubt: continue
-  - id: wake
-    tool: pagerduty
-    if: steps.pods != null
-    args:
-      action: trigger
-      key: errors/${{ input.service }}
-      summary: ${{ input.service }} is failing
-      source: ${{ input.service }}
-      details:
-        logs: "${{ steps.logs == null ? [] : steps.logs.map(found, found.lines).flatten() }}"
-    idempotency_key: ${{ input.service }}
-    idempotency_window: 30m
 output: {paged: "${{ steps.wake != null }}"}
 # A page in doubt may have woken nobody.
 on_doubt:

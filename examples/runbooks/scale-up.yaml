@@ -16,7 +16,6 @@ steps:
     approval:
       message: Scale ${{ input.name }} from ${{ steps.before.replicas }} to ${{ steps.before.replicas + input.add }}?
       timeout: 30m
-  # The version changes with every pod's status, so it is read again after the wait.
   - id: latest
     tool: deployment
     args: *deployment
@@ -27,7 +26,7 @@ steps:
     args:
       <<: *deployment
       replicas: ${{ steps.before.replicas + input.add }}
-      version: ${{ steps.latest.version }}
+      from: ${{ steps.before.replicas }}
   - id: ready
     tool: deployment
     if: steps.grow != null

@@ -25,6 +25,15 @@ tests:
     expect:
       writes: [{tool: slack, args: {text: cart is failing again}}]
 
+  - name: a partial answer is no recovery
+    input: {service: cart}
+    replies:
+      <<: *calming
+      still: {status: 200, body: {data: {result: [{value: [0, "0"]}]}, warnings: [a store is down]}}
+    expect:
+      status: failed
+      writes: [{tool: slack}]
+
   - name: it gives up after an hour
     input: {service: cart}
     replies:

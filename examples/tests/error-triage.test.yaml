@@ -1,10 +1,11 @@
 runbook: error-triage
 definitions: [../tools, ../runbooks]
 tests:
-  - name: the page carries each pod's logs
+  - name: it pages at once, and the channel gets each pod's logs
     input: {service: cart}
     replies: &failing
       errors: {output: [{value: [0, "41.7"]}]}
+      wake: {status: 202, body: {status: success, dedup_key: errors/cart}}
       pods: {output: [{metric: {pod: cart-1}}, {metric: {pod: cart-2}}]}
       logs:
         - args: {query: '{pod="cart-1"} |= "error"'}
@@ -13,12 +14,11 @@ tests:
         - args: {query: '{pod="cart-2"} |= "error"'}
           output: {lines: ["error: timeout"]}
       tell: {status: 200, body: {ok: true, channel: C1, ts: "1.5"}}
-      wake: {status: 202, body: {status: success, dedup_key: errors/cart}}
     expect:
       output: {paged: true}
       writes:
-        - {tool: slack, args: {text: cart has 41 errors a second}}
-        - {tool: pagerduty, args: {details: {logs: ["error: pool exhausted", "error: timeout"]}}}
+        - {tool: pagerduty, args: {summary: cart is failing}, within: 0s}
+        - {tool: slack, args: {text: "cart has 41 errors a second\nerror: pool exhausted\nerror: timeout"}}
 
   - name: a few errors wake nobody
     input: {service: cart, threshold: 50}
@@ -26,6 +26,23 @@ tests:
     expect:
       output: {paged: false}
       writes: [{tool: slack}]
+
+  - name: a sample that is no number wakes nobody
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors: {output: [{value: [0, "NaN"]}]}
+    expect:
+      writes: [{tool: slack, args: {text: cart has NaN errors a second}}]
+
+  - name: an infinite sample pages
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors: {output: [{value: [0, "+Inf"]}]}
+    expect:
+      steps: {tell: {status: completed}}
+      writes: [{tool: pagerduty, within: 0s}, {tool: slack}]
 
   - name: neither Loki nor Slack can hold up the page
     input: {service: cart}
@@ -38,6 +55,46 @@ tests:
       steps:
         logs: {status: failed, error: HTTP 503}
         tell: {status: in_doubt}
+      writes: [{tool: pagerduty, within: 0s}, {tool: slack, within: 15s}, {tool: slack}]
+
+  - name: without Prometheus it pages all the same
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors: {status: 503}
+    expect:
+      writes:
+        - {tool: pagerduty, args: {summary: "cart may be failing, and Prometheus cannot say"}, within: 5s}
+        - {tool: slack, args: {text: cart has an unknown number of errors a second}}
+
+  - name: a low count from a partial answer is not believed
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors:
+        status: 200
+        body: {data: {result: [{value: [0, "0"]}]}, warnings: ["remote_read: connection refused"]}
+    expect:
+      steps: {errors: {status: failed, error: "a partial answer: remote_read"}}
+      writes: [{tool: pagerduty, within: 0s}, {tool: slack}]
+
+  - name: a hint does not make an answer partial
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors:
+        status: 200
+        body: {data: {result: [{value: [0, "0"]}]}, warnings: ["PromQL info: metric might not be a counter"]}
+    expect:
+      output: {paged: false}
+
+  - name: a certain refusal by Slack is no doubt
+    input: {service: cart}
+    replies:
+      <<: *failing
+      tell: {status: 200, body: {ok: false, error: restricted_action_read_only_channel}}
+    expect:
+      steps: {tell: {status: failed}}
 
   - name: a throttled page is sent again
     input: {service: cart}
@@ -45,7 +102,7 @@ tests:
       <<: *failing
       wake: [{status: 429}, {status: 202, body: {dedup_key: errors/cart}}]
     expect:
-      writes: [{tool: slack}, {tool: pagerduty}, {tool: pagerduty}]
+      writes: [{tool: pagerduty}, {tool: pagerduty, within: 1s}, {tool: slack}]
 
   - name: a page without a reply is not sent again, and the channel hears of it
     id: inc-1
@@ -56,6 +113,5 @@ tests:
     expect:
       status: in_doubt
       writes:
-        - {tool: slack}
         - {tool: pagerduty}
-        - {tool: slack, args: {text: "inc-1: check whether step wake happened"}}
+        - {tool: slack, args: {text: "inc-1: check whether step wake happened"}, within: 0s}

@@ -2,7 +2,7 @@
 # The certificate's user needs the rights in ../kubernetes-role.yaml.
 kind: tool
 name: deployment
-description: Reads a Deployment. Takes namespace and name. Gives {replicas, ready, version}.
+description: Reads a Deployment. Takes namespace and name. Gives {replicas, ready}.
 # A count that is about to be acted on should not be an early one.
 effect: live-read
 url: https://kubernetes.example:6443
@@ -12,32 +12,27 @@ tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 output:
   replicas: ${{ body.spec.replicas }}
   ready: ${{ body.status.?readyReplicas.orValue(0) }}
-  version: ${{ body.metadata.resourceVersion }}
-never_guess: {output: [version]}
 retry_for: 2m
 ---
 kind: tool
 name: scale-deployment
 description: >
-  Sets a Deployment's replicas, unless it has changed since version was read: then it fails with
-  a 409. Takes namespace, name, replicas and version.
+  Changes a Deployment's replicas, if it still has the count in from. Otherwise it fails with a
+  422. Takes namespace, name, from and replicas.
 effect: write
 url: https://kubernetes.example:6443
-method: PUT
+method: PATCH
 path: /apis/apps/v1/namespaces/${{ args.namespace }}/deployments/${{ args.name }}/scale
 query: {fieldManager: forkline}
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+headers: {Content-Type: application/json-patch+json}
+# A resourceVersion would be too strict a test: it changes with every pod's status.
+# Kubernetes leaves a zero out, here and in its reply.
 body:
-  apiVersion: autoscaling/v1
-  kind: Scale
-  metadata:
-    namespace: ${{ args.namespace }}
-    name: ${{ args.name }}
-    resourceVersion: ${{ args.version }}
-  spec: {replicas: "${{ args.replicas }}"}
-# Kubernetes leaves a zero out.
+  - {op: test, path: /spec/replicas, value: "${{ args.from == 0 ? null : args.from }}"}
+  - {op: add, path: /spec/replicas, value: "${{ args.replicas }}"}
 output: {replicas: "${{ body.spec.?replicas.orValue(0) }}"}
-# No deduplicates. A resend could not apply twice, but its 409 would not say whether the first
+# No deduplicates. A resend would fail its test, which would not say whether the first
 # attempt or somebody else changed the Deployment.
 not_applied: [429]
 retry_for: 2m

@@ -3,7 +3,7 @@ kind: tool
 name: prometheus
 description: >
   An instant query. Takes query, and optionally time. Gives the list of samples, each as
-  {metric: {labels}, value: [seconds, "number"]}.
+  {metric: {labels}, value: [seconds, "number"]}. A partial answer fails.
 effect: read
 url: http://prometheus.example:9090
 path: /api/v1/query
@@ -12,7 +12,11 @@ form:
   time: ${{ args.?time }}
   # Prometheus would otherwise work on for two minutes after Forkline has given up.
   timeout: 25s
-output: body.data.result
+# Warnings mark an answer that lacks some series, as when a remote store is down. Looking up a key
+# that is not there fails the step, and its error quotes them. Some versions list hints as warnings.
+output: >
+  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info')),
+    {'': body.data.result}[size(warnings) == 0 ? '' : 'a partial answer: ' + warnings.join('; ')])
 # Half of the default --query.max-concurrency. People need their dashboards in an outage.
 max_concurrency: 10
 retry_for: 2m

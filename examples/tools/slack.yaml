@@ -20,10 +20,14 @@ body:
 outcome: >
   status != 200 ? null
   : body.ok ? 'applied'
-  : body.error in ['ratelimited', 'rate_limited'] ? 'not_applied'
-  : body.error in ['channel_not_found', 'not_in_channel', 'is_archived', 'msg_too_long', 'no_text',
-                   'restricted_action', 'invalid_arguments', 'not_authed', 'invalid_auth',
-                   'account_inactive', 'token_revoked', 'missing_scope', 'no_permission'] ? 'failed'
+  : body.error in ['ratelimited', 'rate_limited', 'request_timeout'] ? 'not_applied'
+  : body.error.startsWith('restricted_action') || body.error in [
+      'channel_not_found', 'not_in_channel', 'is_archived', 'msg_too_long', 'no_text',
+      'too_many_attachments', 'as_user_not_supported', 'ekm_access_denied', 'org_login_required',
+      'not_authed', 'invalid_auth', 'account_inactive', 'token_revoked', 'token_expired',
+      'missing_scope', 'no_permission', 'access_denied', 'not_allowed_token_type',
+      'team_access_not_granted', 'invalid_arguments', 'invalid_arg_name', 'invalid_charset',
+      'invalid_form_data', 'invalid_post_type', 'missing_post_type'] ? 'failed'
   : 'unknown'
 output: {channel: "${{ body.channel }}", ts: "${{ body.ts }}"}
 # No deduplicates: chat.postMessage takes no idempotency key.

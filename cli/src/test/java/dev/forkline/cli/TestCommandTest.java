@@ -83,6 +83,15 @@ class TestCommandTest {
   }
 
   @Test
+  void aWriteThatComesTooLateFailsTheTest() throws IOException {
+    String test = "{name: a, " + REPLIES + ", expect: {writes: [{tool: page, within: %s}]}}";
+
+    test(test.formatted("3000d")).exits(0);
+    assertThat(test(test.formatted("1s")).exits(1).out())
+        .contains("write 1: expected it within 1000 ms, but got it after 259200000000 ms");
+  }
+
+  @Test
   void aCallWithoutAReplyFailsTheTestEvenIfAFailureWasExpected() throws IOException {
     assertThat(test("{name: a, expect: {status: failed}}").exits(1).out())
         .contains("step \"owner\": no reply fits its call with {\"name\":\"cart\"}");

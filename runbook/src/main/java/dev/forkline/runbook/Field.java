@@ -126,7 +126,7 @@ public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> m
         : otherwise;
   }
 
-  long millis(long otherwise) {
+  public long millis(long otherwise) {
     if (!expect(
         node.isTextual(), "a duration", "Write a number and one of ms, s, m, h, d, such as 30s.")) {
       return otherwise;

@@ -48,8 +48,10 @@ record Expectation(Part workflow, Map<String, Part> steps, @Nullable List<Sent> 
     }
   }
 
-  /** A call of a write tool. */
-  record Sent(String tool, Json args) {
+  /** A call of a write tool, which is sent at most {@code millis} after the workflow's start. */
+  record Sent(String tool, Json args, long millis) {
+    static final long WHENEVER = Long.MAX_VALUE;
+
     @Override
     public String toString() {
       return tool + " " + args;
@@ -75,6 +77,17 @@ record Expectation(Part workflow, Map<String, Part> steps, @Nullable List<Sent> 
     steps.forEach((id, wanted) -> lines.addAll(unmet(id, wanted, state.steps()).toList()));
     if (writes != null && !writesFit(writes, sent)) {
       lines.add(differs("writes", writes, sent));
+    } else if (writes != null) {
+      for (int i = 0; i < sent.size(); i++) {
+        long allowed = writes.get(i).millis;
+        if (sent.get(i).millis > allowed) {
+          lines.add(
+              differs(
+                  "write " + (i + 1),
+                  "it within " + allowed + " ms",
+                  "it after " + sent.get(i).millis + " ms"));
+        }
+      }
     }
     return lines;
   }

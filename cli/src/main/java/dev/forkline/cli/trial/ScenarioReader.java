@@ -140,9 +140,12 @@ final class ScenarioReader {
   }
 
   private Sent write(Field write) {
-    write.object(List.of("tool", "args"));
+    write.object(List.of("tool", "args", "within"));
     String tool = write.required("tool", "Name the tool.").oneOf(List.copyOf(runbook.tools()));
-    return new Sent(requireNonNullElse(tool, ""), arguments(write.get("args")));
+    return new Sent(
+        requireNonNullElse(tool, ""),
+        arguments(write.get("args")),
+        write.get("within").millis(Sent.WHENEVER));
   }
 
   private static Json arguments(Field args) {

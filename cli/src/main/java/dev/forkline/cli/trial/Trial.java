@@ -153,7 +153,7 @@ final class Trial {
       case ToWorker.Read(var call, _, _) ->
           report(new FromWorker.ReadEnded(call.id(), answer(call), 0));
       case ToWorker.Release(var call, var write, _) -> {
-        writes.add(new Sent(Tool.of(call.tool()).name(), call.args()));
+        writes.add(new Sent(Tool.of(call.tool()).name(), call.args(), now - scenario.startedAt()));
         report(new FromWorker.WriteEnded(call.id(), write, answer(call), 0));
       }
       case ToWorker.Adopt(int shard, long term) ->

@@ -57,7 +57,6 @@ class KubernetesTest {
     JsonNode waiting = site.run("grow", "scale-up", "{'name': 'cart'}");
     assertThat(waiting.at("/waiting/message").asText()).isEqualTo("Scale cart from 0 to 2?");
     kubernetes.patch(cart, "{'metadata': {'labels': {'touched': 'while-waiting'}}}");
-    JsonNode version = kubernetes.get(cart).at("/metadata/resourceVersion");
 
     site.forkline("approve", "grow").exits(0);
     machine.until("it is scaled", () -> replicas(cart) == 2);
@@ -66,26 +65,28 @@ class KubernetesTest {
 
     JsonNode state = site.ended("grow");
     assertStatus(state, "completed");
-    assertThat(step(state, "grow").at("/args/version")).isEqualTo(version);
     assertThat(state.at("/output/approved_by").asText()).isEqualTo("root");
     site.forkline("test", "--record", "grow", "definitions/grow.test.yaml").exits(0);
   }
 
   @Test
+  void aChangeOfAPodsStatusAfterTheReadDoesNotStopIt() throws Exception {
+    String video = deploy("video", 3);
+    changeAfterTheRead(
+        "busy", "video", video + "/status", "{'status': {'replicas': 5, 'readyReplicas': 5}}");
+
+    assertStatus(site.ended("busy"), "completed");
+    assertThat(replicas(video)).isEqualTo(5);
+  }
+
+  @Test
   void aChangeAfterTheReadIsNotOverwritten() throws Exception {
     String search = deploy("search", 3);
-    site.run("late", "scale-up", "{'name': 'search'}");
-    site.forkline("hold", "tool", "scale-deployment").exits(0);
-    site.workflows.decide("late", "consent", true, "");
-    machine.until(
-        "the write is held",
-        () -> site.workflows.get("late").at("/waiting/for").asText().equals("hold"));
-    kubernetes.patch(search, "{'spec': {'replicas': 9}}");
-    site.forkline("release", "tool", "scale-deployment").exits(0);
+    changeAfterTheRead("late", "search", search, "{'spec': {'replicas': 9}}");
 
     JsonNode state = site.ended("late");
     assertStatus(state, "failed");
-    assertThat(step(state, "grow").path("error").asText()).contains("HTTP 409");
+    assertThat(step(state, "grow").path("error").asText()).contains("HTTP 422");
     assertThat(replicas(search)).isEqualTo(9);
     machine.until("the channel is told", () -> !slack.callsOf("late").isEmpty());
     assertThat(slack.callsOf("late").getFirst().json().path("text").asText())
@@ -113,6 +114,27 @@ class KubernetesTest {
     become("forkline");
     String resumed = site.workflows.resume("rotated").path("id").asText();
     assertStatus(site.workflows.await(resumed), "waiting");
+  }
+
+  @Test
+  void aChangeFromZeroIsNotOverwrittenEither() throws Exception {
+    String idle = deploy("idle", 0);
+    changeAfterTheRead("woken", "idle", idle, "{'spec': {'replicas': 9}}");
+
+    assertStatus(site.ended("woken"), "failed");
+    assertThat(replicas(idle)).isEqualTo(9);
+  }
+
+  private static void changeAfterTheRead(String id, String name, String path, String patch)
+      throws Exception {
+    site.run(id, "scale-up", "{'name': '%s'}".formatted(name));
+    site.forkline("hold", "tool", "scale-deployment").exits(0);
+    site.workflows.decide(id, "consent", true, "");
+    machine.until(
+        "the write is held",
+        () -> site.workflows.get(id).at("/waiting/for").asText().equals("hold"));
+    kubernetes.patch(path, patch);
+    site.forkline("release", "tool", "scale-deployment").exits(0);
   }
 
   private static void become(String user) throws IOException {

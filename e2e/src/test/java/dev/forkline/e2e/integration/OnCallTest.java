@@ -5,9 +5,14 @@ import static dev.forkline.e2e.integration.Site.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.client.Request;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -24,6 +29,7 @@ class OnCallTest {
   @AutoClose private static Machine machine;
   private static Site site;
   private static Monitoring monitoring;
+  private static Stub loki;
   private static Stub slack;
   private static Stub pagerDuty;
 
@@ -32,35 +38,28 @@ class OnCallTest {
     machine = new Machine(directory);
     site = new Site(machine);
     monitoring = new Monitoring(machine, site, SHOP);
+    loki = machine.own(new Stub(STAND_INS::loki));
     slack = machine.own(new Stub(STAND_INS::slack));
     pagerDuty = machine.own(new Stub(STAND_INS::pagerDuty));
     site.secret("SLACK_TOKEN", StandIns.SLACK_TOKEN);
     site.secret("PAGERDUTY_ROUTING_KEY", StandIns.ROUTING_KEY);
     site.tools("prometheus", monitoring.prometheus);
-    site.tools("loki", machine.own(new Stub(STAND_INS::loki)).url());
+    site.tools("loki", loki.url());
     site.tools("slack", slack.url());
     site.tools("pagerduty", pagerDuty.url());
     site.apply("default", "error-triage", "confirm-recovery");
   }
 
   @Test
-  void twoWorkflowsPageOnceAndARecoveryResolvesThePage() throws Exception {
+  void twoWorkflowsPageOnceAndARelapseAfterTheRecoveryPagesAgain() throws Exception {
     STAND_INS.pagerFaults.add(429);
     JsonNode first = triage("first", "back-0");
     JsonNode second = triage("second", "back-0");
 
     assertStatus(first, "completed");
-    assertThat(step(second, "wake").path("shared_from").asText()).isEqualTo("first");
-    assertThat(pagerDuty.callsOf("second")).isEmpty();
+    assertStatus(second, "completed");
     assertThat(STAND_INS.pages).containsOnlyOnce("errors/back-0");
-    assertThat(
-            pagerDuty
-                .callsOf("first")
-                .getLast()
-                .json()
-                .at("/payload/custom_details/logs")
-                .valueStream()
-                .map(JsonNode::asText))
+    assertThat(slack.callsOf("first").getLast().json().path("text").asText().lines().skip(1))
         .containsExactlyInAnyOrder("error in back-0-0", "error in back-0-1", "error in back-0-2");
 
     calm(true);
@@ -73,6 +72,57 @@ class OnCallTest {
     }
     assertThat(recovery.at("/output/recovered").asBoolean()).as("%s", recovery).isTrue();
     assertThat(STAND_INS.openAlerts).doesNotContain("errors/back-0");
+
+    triage("relapse", "back-0");
+    assertThat(STAND_INS.pages).filteredOn("errors/back-0"::equals).hasSize(2);
+  }
+
+  @Test
+  void aStormIsPagedPromptlyWhileLokiAndSlackHang() throws Exception {
+    var mended = new CountDownLatch(1);
+    Stub hanging =
+        machine.own(
+            new Stub(
+                _ -> {
+                  mended.await();
+                  return new Stub.Answer(400, "");
+                }));
+    site.cluster.send(Request.to("namespaces", "storm").put(Site.json("{}")));
+    machine.write("cluster/config/secrets/storm/SLACK_TOKEN", StandIns.SLACK_TOKEN);
+    machine.write("cluster/config/secrets/storm/PAGERDUTY_ROUTING_KEY", StandIns.ROUTING_KEY);
+    site.tools("loki", hanging.url());
+    site.tools("slack", hanging.url());
+    site.apply("storm");
+    site.tools("loki", loki.url());
+    site.tools("slack", slack.url());
+
+    Instant from = Instant.now();
+    for (int i = 0; i < 12; i++) {
+      site.cluster
+          .workflows("storm")
+          .submit("storm-" + i, "error-triage", Site.json("{'service': 'back-5'}"));
+    }
+    machine.until(
+        "each has sent its page",
+        () -> IntStream.range(0, 12).noneMatch(i -> pagerDuty.callsOf("storm-" + i).isEmpty()));
+    mended.countDown();
+
+    assertThat(Duration.between(from, Instant.now())).isLessThan(Duration.ofSeconds(14));
+  }
+
+  @Test
+  void longLogLinesAreCut() throws Exception {
+    STAND_INS.logPadding = " x".repeat(20_000);
+    try {
+      assertStatus(triage("wordy", "back-4"), "completed");
+    } finally {
+      STAND_INS.logPadding = "";
+    }
+
+    assertThat(pagerDuty.callsOf("wordy").getFirst().body()).hasSizeLessThan(1000);
+    assertThat(slack.callsOf("wordy").getFirst().body())
+        .contains("error in back-4-0")
+        .hasSizeLessThan(2000);
   }
 
   @Test
@@ -93,7 +143,7 @@ class OnCallTest {
     STAND_INS.pagerFaults.add(500);
 
     assertStatus(triage("lost", "back-2"), "in_doubt");
-    machine.until("the channel is told", () -> slack.callsOf("lost").size() == 2);
+    machine.until("the channel is told", () -> slack.callsOf("lost").size() == 1);
     assertThat(slack.callsOf("lost").getLast().json().path("text").asText())
         .isEqualTo("lost: check whether step wake happened");
     record("lost");

@@ -25,6 +25,9 @@ final class StandIns {
   /** PagerDuty's statuses for its next calls. */
   final ConcurrentLinkedQueue<Integer> pagerFaults = new ConcurrentLinkedQueue<>();
 
+  /** Follows each of Loki's lines. */
+  volatile String logPadding = "";
+
   final Set<String> openAlerts = ConcurrentHashMap.newKeySet();
 
   /** A key for each time that someone was woken. */
@@ -43,9 +46,9 @@ final class StandIns {
         200,
         """
         {'status': 'success', 'data': {'resultType': 'streams', 'stats': {'summary': {'execTime': 0.0132}},
-          'result': [{'stream': {'pod': '%1$s'}, 'values': [['1893456000000000000', 'error in %1$s']]}]}}
+          'result': [{'stream': {'pod': '%1$s'}, 'values': [['1893456000000000000', 'error in %1$s%2$s']]}]}}
         """
-            .formatted(query.group(1)));
+            .formatted(query.group(1), logPadding));
   }
 
   Answer pagerDuty(Call call) {
