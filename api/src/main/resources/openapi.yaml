@@ -721,7 +721,7 @@ paths:
       - {$ref: "#/components/parameters/namespace"}
     get:
       operationId: getStatistics
-      summary: See what guessing saves and costs, for each runbook and tool
+      summary: See what early calls and guesses save and cost, for each runbook and tool
       tags: [controls]
       x-role: read
       responses:
@@ -1108,6 +1108,23 @@ components:
           items: {$ref: "#/components/schemas/Step"}
         waiting: {$ref: "#/components/schemas/Waiting"}
         in_doubt: {$ref: "#/components/schemas/Doubt"}
+        next_step:
+          description: The tool step after the committed ones. It is left out while its leader is further on than its log.
+          type: object
+          required: [id, tool]
+          properties:
+            id: {type: string}
+            tool: {$ref: "#/components/schemas/Name"}
+            blocked_by: {enum: [no_worker, shared_key], description: Why its call is not sent.}
+            items: {type: integer, description: How many writes its for_each has.}
+            items_done: {type: integer, description: "How many of those are over, and are never sent again."}
+            idempotency_key: {type: string, description: The Idempotency-Key header of its write.}
+            shared_key: {type: string, description: The idempotency_key that the runbook gives its write.}
+            sent_at: {$ref: "#/components/schemas/Time", description: When the first attempt that may have arrived was released.}
+            needed_output:
+              description: For a write in doubt, JSON pointers to what is read of its output later. The empty one is the output itself.
+              type: array
+              items: {type: string}
         retrying:
           description: While the next step's call has failed and is tried again. A new leader may count afresh.
           type: object
@@ -1197,6 +1214,7 @@ components:
         started_at: {$ref: "#/components/schemas/Time"}
         wait_ms: {type: integer, description: "To the end, or else to the last committed step."}
         serial_ms: {type: integer, description: "The same steps, with the same tool times, one after another."}
+        parallel_ms: {type: integer, description: "The same steps, with the same tool times, in parallel mode. Shown once the workflow has ended."}
         steps:
           type: array
           items:
@@ -1206,16 +1224,19 @@ components:
             properties:
               id: {type: string}
               status: {enum: [completed, skipped, failed, in_doubt]}
-              turn_at_ms: {type: integer, description: When every earlier step was confirmed.}
+              turn_at_ms: {type: integer, description: When every earlier step's result was in.}
               sent_at_ms: {type: integer, description: Before `turn_at_ms` for a call made early.}
               replied_at_ms: {type: integer}
               confirmed_at_ms: {type: integer}
               queue_ms: {type: integer, description: From its turn until its last attempt was sent.}
-              tool_ms: {type: integer}
+              tool_ms: {type: integer, description: For how long it had a call open.}
+              idle_ms: {type: integer, description: "From its turn until it was confirmed, the time with no call open."}
               commit_ms: {type: integer, description: From confirmed to durable. Known once the workflow has ended; for its last steps only while it is recent.}
               serial_start_at_ms: {type: integer}
               serial_end_at_ms: {type: integer}
-              attempts: {type: integer}
+              items: {type: integer, description: How many its for_each has.}
+              attempts: {type: integer, description: "Over all its items, or all the rounds of a poll."}
+              guessed_calls: {type: integer}
               guessed: {type: boolean, description: The call was made on a guess that proved right.}
         discarded:
           description: Calls that no committed step used. Shown once the workflow has ended.
@@ -1423,9 +1444,10 @@ components:
               cancelled: {type: integer}
               wait_ms: {type: integer, description: "Summed over committed tool steps, like the next two."}
               serial_ms: {type: integer}
-              saved_ms: {type: integer}
+              saved_ms: {type: integer, description: "Against serial mode, with or without guesses."}
+              saved_by_guessing_ms: {type: integer, description: "Against parallel mode, summed over ended workflows."}
               calls: {type: integer, description: Attempts of committed steps.}
-              guessed_calls: {type: integer, description: Steps whose call was made on a right guess.}
+              guessed_calls: {type: integer, description: Those that were made on a right guess.}
               wasted_calls: {type: integer}
               waste: {type: number, description: Wasted calls for each committed one.}
               accuracy: {type: number, description: The recent share of results that the first guess got right.}
@@ -1440,6 +1462,17 @@ components:
                     results: {type: integer}
                     accuracy: {type: number}
                     median_ms: {type: integer, description: The tool's usual time for this step.}
+              repeated_steps:
+                type: array
+                description: How long each poll and each for_each has taken as a whole.
+                items:
+                  type: object
+                  required: [id, runs, mean_calls, mean_ms]
+                  properties:
+                    id: {type: string}
+                    runs: {type: integer}
+                    mean_calls: {type: number}
+                    mean_ms: {type: integer}
         tools:
           type: array
           items:

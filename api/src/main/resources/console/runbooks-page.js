@@ -1,4 +1,4 @@
-// What guessing saves and costs for each runbook.
+// What early calls save and cost for each runbook.
 
 import { controlBadges, guessingButton, holdButton } from "./controls.js";
 import { h } from "./dom.js";
@@ -34,6 +34,7 @@ export function runbooksPage(visit) {
         ],
         "number",
       ],
+      ["By guessing", (row) => duration(row.saved_by_guessing_ms), "number"],
       ["Accuracy", (row) => percent(row.accuracy), "number"],
       ["Waste", waste, "number"],
       ["Throttled or held", (row) => [controlBadges(controls, level(row)), reasons(row)], "wide reasons"],

@@ -1,21 +1,29 @@
 // What a workflow is waiting for, and what to do about it.
 
 import { h } from "./dom.js";
-import { dateAndClock } from "./format.js";
+import { clip, dateAndClock } from "./format.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
-import { callout, link, note, when } from "./widgets.js";
+import { callout, factList, link, note, when } from "./widgets.js";
 import { decisionButtons, resolveButtons, resumeButton } from "./workflow-actions.js";
 
-/** @param {Visit} visit @param {Workflow} workflow @param {PlannedStep} [next] the first step that is not committed @returns {Child} */
-export function situation(visit, workflow, next) {
-  const { status, waiting, in_doubt, retrying, cancelled } = workflow;
+/** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
+export function situation(visit, workflow) {
+  const { status, waiting, in_doubt, retrying, cancelled, next_step: next } = workflow;
   if (in_doubt?.restored) return restoredDoubt(visit, workflow, in_doubt);
-  if (in_doubt) return doubt(visit, workflow, in_doubt, next);
+  if (in_doubt) return doubt(visit, workflow, in_doubt);
   if (waiting) return wait(visit, workflow, waiting);
   if (status === "failed") return failure(visit, workflow);
-  if (workflow.would_write) return callout("plain", "The dry run stopped at its first write", p("Nothing was sent."));
+  if (workflow.would_write)
+    return callout("plain", "The dry run stopped at its first write", p("Its reads were real, and no write was sent."));
+  if (next?.blocked_by === "no_worker") {
+    return callout(
+      "bad",
+      `Step “${next.id}” has no worker`,
+      p("No worker is connected to this workflow's leader, so no tool is called. Start one, or ask an operator to."),
+    );
+  }
   if (cancelled) {
     const rest =
       status === "cancelled"
@@ -29,8 +37,15 @@ export function situation(visit, workflow, next) {
       `Step “${retrying.step}” is being tried again`,
       h("blockquote", { tabIndex: 0 }, retrying.reason),
       p(
-        `Attempt ${retrying.attempts} failed. Mend the tool or its definition, or the step fails when its retries end.`,
+        `Attempt ${retrying.attempts} failed. Mend the tool or its definition, or the step fails${next?.idempotency_key ? " or goes in doubt" : ""} when its retries end.`,
       ),
+    );
+  }
+  if (next?.blocked_by === "shared_key") {
+    return callout(
+      "busy",
+      `Step “${next.id}” is waiting for its shared key`,
+      p("If another workflow holds the key, this one goes on once that one's write is settled."),
     );
   }
   const tools = link(sectionLink(visit.namespace, "tools"), "tools' queues");
@@ -38,10 +53,29 @@ export function situation(visit, workflow, next) {
     status === "running" &&
     callout(
       "busy",
-      next?.tool ? `Step “${next.id}” is waiting for the tool “${next.tool}”` : "Waiting for a tool's reply",
-      p("There is nothing to do. If it seems stuck, look at the ", tools, "."),
+      next ? `Step “${next.id}” is waiting for the tool “${next.tool}”` : "The workflow is running",
+      p("If it seems stuck, look at the ", tools, "."),
     )
   );
+}
+
+/** What has left before a held write. @param {NextStep} [next] */
+function sentSoFar(next) {
+  return [
+    Boolean(next?.items_done) && `${next?.items_done} of the step's ${next?.items} items have already been sent. `,
+    next?.sent_at && `An attempt at this write left on ${dateAndClock(next.sent_at)}, and may have taken effect. `,
+  ];
+}
+
+/** What a person needs to find the write in its tool. @param {NextStep} next */
+function whereToLook({ tool, sent_at, idempotency_key, shared_key, items, items_done = 0 }) {
+  return factList({
+    Tool: tool,
+    Item: Boolean(items) && `${items_done + 1} of ${items}`,
+    Sent: sent_at && dateAndClock(sent_at),
+    "Idempotency-Key": idempotency_key,
+    "Shared key": shared_key && clip(shared_key, 200),
+  });
 }
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Waiting} waiting */
@@ -64,7 +98,8 @@ function wait(visit, workflow, waiting) {
         "warn",
         `The write of step “${step}” is held`,
         p(
-          `Nothing has been sent to “${waiting.tool}”. It goes out once an admin releases the hold, at the top of this page. To drop it, cancel the workflow.`,
+          sentSoFar(workflow.next_step),
+          `The next write to “${waiting.tool}” goes out once an admin releases the hold, at the top of this page. To drop what is left, cancel the workflow.`,
         ),
       );
     case "timer":
@@ -76,13 +111,15 @@ function wait(visit, workflow, waiting) {
   }
 }
 
-/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt @param {PlannedStep} [next] */
-function doubt(visit, workflow, doubt, next) {
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
+function doubt(visit, workflow, doubt) {
+  const next = workflow.next_step;
   const { step, attempt, reason, shared_from, sender_stopped } = doubt;
   return callout(
     "bad",
     `Did the write of step “${step}” take effect?`,
     h("blockquote", { tabIndex: 0 }, reason),
+    next && whereToLook(next),
     doubt.args &&
       h(
         "div",
@@ -113,6 +150,7 @@ function restoredDoubt(visit, workflow, doubt) {
       ? "Did the old cluster send its notice?"
       : `Did the old cluster make the write of step “${step}”?`,
     workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
+    workflow.next_step && whereToLook(workflow.next_step),
     args && h("div", "sent", p("This cluster would send:"), payload(args, `${step}-arguments`)),
     p(
       "This cluster was restored from a backup. The old one may have made this write since, perhaps with other arguments. Look in the system that it writes to, then say what you found. ",
@@ -131,7 +169,9 @@ function failure(visit, workflow) {
     "bad",
     last?.status === "failed" && !last.carried_on ? `Step “${last.id}” failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
-    p("Once the cause is fixed, resume it. The steps before the failure are not run again."),
+    p(
+      "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook.",
+    ),
     actions(visit, "run", [resumeButton(visit, workflow)]),
   );
 }

@@ -40,20 +40,22 @@ export function statisticsPage(visit, kind, title, rows) {
 
 /** @param {Figures[]} rows */
 function totals(rows) {
-  const sum = (/** @type {"saved_ms" | "calls" | "guessed_calls" | "wasted_calls"} */ part) =>
+  const sum = (/** @type {"saved_ms" | "saved_by_guessing_ms" | "calls" | "guessed_calls" | "wasted_calls"} */ part) =>
     rows.reduce((total, row) => total + (row[part] ?? 0), 0);
   const calls = sum("calls");
   return h(
     "section",
     "card figures",
-    figure("Time saved", duration(sum("saved_ms")), "against serial runs", "good"),
+    figure("Time saved", duration(sum("saved_ms")), "against serial mode", "good"),
+    rows.some((row) => row.saved_by_guessing_ms !== undefined) &&
+      figure("Saved by guessing", duration(sum("saved_by_guessing_ms")), "against parallel mode"),
     figure("Committed calls", count(calls)),
     figure(
       "On right guesses",
       count(sum("guessed_calls")),
       calls > 0 && `${percent(sum("guessed_calls") / calls)} of committed calls`,
     ),
-    figure("Discarded calls", count(sum("wasted_calls")), "the price of guessing"),
+    figure("Discarded calls", count(sum("wasted_calls")), "guessed, hedged or made too early"),
   );
 }
 

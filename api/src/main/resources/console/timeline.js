@@ -10,6 +10,7 @@ const TICKS_MS = [
 ];
 const KINDS = {
   tool: "Tool call",
+  repeated: "Calls, with waits between",
   guessed: "Call on a right guess",
   discarded: "Discarded call",
   queue: "Queued or waiting",
@@ -29,7 +30,7 @@ export function timelineCard(timeline) {
     steps.map((step) => stepRow(step, calls.get(step.id) ?? [], wait_ms)),
     [...calls].map(([id, wasted]) => !reached.has(id) && row(id, "never reached", discardedLanes(wasted, wait_ms), [])),
   ];
-  const columns = ["Queue", "Tool", "Commit"].map((title) => h("th", { scope: "col", className: "number" }, title));
+  const columns = ["Waiting", "Tool", "Commit"].map((title) => h("th", { scope: "col", className: "number" }, title));
   return card(
     "Timeline",
     figures(timeline),
@@ -48,9 +49,9 @@ export function timelineCard(timeline) {
 }
 
 /** @param {Timeline} timeline */
-function figures({ steps, discarded, wait_ms, serial_ms }) {
+function figures({ steps, discarded, wait_ms, serial_ms, parallel_ms }) {
   const saved = serial_ms - wait_ms;
-  const guessed = steps.filter((step) => step.guessed).length;
+  const guessed = steps.reduce((sum, step) => sum + step.guessed_calls, 0);
   return h(
     "div",
     "figures",
@@ -58,7 +59,10 @@ function figures({ steps, discarded, wait_ms, serial_ms }) {
     figure("One step at a time", duration(serial_ms), "with the same tool times"),
     saved > 0
       ? figure("Saved", duration(saved), `${(serial_ms / Math.max(1, wait_ms)).toFixed(1)}× as fast`, "good")
-      : figure("Saved", NONE, "no call was made early"),
+      : figure("Saved", NONE, "no early call was used"),
+    saved > 0 &&
+      parallel_ms !== undefined &&
+      figure("Of that, by guessing", duration(parallel_ms - wait_ms), "parallel mode saves the rest too"),
     figure(
       "Calls on right guesses",
       count(guessed),
@@ -80,7 +84,8 @@ function stepRow(step, discarded, end) {
   const real = called
     ? [
         span("queue", step.turn_at_ms, step.sent_at_ms),
-        span(step.guessed ? "guessed" : "tool", step.sent_at_ms, step.replied_at_ms),
+        span(callKind(step), step.sent_at_ms, step.replied_at_ms),
+        span("queue", Math.max(step.turn_at_ms, step.replied_at_ms), step.confirmed_at_ms),
       ]
     : span("queue", step.turn_at_ms, step.confirmed_at_ms);
   const lanes = [
@@ -91,11 +96,18 @@ function stepRow(step, discarded, end) {
   const remarks = [
     step.status !== "completed" && step.status.replace("_", " "),
     step.guessed && "on a guess",
-    step.attempts > 1 && plural(step.attempts, "attempt"),
+    step.items !== undefined && plural(step.items, "item"),
+    step.attempts > 1 && step.attempts !== step.items && plural(step.attempts, "call"),
     discarded.length > 0 && `${discarded.length} discarded`,
   ];
-  const times = called ? [step.queue_ms, step.tool_ms, step.commit_ms] : [undefined, undefined, step.commit_ms];
+  const times = [step.idle_ms, called ? step.tool_ms : undefined, step.commit_ms];
   return row(step.id, remarks.filter(Boolean).join(", "), lanes, times);
+}
+
+/** @param {TimedStep} step */
+function callKind({ guessed, tool_ms, sent_at_ms, replied_at_ms }) {
+  if (tool_ms < replied_at_ms - sent_at_ms) return "repeated";
+  return guessed ? "guessed" : "tool";
 }
 
 /** @param {string} name @param {string} remark @param {Child} lanes @param {(number | undefined)[]} times */
@@ -105,7 +117,7 @@ function row(name, remark, lanes, [queue, tool, commit]) {
     { "data-key": name },
     h("th", { scope: "row" }, name, note(remark)),
     h("td", "lanes", lanes),
-    Object.entries({ Queue: queue, Tool: tool, Commit: commit }).map(([label, ms]) =>
+    Object.entries({ Waiting: queue, Tool: tool, Commit: commit }).map(([label, ms]) =>
       h("td", { className: ms ? "number" : "number zero", "data-label": label }, duration(ms)),
     ),
   );

@@ -1,4 +1,4 @@
-// What guessing saves and costs for each tool, and how near the tool is to its limits.
+// What early calls save and cost for each tool, and how near the tool is to its limits.
 
 import { controlBadges, guessingButton, holdButton } from "./controls.js";
 import { count, duration, percent } from "./format.js";

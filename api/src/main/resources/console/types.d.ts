@@ -61,6 +61,7 @@ interface WorkflowPage {
 }
 interface Workflow extends Summary {
   namespace: string;
+  next_step?: NextStep;
   retrying?: { step: string; attempts: number; reason: string };
   mode: string;
   started_by: string;
@@ -85,14 +86,22 @@ interface Step {
   resolved?: { by: string; at: string; outcome: "applied" | "not_applied"; forced: boolean };
 }
 
-interface PlannedStep {
+interface NextStep {
   id: string;
-  tool?: string;
+  tool: string;
+  blocked_by?: "no_worker" | "shared_key";
+  items?: number;
+  items_done?: number;
+  idempotency_key?: string;
+  shared_key?: string;
+  sent_at?: string;
+  needed_output?: string[];
 }
 
 interface Timeline {
   wait_ms: number;
   serial_ms: number;
+  parallel_ms?: number;
   steps: TimedStep[];
   discarded?: DiscardedCall[];
 }
@@ -100,12 +109,14 @@ interface TimedStep {
   id: string;
   status: StepStatus;
   attempts: number;
+  items?: number;
   guessed: boolean;
+  guessed_calls: number;
   turn_at_ms: number;
   sent_at_ms: number;
   replied_at_ms: number;
   confirmed_at_ms: number;
-  queue_ms: number;
+  idle_ms: number;
   tool_ms: number;
   commit_ms?: number;
   serial_start_at_ms: number;
@@ -145,6 +156,7 @@ interface Figures {
   calls: number;
   guessed_calls: number;
   saved_ms: number;
+  saved_by_guessing_ms?: number;
   wasted_calls?: number;
   waste?: number;
   accuracy?: number;

@@ -93,3 +93,13 @@ export function table(rows, key, columns) {
     ),
   );
 }
+
+/** Those that have a value, side by side. @param {Record<string, Child>} facts */
+export function factList(facts) {
+  const known = Object.entries(facts).filter(([, value]) => value);
+  return h(
+    "dl",
+    "facts",
+    known.map(([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value))),
+  );
+}

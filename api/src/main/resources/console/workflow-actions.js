@@ -3,6 +3,7 @@
 import { path, send } from "./api.js";
 import { ask } from "./dialog.js";
 import { h } from "./dom.js";
+import { outputForm } from "./output-form.js";
 import { workflowLink } from "./place.js";
 import { button, field, needing } from "./widgets.js";
 
@@ -37,19 +38,22 @@ export function decisionButtons(visit, workflow, { step, message }) {
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
 export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, shared_from }) {
   function applied() {
-    const output = h("textarea", { rows: 5, spellcheck: false, value: "null" });
+    const output = outputForm(workflow.next_step?.needed_output ?? []);
     ask({
       title: `Record the write of “${step}” as applied?`,
       body: [
-        h("p", {}, "It is not sent again. Later steps read this as the tool's reply."),
-        field("Output, as JSON", output),
+        h(
+          "p",
+          {},
+          "It is not sent again. Later steps read this as the step's output",
+          workflow.next_step?.shared_key ? ", in every workflow that shares its key." : ".",
+        ),
+        output.body,
       ],
       verb: "Record as applied",
       act: async () => {
-        JSON.parse(output.value);
-        // The text goes as it was typed, because parsing rounds large integers.
         const known = JSON.stringify({ step, attempt, outcome: "applied" });
-        await post(visit, workflow, "resolve", `${known.slice(0, -1)},"output":${output.value}}`);
+        await post(visit, workflow, "resolve", `${known.slice(0, -1)},"output":${output.read()}}`);
       },
     });
   }

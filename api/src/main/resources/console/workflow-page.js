@@ -6,12 +6,11 @@ import { dateAndClock } from "./format.js";
 import { keepCurrent, refreshNow } from "./live.js";
 import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
-import { plannedSteps } from "./plan.js";
 import { situation } from "./situation.js";
 import { statusBadge } from "./status.js";
 import { stepEntry } from "./step.js";
 import { timelineCard } from "./timeline.js";
-import { card, heading, link } from "./widgets.js";
+import { card, factList, heading, link } from "./widgets.js";
 import { cancelButton } from "./workflow-actions.js";
 
 /** @param {Visit} visit @param {string} id */
@@ -27,10 +26,8 @@ export function workflowPage(visit, id) {
   let timed = -1;
   /** @type {Workflow | undefined} */
   let state;
-  /** @type {PlannedStep[]} */
-  let plan = [];
 
-  const advise = () => update(advice, state && situation(visit, state, plan[steps.childElementCount]));
+  const advise = () => update(advice, state && situation(visit, state));
 
   /** @param {Workflow} workflow */
   function show(workflow) {
@@ -53,11 +50,6 @@ export function workflowPage(visit, id) {
   function begin(workflow) {
     body.hidden = false;
     values.append(card("Input", payload(workflow.input, `${id}-input`)));
-    keepCurrent(visit.signal, async (signal) => {
-      plan = await plannedSteps(workflow, signal);
-      advise();
-      return "ended";
-    });
   }
 
   const notice = keepCurrent(visit.signal, async (signal, reached) => {
@@ -93,15 +85,11 @@ export function workflowPage(visit, id) {
 
 /** @param {Workflow} workflow */
 function facts({ namespace, runbook, mode, dry_run, started_at, started_by, resumed_from, trace_id }) {
-  /** @param {string} name @param {Child} value */
-  const fact = (name, value) => value && h("div", {}, h("dt", {}, name), h("dd", {}, value));
-  return h(
-    "dl",
-    "facts",
-    fact("Runbook", link(sectionLink(namespace, "workflows", { runbook }), runbook)),
-    fact("Mode", dry_run ? `${mode}, dry run` : mode),
-    fact("Started", `${dateAndClock(started_at)} by ${started_by}`),
-    fact("Resumed from", resumed_from && link(workflowLink(namespace, resumed_from), resumed_from)),
-    fact("Trace", trace_id),
-  );
+  return factList({
+    Runbook: link(sectionLink(namespace, "workflows", { runbook }), runbook),
+    Mode: dry_run ? `${mode}, dry run` : mode,
+    Started: `${dateAndClock(started_at)} by ${started_by}`,
+    "Resumed from": resumed_from && link(workflowLink(namespace, resumed_from), resumed_from),
+    Trace: trace_id,
+  });
 }

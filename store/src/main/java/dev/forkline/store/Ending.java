@@ -15,7 +15,7 @@ record Ending(
 
   /** The progress that stands in for the real one once the history has gone. */
   Progress shrunk() {
-    var phase = new Phase.Ended(status, null, null, endedAt, List.of(), List.of());
+    var phase = new Phase.Ended(status, null, null, endedAt, List.of(), List.of(), null);
     return new Progress(request, committed, phase, List.of(), null);
   }
 }

@@ -69,7 +69,7 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
 
   Batch end(int committed, Status status, long at) {
     return enter(
-        committed, new Phase.Ended(status, Json.parse("7"), null, at, List.of(), List.of()));
+        committed, new Phase.Ended(status, Json.parse("7"), null, at, List.of(), List.of(), null));
   }
 
   /** Starts, commits one step, and completes. */

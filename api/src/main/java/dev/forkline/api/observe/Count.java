@@ -1,5 +1,8 @@
 package dev.forkline.api.observe;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
 /** What is counted for each runbook and each tool. */
 enum Count {
   COMPLETED,
@@ -12,5 +15,7 @@ enum Count {
   WASTED_CALLS,
   WAIT_MILLIS,
   SAVED_MILLIS,
-  TOOL_MILLIS
+  TOOL_MILLIS,
+  @Since(Formats.SECOND)
+  SAVED_BY_GUESSING_MILLIS
 }

@@ -88,6 +88,11 @@ public final class Metrics implements Observer, Server.Listener {
         "Calls of ended workflows that no committed step used.");
     expose(
         runbook, Count.WAIT_MILLIS, "wait_seconds", "Time that workflows waited for tool steps.");
+    expose(
+        runbook,
+        Count.SAVED_BY_GUESSING_MILLIS,
+        "saved_by_guessing_seconds",
+        "How much longer ended workflows would have taken in parallel mode.");
     expose(Level.Kind.TOOL, Count.FAILED_STEPS, "failed_steps", "Steps that failed.");
     expose(
         Level.Kind.TOOL, Count.TOOL_MILLIS, "call_seconds", "The tool's time for committed steps.");
@@ -97,12 +102,12 @@ public final class Metrics implements Observer, Server.Listener {
           kind,
           Count.GUESSED_CALLS,
           "guessed_calls",
-          "Steps whose call was made on a confirmed guess.");
+          "Calls of committed steps that were made on a confirmed guess.");
       expose(
           kind,
           Count.SAVED_MILLIS,
           "saved_seconds",
-          "Tool time that passed before the step's turn.");
+          "Tool time that passed before the step's turn, with or without a guess.");
     }
   }
 

@@ -8,18 +8,22 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.peers.Question;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.speculation.StepStatistics;
 import dev.forkline.runbook.Tool;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What guessing saves and costs in one namespace, summed over the coordinators. */
+/** What early calls save and cost in one namespace, summed over the coordinators. */
 public final class Statistics {
   private static final Question<Scope, Report> QUESTION =
       new Question<>("statistics", Scope.class, Report.class);
@@ -27,7 +31,10 @@ public final class Statistics {
 
   record Scope(String namespace) {}
 
-  record Report(List<Tally> tallies, List<ToolStatistics> guarded) {}
+  record Report(
+      List<Tally> tallies,
+      List<ToolStatistics> guarded,
+      @Since(Formats.SECOND) @Nullable List<RepeatedSteps.Total> repeated) {}
 
   private record View(List<String> coordinators, List<RunbookRow> runbooks, List<ToolRow> tools) {}
 
@@ -39,12 +46,24 @@ public final class Statistics {
       long waitMs,
       long serialMs,
       long savedMs,
+      long savedByGuessingMs,
       long calls,
       long guessedCalls,
       long wastedCalls,
       @Nullable Double waste,
       @Nullable Double accuracy,
-      List<StepRow> steps) {}
+      List<StepRow> steps,
+      List<RepeatedRow> repeatedSteps) {}
+
+  private record RepeatedRow(String id, long runs, double meanCalls, long meanMs) {
+    static RepeatedRow of(RepeatedSteps.Total total) {
+      return new RepeatedRow(
+          total.name().step(),
+          total.runs(),
+          (double) total.calls() / total.runs(),
+          total.millis() / total.runs());
+    }
+  }
 
   private record StepRow(String id, long results, double accuracy, long medianMs) {}
 
@@ -73,13 +92,15 @@ public final class Statistics {
   }
 
   private Report report(String namespace, Tallies tallies) {
+    List<RepeatedSteps.Total> repeated = tallies.repeatedSteps().in(namespace);
     return new Report(
         tallies.read().stream()
             .filter(tally -> tally.level().namespace().equals(namespace))
             .toList(),
         coordinator.toolStatistics().stream()
             .filter(tool -> tool.tool().namespace().equals(namespace))
-            .toList());
+            .toList(),
+        repeated.isEmpty() ? null : repeated);
   }
 
   public Answer show(Exchange exchange) {
@@ -100,6 +121,17 @@ public final class Statistics {
     Map<String, List<StepStatistics>> learned =
         coordinator.speculator().statistics(namespace).stream()
             .collect(Collectors.groupingBy(StepStatistics::runbook));
+    Map<String, Map<String, RepeatedSteps.Total>> repeated =
+        reports.values().stream()
+            .flatMap(report -> Stream.ofNullable(report.repeated()).flatMap(List::stream))
+            .collect(
+                Collectors.groupingBy(
+                    total -> total.name().runbook(),
+                    Collectors.toMap(
+                        total -> total.name().step(),
+                        total -> total,
+                        RepeatedSteps.Total::plus,
+                        TreeMap::new)));
     return Answer.ok(
         new View(
             reports.keySet().stream().sorted().toList(),
@@ -109,7 +141,8 @@ public final class Statistics {
                     name ->
                         runbook(
                             sum.apply(Level.runbook(namespace, name)),
-                            learned.getOrDefault(name, List.of())))
+                            learned.getOrDefault(name, List.of()),
+                            repeated.getOrDefault(name, Map.of()).values()))
                 .toList(),
             new TreeMap<>(defined.tools())
                 .entrySet().stream()
@@ -122,7 +155,8 @@ public final class Statistics {
                     .toList()));
   }
 
-  private static RunbookRow runbook(Tally tally, List<StepStatistics> steps) {
+  private static RunbookRow runbook(
+      Tally tally, List<StepStatistics> steps, Collection<RepeatedSteps.Total> repeated) {
     return new RunbookRow(
         tally.level().name(),
         tally.get(Count.COMPLETED),
@@ -131,6 +165,7 @@ public final class Statistics {
         tally.get(Count.WAIT_MILLIS),
         tally.get(Count.WAIT_MILLIS) + tally.get(Count.SAVED_MILLIS),
         tally.get(Count.SAVED_MILLIS),
+        tally.get(Count.SAVED_BY_GUESSING_MILLIS),
         tally.get(Count.CALLS),
         tally.get(Count.GUESSED_CALLS),
         tally.get(Count.WASTED_CALLS),
@@ -142,7 +177,8 @@ public final class Statistics {
             .map(
                 step ->
                     new StepRow(step.step(), step.results(), step.accuracy(), step.medianMillis()))
-            .toList());
+            .toList(),
+        repeated.stream().map(RepeatedRow::of).toList());
   }
 
   private static ToolRow tool(Tally tally, Tool tool, List<ToolStatistics> guarded) {

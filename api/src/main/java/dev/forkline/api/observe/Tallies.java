@@ -1,5 +1,7 @@
 package dev.forkline.api.observe;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.shard.Effect;
@@ -22,6 +24,8 @@ public final class Tallies implements Observer {
   private static final int COUNTS = Count.values().length;
 
   private final Map<Level, AtomicLongArray> tallies = new ConcurrentHashMap<>();
+
+  private final RepeatedSteps repeatedSteps = new RepeatedSteps();
 
   /** The counts of one runbook or tool. */
   record Tally(Level level, Map<Count, Long> counts) {
@@ -47,15 +51,24 @@ public final class Tallies implements Observer {
         if (tool != null) {
           count(runbook, step);
           count(of(Level.tool(namespace, tool)), step);
+          repeatedSteps.count(workflow, step);
         }
       }
       case Effect.Observation.Entered(Phase.Ended ended) -> {
         add(runbook, Count.valueOf(ended.status().name()), 1);
         add(runbook, Count.WASTED_CALLS, ended.discarded().size());
+        add(
+            runbook,
+            Count.SAVED_BY_GUESSING_MILLIS,
+            requireNonNullElse(ended.savedByGuessing(), 0L));
       }
       case Effect.Observation.Entered(Phase.Doubting _) -> add(runbook, Count.DOUBTS, 1);
       case Effect.Observation.Entered _ -> {}
     }
+  }
+
+  RepeatedSteps repeatedSteps() {
+    return repeatedSteps;
   }
 
   List<Tally> read() {
@@ -66,6 +79,8 @@ public final class Tallies implements Observer {
           for (Count count : Count.values()) {
             counts.put(count, values.get(slot(count)));
           }
+          // A count that a later format added stays at zero until every node can read its name.
+          counts.values().removeIf(value -> value == 0);
           all.add(new Tally(level, counts));
         });
     return all;
@@ -74,11 +89,11 @@ public final class Tallies implements Observer {
   private static void count(AtomicLongArray tally, StepRecord step) {
     StepRecord.Timing timing = step.timing();
     add(tally, Count.CALLS, timing.attempts());
-    add(tally, Count.GUESSED_CALLS, timing.guessed() ? 1 : 0);
+    add(tally, Count.GUESSED_CALLS, timing.guessedCalls());
     add(tally, Count.FAILED_STEPS, step.result() == StepRecord.Result.FAILED ? 1 : 0);
-    add(tally, Count.WAIT_MILLIS, timing.confirmedAt() - timing.turnAt());
+    add(tally, Count.WAIT_MILLIS, timing.confirmedAt() - timing.dueAt());
     add(tally, Count.SAVED_MILLIS, Timings.savedMillis(timing));
-    add(tally, Count.TOOL_MILLIS, Timings.toolMillis(timing));
+    add(tally, Count.TOOL_MILLIS, timing.toolMillis());
   }
 
   private static void add(AtomicLongArray tally, Count count, long amount) {

@@ -1,5 +1,6 @@
 package dev.forkline.api.workflows;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.observe.Timings;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
@@ -7,6 +8,7 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ record Timeline(
     Instant startedAt,
     long waitMs,
     long serialMs,
+    @Nullable Long parallelMs,
     List<Row> steps,
     @Nullable List<Waste> discarded) {
 
@@ -33,11 +36,14 @@ record Timeline(
       long confirmedAtMs,
       long queueMs,
       long toolMs,
+      long idleMs,
       @Nullable Long commitMs,
       long serialStartAtMs,
       long serialEndAtMs,
+      @Nullable Integer items,
       int attempts,
-      boolean guessed) {}
+      boolean guessed,
+      int guessedCalls) {}
 
   record Waste(int index, @Nullable String step, long sentAtMs, @Nullable Long repliedAtMs) {}
 
@@ -65,6 +71,9 @@ record Timeline(
         Instant.ofEpochMilli(start),
         wait,
         wait + saved,
+        ended == null || ended.savedByGuessing() == null
+            ? null
+            : Long.valueOf(wait + Math.min(saved, ended.savedByGuessing())),
         rows,
         ended == null
             ? null
@@ -85,17 +94,26 @@ record Timeline(
     return new Row(
         step.id(),
         step.result(),
-        timing.turnAt() - start,
+        timing.dueAt() - start,
         timing.sentAt() - start,
         timing.repliedAt() - start,
         timing.confirmedAt() - start,
         Timings.queueMillis(timing),
-        Timings.toolMillis(timing),
+        Timings.openMillis(timing),
+        Timings.idleMillis(timing),
         committedAt == 0 ? null : committedAt - timing.confirmedAt(),
-        timing.turnAt() - start + savedBefore,
+        timing.dueAt() - start + savedBefore,
         timing.confirmedAt() - start + savedBefore + Timings.savedMillis(timing),
+        items(step.args()),
         timing.attempts(),
-        timing.guessed());
+        timing.guessed(),
+        timing.guessedCalls());
+  }
+
+  /** The arguments of a {@code for_each} step, and of no other, are a list. */
+  private static @Nullable Integer items(@Nullable Json args) {
+    JsonNode tree = args == null ? null : args.tree();
+    return tree != null && tree.isArray() ? Integer.valueOf(tree.size()) : null;
   }
 
   private static Waste waste(Phase.Discarded call, List<StepRecord> steps, long start) {

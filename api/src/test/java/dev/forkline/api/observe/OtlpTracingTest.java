@@ -88,7 +88,7 @@ class OtlpTracingTest {
       second.observe(
           workflow,
           new Effect.Observation.Entered(
-              new Phase.Ended(Status.COMPLETED, secret, null, 2_000, List.of(), List.of())));
+              new Phase.Ended(Status.COMPLETED, secret, null, 2_000, List.of(), List.of(), null)));
     }
     return requireNonNull(workflow.traceParent());
   }

@@ -7,7 +7,8 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "stats",
-    description = "Show what guessing saves and costs, and why it is held back.")
+    description =
+        "Show the wait against serial mode, what guessing saves over parallel mode, and its cost.")
 public final class StatisticsCommand extends NamespaceCommand {
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
@@ -23,6 +24,7 @@ public final class StatisticsCommand extends NamespaceCommand {
               "failed",
               "wait_ms",
               "serial_ms",
+              "saved_by_guessing_ms",
               "calls",
               "guessed_calls",
               "wasted_calls");

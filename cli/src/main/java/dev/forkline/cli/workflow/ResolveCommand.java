@@ -29,7 +29,7 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(
       names = "--output",
       paramLabel = "JSON",
-      description = "With --applied: the tool's reply. Default: null.")
+      description = "With --applied: the tool's reply. Default: null, unless the runbook reads it.")
   @Nullable String output;
 
   @Option(names = "--not-applied", description = "It took no effect. Send it again.")
@@ -95,6 +95,12 @@ public final class ResolveCommand extends WorkflowCommand {
       throw new IllegalArgumentException(
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
+    }
+    String needed = WorkflowView.neededOutput(state);
+    if (applied && output == null && !needed.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The runbook goes on to read this of the write's output: %s. Give it with --output JSON, or give --output null, which may fail the workflow for good."
+              .formatted(needed));
     }
     return showState(
         workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));

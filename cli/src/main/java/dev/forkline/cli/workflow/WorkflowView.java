@@ -7,6 +7,7 @@ import dev.forkline.client.Workflows;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Shows a workflow to a person. Given later states of it, it adds only what is new. */
 final class WorkflowView {
@@ -41,6 +42,13 @@ final class WorkflowView {
       return "attempt %s of %s is in doubt: %s"
           .formatted(text(doubt, "attempt"), text(doubt, "step"), text(doubt, "reason"));
     }
+    JsonNode next = state.path("next_step");
+    if (next.has("blocked_by")) {
+      return text(next, "id")
+          + (text(next, "blocked_by").equals("no_worker")
+              ? " cannot be sent, because no worker is connected. Start one."
+              : " waits for its shared key, which another workflow may hold");
+    }
     JsonNode retrying = state.path("retrying");
     if (retrying.isObject()) {
       return "attempt %s of %s failed, and it is tried again: %s"
@@ -51,9 +59,27 @@ final class WorkflowView {
     return switch (text(waiting, "for")) {
       case "approval" -> step + " needs approval: " + text(waiting, "message");
       case "timer" -> step + " waits until " + text(waiting, "until");
-      case "hold" -> step + " is held, before a write to " + text(waiting, "tool");
+      case "hold" ->
+          step + " is held, before a write to " + text(waiting, "tool") + sentSoFar(next);
       default -> "";
     };
+  }
+
+  private static String sentSoFar(JsonNode next) {
+    return (next.path("items_done").asInt() == 0
+            ? ""
+            : "; %s of its %s items have been sent"
+                .formatted(text(next, "items_done"), text(next, "items")))
+        + (next.has("sent_at") ? "; an earlier attempt may have taken effect" : "");
+  }
+
+  /** What is read later of the output of the write in doubt; empty if nothing is. */
+  static String neededOutput(JsonNode state) {
+    return state
+        .at("/next_step/needed_output")
+        .valueStream()
+        .map(pointer -> pointer.asText().isEmpty() ? "the output itself" : pointer.asText())
+        .collect(Collectors.joining(", "));
   }
 
   static String shorten(String text) {
@@ -128,6 +154,7 @@ final class WorkflowView {
     String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
     JsonNode doubt = state.path("in_doubt");
     if (doubt.isObject()) {
+      String needed = neededOutput(state);
       String resolve =
           "forkline resolve %s --step %s --attempt %s"
               .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
@@ -136,9 +163,16 @@ final class WorkflowView {
               ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
               : (doubt.has("restored") ? "This cluster would send: " : "It was sent with: ")
                   + doubt.path("args"));
+      showWrite(state.path("next_step"));
       terminal.line("Look at the tool to see whether the write took effect. Then one of:");
-      terminal.line("  " + resolve + " --applied [--output JSON]");
+      terminal.line(
+          "  "
+              + resolve
+              + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
       terminal.line("  " + resolve + " --not-applied");
+      if (!needed.isEmpty()) {
+        terminal.line("The runbook goes on to read this of the output: " + needed);
+      }
       if (doubt.has("restored")) {
         terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
         terminal.line(
@@ -156,6 +190,23 @@ final class WorkflowView {
       case "hold" ->
           terminal.line("  `forkline hold` lists the holds, and `forkline release` lifts one.");
       default -> {}
+    }
+  }
+
+  private void showWrite(JsonNode next) {
+    showFact("Tool", next.path("tool"));
+    showFact("Sent at", next.path("sent_at"));
+    showFact("Idempotency-Key", next.path("idempotency_key"));
+    showFact("Shared key", next.path("shared_key"));
+    if (next.has("items")) {
+      terminal.line(
+          "  Item: %d of %s".formatted(next.path("items_done").asInt() + 1, text(next, "items")));
+    }
+  }
+
+  private void showFact(String label, JsonNode value) {
+    if (!value.isMissingNode()) {
+      terminal.line("  " + label + ": " + value.asText());
     }
   }
 

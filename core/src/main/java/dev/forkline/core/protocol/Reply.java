@@ -31,7 +31,8 @@ public sealed interface Reply {
   record Remarks(
       long endCommittedAt,
       @Nullable Retrying retrying,
-      @Since(Formats.SECOND) @Nullable Doubt notice) {}
+      @Since(Formats.SECOND) @Nullable Doubt notice,
+      @Since(Formats.SECOND) @Nullable NextStep next) {}
 
   /** Why the step after the committed ones is being tried again. Its arguments are real. */
   record Retrying(String step, int attempts, String reason) {}

@@ -25,7 +25,7 @@ final class ApprovalTurn implements Turn {
             ? logged
             : new Phase.Approving(entry.step().id(), demand.message(), entry.turnAt(), until);
     endsAt = entry.context().endOf(phase.since(), phase.until());
-    this.entry = new Entry(entry.context(), entry.step(), phase.since());
+    this.entry = entry.since(phase.since());
   }
 
   /** Takes a person's word, unless it is about another step or comes too late. */

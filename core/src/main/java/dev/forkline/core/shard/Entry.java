@@ -1,15 +1,25 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the record of a step whose turn came at {@code turnAt}. */
-record Entry(Context context, Step step, long turnAt) {
-  Entry(Context context, Step step) {
-    this(context, step, context.now());
+/**
+ * Writes the record of a step whose turn came at {@code turnAt}.
+ *
+ * @param readyAt when every earlier step's result was in
+ */
+record Entry(Context context, Step step, long turnAt, long readyAt) {
+  Entry(Context context, Prefix prefix) {
+    this(context, prefix.next(), context.now(), prefix.stopwatch().readyAt());
+  }
+
+  /** For a step whose turn came under an earlier leader. */
+  Entry since(long earlier) {
+    return new Entry(context, step, earlier, readyAt);
   }
 
   StepRecord skipped() {
@@ -50,10 +60,20 @@ record Entry(Context context, Step step, long turnAt) {
 
   /** For a step that made no call. */
   StepRecord.Timing timing() {
-    return timing(turnAt, turnAt, 0, false);
+    return timing(turnAt, turnAt, 0, false, null);
   }
 
-  StepRecord.Timing timing(long sentAt, long repliedAt, int attempts, boolean guessed) {
-    return new StepRecord.Timing(turnAt, sentAt, repliedAt, context.now(), attempts, guessed);
+  StepRecord.Timing timing(
+      long sentAt, long repliedAt, int attempts, boolean guessed, StepRecord.@Nullable Sums sums) {
+    boolean second = context.node.catalog().format() >= Formats.SECOND;
+    return new StepRecord.Timing(
+        turnAt,
+        sentAt,
+        repliedAt,
+        context.now(),
+        attempts,
+        guessed,
+        second && readyAt < turnAt ? Long.valueOf(readyAt) : null,
+        second ? sums : null);
   }
 }

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -107,9 +108,18 @@ final class Logbook {
       Status status,
       @Nullable Json output,
       @Nullable String error,
-      List<Phase.Discarded> discarded) {
+      List<Phase.Discarded> discarded,
+      long savedByGuessing) {
+    boolean second = context.node.catalog().format() >= Formats.SECOND;
     enter(
-        new Phase.Ended(status, output, error, context.now(), discarded, List.copyOf(committedAt)));
+        new Phase.Ended(
+            status,
+            output,
+            error,
+            context.now(),
+            discarded,
+            List.copyOf(committedAt),
+            second ? Long.valueOf(savedByGuessing) : null));
   }
 
   void log() {

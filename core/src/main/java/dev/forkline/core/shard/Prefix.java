@@ -34,6 +34,7 @@ final class Prefix {
   /** The confirmed writes, waits, approvals and polls that were not skipped. */
   private final List<Step> barriers = new ArrayList<>(0);
 
+  private final Stopwatch stopwatch;
   private Scope scope;
   private int length;
   private long bytes;
@@ -42,6 +43,7 @@ final class Prefix {
     this.context = context;
     this.submission = submission;
     this.program = program;
+    stopwatch = new Stopwatch(submission.startedAt());
     runbook = Runbook.of(program.runbook());
     scope =
         Scope.start(
@@ -64,6 +66,7 @@ final class Prefix {
     if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
     }
+    stopwatch.add(step, record, isRead(step));
     bytes += record.bytes();
     length++;
   }
@@ -146,6 +149,10 @@ final class Prefix {
 
   Runbook runbook() {
     return runbook;
+  }
+
+  Stopwatch stopwatch() {
+    return stopwatch;
   }
 
   Scope scope() {

@@ -41,6 +41,10 @@ final class ReadTurn implements Turn {
   private int round;
   private long roundAt;
 
+  // Of the rounds of a poll that are over.
+  private int earlierTries;
+  private long earlierToolMillis;
+
   ReadTurn(Run run, Entry entry, Demand.Calls demand) {
     this.run = run;
     this.entry = entry;
@@ -107,6 +111,8 @@ final class ReadTurn implements Turn {
       return failed("its until condition was still false after " + (round + 1) + " tries", calls);
     }
     run.reads().retire(step.index(), calls);
+    earlierTries += calls.getFirst().tries();
+    earlierToolMillis += toolMillis(calls.getFirst());
     round++;
     roundAt = next;
     run.wakeAt(next);
@@ -128,6 +134,19 @@ final class ReadTurn implements Turn {
       return entry.timing();
     }
     Call last = Collections.max(calls, Comparator.comparingLong(Call::repliedAt));
-    return entry.timing(last.sentAt(), last.repliedAt(), round + last.tries(), last.wasGuessed());
+    var sums =
+        new StepRecord.Sums(
+            earlierToolMillis + calls.stream().mapToLong(ReadTurn::toolMillis).sum(),
+            (int) calls.stream().filter(Call::wasGuessed).count());
+    return entry.timing(
+        round == 0 ? last.sentAt() : entry.turnAt(),
+        last.repliedAt(),
+        earlierTries + calls.stream().mapToInt(Call::tries).sum(),
+        last.wasGuessed(),
+        demand.forEach() || step.poll() != null ? sums : null);
+  }
+
+  private static long toolMillis(Call call) {
+    return Math.max(0, call.repliedAt() - call.sentAt());
   }
 }

@@ -96,7 +96,7 @@ final class Run {
       return false;
     }
     if (turn == null) {
-      turn = begin(new Entry(context, prefix.next()));
+      turn = begin(new Entry(context, prefix));
     }
     switch (progress().stop() == null ? turn.poll() : turn.stop()) {
       case Turn.Verdict.Pending(Phase phase) -> logbook.enter(phase);
@@ -230,7 +230,8 @@ final class Run {
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {
     letGo();
-    logbook.end(status, output, error, reads.discarded());
+    logbook.end(
+        status, output, error, reads.discarded(), prefix.stopwatch().savedByGuessing(prefix::tool));
     context.journal.eventually(onEndCommitted);
   }
 
@@ -254,6 +255,10 @@ final class Run {
 
   Reply.@Nullable Retrying retrying() {
     return turn == null ? null : turn.retrying();
+  }
+
+  @Nullable WriteTurn writeTurn() {
+    return turn instanceof WriteTurn write ? write : null;
   }
 
   @Nullable KeyClaim claim() {

@@ -19,7 +19,7 @@ final class WaitTurn implements Turn {
             : new Phase.Sleeping(
                 entry.step().id(), entry.turnAt(), entry.turnAt() + demand.millis());
     endsAt = entry.context().endOf(phase.since(), phase.until());
-    this.entry = new Entry(entry.context(), entry.step(), phase.since());
+    this.entry = entry.since(phase.since());
   }
 
   @Override

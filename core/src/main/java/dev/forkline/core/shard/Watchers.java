@@ -130,7 +130,10 @@ final class Watchers {
             steps,
             created,
             new Reply.Remarks(
-                endings.committedAt(key), retrying(key, progress), notice(key, progress)));
+                endings.committedAt(key),
+                retrying(key, progress),
+                notice(key, progress),
+                NextSteps.of(context, live.apply(key), progress)));
   }
 
   /** A live workflow's state has room for one doubt only, so its notices wait for its end. */

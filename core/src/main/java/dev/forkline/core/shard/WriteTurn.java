@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
@@ -40,6 +41,11 @@ final class WriteTurn implements Turn {
   private Reply.@Nullable Retrying retrying;
   private boolean stopping;
 
+  // When the item's latest attempt left, and when it was last seen to be open; 0 if not seen.
+  private long sentAt;
+  private long openUntil;
+  private boolean open;
+
   WriteTurn(Run run, Entry entry, Demand.Calls demand, Writes writes) {
     this.run = run;
     this.entry = entry;
@@ -56,6 +62,23 @@ final class WriteTurn implements Turn {
   @Override
   public Reply.@Nullable Retrying retrying() {
     return retrying;
+  }
+
+  /** Null unless it has a {@code for_each}. */
+  @Nullable Integer items() {
+    return demand.forEach() ? Integer.valueOf(demand.items().size()) : null;
+  }
+
+  NextStep.@Nullable Sending sending() {
+    if (delivery == null) {
+      return null;
+    }
+    Write.State state = delivery.state();
+    boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
+    return new NextStep.Sending(
+        delivery.order().idempotencyKey(),
+        demand.items().get(done().size()).sharedKey(),
+        mayHaveArrived ? state.firstAt() : 0);
   }
 
   @Override
@@ -170,22 +193,20 @@ final class WriteTurn implements Turn {
     applyTimeout(delivery);
     Write.State state = delivery.state();
     Json args = delivery.order().args();
-    long now = entry.context().now();
-    var unsettled = entry.timing(entry.turnAt(), now, state.attempts(), false);
+    StepRecord.Timing timing = timing(state);
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
     }
     return switch (state.stage()) {
       case Write.Stage.Due _ when delivery.isHeld() -> held();
       case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
-      case Write.Stage.InDoubt _ ->
-          inDoubt(requireNonNull(delivery.doubt()), args, null, unsettled);
+      case Write.Stage.InDoubt _ -> inDoubt(requireNonNull(delivery.doubt()), args, null, timing);
       case Write.Stage.Withdrawn _ -> new Verdict.Abandoned();
       case Write.Stage.Failed(String error) ->
           new Verdict.Confirmed(
               entry.of(
-                  StepRecord.Result.FAILED, args, null, error, null, state.resolved(), unsettled));
-      case Write.Stage.Applied(Json output, var error, long sentAt, long at) ->
+                  StepRecord.Result.FAILED, args, null, error, null, state.resolved(), timing));
+      case Write.Stage.Applied(Json output, var error, _, _) ->
           new Verdict.Confirmed(
               entry.of(
                   StepRecord.Result.COMPLETED,
@@ -194,8 +215,25 @@ final class WriteTurn implements Turn {
                   error,
                   null,
                   state.resolved(),
-                  entry.timing(sentAt, at, state.attempts(), false)));
+                  timing));
     };
+  }
+
+  /** Only the time for which an attempt was open is the tool's: a hold or a doubt is not. */
+  private StepRecord.Timing timing(Write.State state) {
+    long now = entry.context().now();
+    openUntil = open ? now : openUntil;
+    open = state.stage() instanceof Write.Stage.Released;
+    if (state.stage() instanceof Write.Stage.Released released) {
+      sentAt = released.at();
+    }
+    if (state.stage() instanceof Write.Stage.Applied applied
+        && (state.resolved() == null || !state.resolved().applied())) {
+      return entry.timing(applied.sentAt(), applied.at(), state.attempts(), false, null);
+    }
+    return sentAt == 0
+        ? entry.timing(now, now, state.attempts(), false, null)
+        : entry.timing(sentAt, openUntil, state.attempts(), false, null);
   }
 
   private Verdict held() {
@@ -223,6 +261,7 @@ final class WriteTurn implements Turn {
     delivery = null;
     claim = null;
     retrying = null;
+    sentAt = 0;
   }
 
   /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */
@@ -232,6 +271,7 @@ final class WriteTurn implements Turn {
     String sharedFrom = null;
     Resolution resolved = null;
     int attempts = 0;
+    long toolMillis = 0;
     for (StepRecord item : done()) {
       args.set(outputs.size(), requireNonNull(item.args()));
       outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
@@ -239,11 +279,16 @@ final class WriteTurn implements Turn {
       resolved = resolved != null ? resolved : item.resolved();
       error = error != null ? error : item.error();
       attempts += item.timing().attempts();
+      toolMillis += item.timing().toolMillis();
     }
     if (result == StepRecord.Result.FAILED) {
       error = "after %d of %d items: %s".formatted(outputs.size(), args.size(), error);
     }
-    var timing = entry.timing(entry.turnAt(), entry.context().now(), attempts, false);
+    long now = entry.context().now();
+    // Items that a resumed workflow inherits were sent before its start.
+    long firstAt =
+        done().isEmpty() ? now : Math.max(entry.readyAt(), done().getFirst().timing().sentAt());
+    var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
     return new Verdict.Confirmed(
         entry.of(
             result, Json.array(args), Json.array(outputs), error, sharedFrom, resolved, timing));

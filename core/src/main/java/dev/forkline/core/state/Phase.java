@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ public sealed interface Phase {
    *
    * @param discarded the calls that no committed step used, as far as the last leader knew
    * @param committedAt when each step became durable; 0 where the last leader did not see it
+   * @param savedByGuessing how many milliseconds longer it would have taken in parallel mode
    */
   record Ended(
       Status status,
@@ -35,7 +38,8 @@ public sealed interface Phase {
       @Nullable String error,
       long at,
       List<Discarded> discarded,
-      List<Long> committedAt)
+      List<Long> committedAt,
+      @Since(Formats.SECOND) @Nullable Long savedByGuessing)
       implements Phase {}
 
   /** A wasted call, without its guessed arguments. {@code repliedAt} is 0 if it was still open. */

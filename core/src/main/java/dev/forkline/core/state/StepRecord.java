@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +49,43 @@ public record StepRecord(
    * Where a step's time went. For a step without a call, sentAt and repliedAt equal turnAt.
    *
    * @param turnAt when every earlier step was confirmed; a call made early has a smaller sentAt
+   * @param attempts over all its items and rounds
    * @param guessed whether the call was made on a guess
+   * @param readyAt when every earlier step's result was in, if that was before turnAt, as it is
+   *     when the leader changes
+   * @param sums for a poll or a {@code for_each}
    */
   public record Timing(
-      long turnAt, long sentAt, long repliedAt, long confirmedAt, int attempts, boolean guessed) {}
+      long turnAt,
+      long sentAt,
+      long repliedAt,
+      long confirmedAt,
+      int attempts,
+      boolean guessed,
+      @Since(Formats.SECOND) @Nullable Long readyAt,
+      @Since(Formats.SECOND) @Nullable Sums sums) {
+
+    public Timing(
+        long turnAt, long sentAt, long repliedAt, long confirmedAt, int attempts, boolean guessed) {
+      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null);
+    }
+
+    /** When a serial run with the same earlier results could have begun the step. */
+    public long dueAt() {
+      return readyAt == null ? turnAt : readyAt;
+    }
+
+    /** The time that the tool worked on the calls that the step used. */
+    public long toolMillis() {
+      return sums == null ? Math.max(0, repliedAt - sentAt) : sums.toolMillis();
+    }
+
+    public int guessedCalls() {
+      return sums != null ? sums.guessedCalls() : guessed ? 1 : 0;
+    }
+  }
+
+  /** Over all the calls that a step used. */
+  @Since(Formats.SECOND)
+  public record Sums(long toolMillis, int guessedCalls) {}
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.awaitility.Awaitility.await;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -109,6 +112,12 @@ final class Browser implements AutoCloseable {
 
   Object evaluate(String expression) {
     return requireNonNull(driver.executeScript("return " + expression));
+  }
+
+  /** Saves what the page looks like in target/screenshots, for a person to look at. */
+  void shoot(String name) throws IOException {
+    Path directory = Files.createDirectories(Path.of("target/screenshots"));
+    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }
 
   /** Uncaught errors and breaches of the content security policy, since the last call. */

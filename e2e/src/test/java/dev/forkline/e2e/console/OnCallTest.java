@@ -12,8 +12,6 @@ class OnCallTest extends Stage {
   private static final String ASK = "{'id': 'ask', 'approval': {'message': 'Restart cart?'}}";
   private static final String SKIP = "{'id': 'skip', 'if': 'false', 'wait': '1s'}";
   private static final String PAGE = "{'id': 'wake', 'tool': 'page', 'args': {'rota': 'payments'}}";
-  private static final String ASK_FOR_NAMESPACES =
-      "fetch('/v1/namespaces', {headers: {Authorization: 'Bearer %s'}}).then(answer => answer.status)";
   private static final String STATUS = ".heading .badge";
 
   private final AtomicInteger pages = new AtomicInteger();
@@ -232,11 +230,10 @@ class OnCallTest extends Stage {
     try {
       Browser.soon().until(() -> !send(Request.to("cluster")).path("metadata").has("leader"));
       // A node goes on trusting its copy of the catalog for a few seconds.
-      Browser.soon()
-          .untilAsserted(
-              () ->
-                  assertThat(browser.evaluate(ASK_FOR_NAMESPACES.formatted(cluster.token())))
-                      .isEqualTo(503L));
+      String ask =
+          "fetch('/v1/namespaces', {headers: {Authorization: 'Bearer %s'}})"
+              .formatted(cluster.token());
+      Browser.soon().until(() -> browser.evaluate(ask + ".then(got => got.status)").equals(503L));
       visit("cluster");
       signIn(cluster.token());
 

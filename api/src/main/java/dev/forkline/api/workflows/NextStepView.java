@@ -1,0 +1,38 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.protocol.Reply;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The tool step after the committed ones, for a person who must act on its workflow. */
+record NextStepView(
+    String id,
+    String tool,
+    NextStep.@Nullable Obstacle blockedBy,
+    @Nullable Integer items,
+    @Nullable Integer itemsDone,
+    @Nullable String idempotencyKey,
+    @Nullable String sharedKey,
+    @Nullable Instant sentAt,
+    @Nullable List<String> neededOutput) {
+
+  static @Nullable NextStepView of(Reply.Found found) {
+    NextStep next = found.remarks().next();
+    if (next == null) {
+      return null;
+    }
+    NextStep.Sending write = next.write();
+    return new NextStepView(
+        next.id(),
+        next.tool(),
+        next.obstacle(),
+        next.items(),
+        next.items() == null ? null : Integer.valueOf(found.progress().items().size()),
+        write == null ? null : write.idempotencyKey(),
+        write == null ? null : write.sharedKey(),
+        write == null || write.sentAt() == 0 ? null : Instant.ofEpochMilli(write.sentAt()),
+        next.neededOutput().isEmpty() ? null : next.neededOutput());
+  }
+}

@@ -1,0 +1,53 @@
+// Asks for the output of a write that took effect. A missing field could fail the workflow for good.
+
+import { h } from "./dom.js";
+import { clip } from "./format.js";
+import { field } from "./widgets.js";
+
+/** @param {string[]} needed JSON pointers to what the runbook goes on to read */
+export function outputForm(needed) {
+  const blank = needed.length === 0 ? null : needed.map(keys).reduce(withPath, null);
+  const text = h("textarea", { rows: 5, spellcheck: false, value: JSON.stringify(blank, null, 2) });
+  const anyway = h("input", { type: "checkbox" });
+  const body = [
+    needed.length > 0 &&
+      h("p", {}, `The runbook goes on to read ${names(needed)}. Fill in what the tool would have answered.`),
+    field("Output, as JSON", text),
+    needed.length > 0 &&
+      h("label", "choice", anyway, "Record it with values missing, which may fail the workflow for good"),
+  ];
+  /** The text goes as it was typed, because parsing rounds large integers. */
+  function read() {
+    const output = JSON.parse(text.value);
+    const missing = needed.filter(
+      (pointer) => (keys(pointer).reduce((value, key) => value?.[key], output) ?? null) === null,
+    );
+    if (missing.length > 0 && !anyway.checked) throw new Error(`Give a value for ${names(missing)}.`);
+    return text.value;
+  }
+  return { body, read };
+}
+
+/** @param {string} pointer */
+function keys(pointer) {
+  return pointer
+    .split("/")
+    .slice(1)
+    .map((key) => key.replaceAll("~1", "/").replaceAll("~0", "~"));
+}
+
+/** @param {string[]} pointers */
+function names(pointers) {
+  return clip(
+    pointers.map((pointer) => (pointer ? `“${keys(pointer).join(".")}”` : "the output itself")).join(", "),
+    400,
+  );
+}
+
+/** The value, with a null at this path. @param {any} value @param {string[]} path @returns {any} */
+function withPath(value, [key, ...rest]) {
+  if (key === undefined) return value;
+  const parent = value ?? (/^\d{1,2}$/.test(key) ? [] : Object.create(null));
+  parent[key] = withPath(parent[key] ?? null, rest);
+  return parent;
+}

@@ -1,0 +1,60 @@
+package dev.forkline.core.shard;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.port.Workers;
+import dev.forkline.core.protocol.NextStep;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.json.Usage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a person where a workflow's next step stands. */
+final class NextSteps {
+  private NextSteps() {}
+
+  /** Null if the leader is ahead of its log, or it would tell of steps not yet committed. */
+  static @Nullable NextStep of(Context context, @Nullable Run run, Progress committed) {
+    if (run == null
+        || run.isOver()
+        || run.prefix().isWhole()
+        || run.prefix().length() != committed.committed()
+        || run.progress().items().size() != committed.items().size()
+        || context.node.catalog().format() < Formats.SECOND) {
+      return null;
+    }
+    Step step = run.prefix().next();
+    String tool = step.tool();
+    WriteTurn write = run.writeTurn();
+    // After a restore, the key and the time that matter are the old cluster's, which are not known.
+    Doubt doubt = committed.doubt();
+    boolean restored = doubt != null && doubt.restored() != null;
+    return tool == null
+        ? null
+        : new NextStep(
+            step.id(),
+            tool,
+            committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
+            write == null ? null : write.items(),
+            write == null || restored ? null : write.sending(),
+            committed.status() == Status.IN_DOUBT ? neededOutput(step, committed) : List.of());
+  }
+
+  private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
+    if (workers.all().stream().noneMatch(workers::takesCalls)) {
+      return NextStep.Obstacle.NO_WORKER;
+    }
+    return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;
+  }
+
+  private static List<String> neededOutput(Step step, Progress committed) {
+    Usage usage = step.usage();
+    if (usage != null && step.isForEach()) {
+      usage = usage.part(Integer.toString(committed.items().size()));
+    }
+    return usage == null ? List.of() : usage.leaves().stream().map(JsonPointer::toString).toList();
+  }
+}

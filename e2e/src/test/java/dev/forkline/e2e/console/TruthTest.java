@@ -1,0 +1,129 @@
+package dev.forkline.e2e.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+/** The console says what really happened, also when that is not the usual thing. */
+class TruthTest extends Stage {
+  private static final Reply OK = new Reply(200, "{}");
+
+  @Test
+  void aHeldForEachSaysHowManyItemsHaveGoneAndItsHoldIsNotToolTime() throws Exception {
+    var pages = new AtomicInteger();
+    var held = new CompletableFuture<Boolean>();
+    tool(
+        "page",
+        "write",
+        _ -> {
+          if (pages.incrementAndGet() == 2) {
+            held.join();
+          }
+          return OK;
+        });
+    runbook("all", "{'id': 'wake', 'tool': 'page', 'for_each': [1, 2, 3, 4, 5]}");
+    workflows.submit("w", "all", json("{}"));
+    Browser.soon().until(() -> pages.get() == 2);
+    send(at("hold").put(json("{}")));
+    held.complete(true);
+    visit("workflows/w");
+
+    sees("2 of the step's 5 items have already been sent");
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("2 of its 5 items");
+    browser.shoot("held");
+    send(at("hold").delete());
+
+    seesExactly("tbody th", "wake\n5 items");
+    browser.shoot("items");
+    assertThat(send(at("workflows", "w", "timeline")).at("/steps/0/idle_ms").asLong()).isPositive();
+  }
+
+  @Test
+  void aDoubtNamesItsWriteAndTheFieldsThatTheRunbookNeeds() throws Exception {
+    tool("page", "write", _ -> new Reply(502, "{}"));
+    tool("chat", "write", _ -> OK);
+    runbook(
+        "wake",
+        "{'id': 'wake', 'tool': 'page', 'idempotency_key': 'cart/errors', 'idempotency_window': '1m'}",
+        "{'id': 'tell', 'tool': 'chat', 'args': {'about': '${{ steps.wake.incident.id }}'}}");
+    JsonNode write = run("w", "wake", "{}").path("next_step");
+    String key = write.path("idempotency_key").asText();
+    assertThat(key).isNotEmpty();
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("Tool: page", key, "cart/errors", "Sent at: 2", "/incident/id");
+    assertThat(cluster.forkline("resolve", "w", "--applied", "-n", namespace).printed())
+        .contains("/incident/id", "--output");
+    visit("workflows/w");
+
+    sees("Tool\npage", "Sent\n", key, "cart/errors");
+    browser.shoot("doubt");
+    browser.click("It took effect…");
+    browser.click("Record as applied");
+    assertThat(browser.find("dialog .failure").getText()).contains("“incident.id”");
+    browser.shoot("applied");
+    browser.fill("textarea", "{\"incident\": {\"id\": 7}}");
+    browser.confirm("Record as applied");
+
+    seesExactly(".heading .badge", "Completed");
+    sees("no early call was used");
+    browser.shoot("resolved");
+    JsonNode row = send(at("workflows", "w", "timeline")).at("/steps/0");
+    assertThat(row.path("idle_ms").asLong()).isGreaterThan(row.path("tool_ms").asLong());
+  }
+
+  @Test
+  void whatParallelModeSavesIsNotCreditedToGuessingAndAPollIsTimedWhole() throws Exception {
+    var polls = new AtomicInteger();
+    tool("slow", "read", TruthTest::slowly);
+    tool("job", "read", _ -> new Reply(200, Boolean.toString(polls.incrementAndGet() == 3)));
+    runbook(
+        "both",
+        "{'id': 'a', 'tool': 'slow', 'args': {'q': 1}}",
+        "{'id': 'b', 'tool': 'slow', 'args': {'q': 2}}",
+        "{'id': 'done', 'tool': 'job', 'until': 'output', 'every': '500ms'}");
+    run("w", "both", "{}");
+
+    Browser.soon().until(() -> send(at("statistics")).at("/runbooks/0/completed").asInt() == 1);
+    JsonNode figures = send(at("statistics")).at("/runbooks/0");
+    assertThat(figures.path("saved_ms").asLong()).isPositive();
+    assertThat(figures.path("saved_by_guessing_ms").asLong(-1)).isZero();
+    assertThat(cluster.forkline("explain", "both", "-n", namespace).printed())
+        .contains("done polls", "It has taken 3.0 calls");
+    assertThat(figures.at("/repeated_steps/0/mean_ms").asLong()).isGreaterThanOrEqualTo(1000);
+    visit("runbooks");
+    sees("Saved by guessing");
+    browser.shoot("runbooks");
+    visit("workflows/w");
+    sees("Of that, by guessing", "3 calls");
+    browser.shoot("poll");
+  }
+
+  @Test
+  void aWorkflowWithNoWorkerSaysSo() throws Exception {
+    tool("logs", "read", _ -> OK);
+    runbook("look", "{'id': 'look', 'tool': 'logs'}");
+    cluster.workers().getFirst().kill();
+    try {
+      workflows.submit("w", "look", json("{}"));
+      visit("workflows/w");
+
+      sees("Step “look” has no worker");
+      browser.shoot("worker");
+      assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+          .contains("no worker is connected");
+    } finally {
+      cluster.up();
+    }
+    seesExactly(".heading .badge", "Completed");
+  }
+
+  private static Reply slowly(String args) {
+    LockSupport.parkNanos(400_000_000);
+    return OK;
+  }
+}
