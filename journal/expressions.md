@@ -51,3 +51,27 @@ We depart from CEL in two places. An integer and a fraction mix in arithmetic, b
   passes are paid for in advance, and the rest as they happen.
 
 Still slow: a loop whose every turn raises an error took 0.67 s to reach the limit of 100,000 turns.
+
+## Numbers, and selecting from text
+
+`double("NaN") > 5` was true, so a runbook paged on a ratio with no traffic. Reading cel-java showed more of the kind. A 64-bit integer is
+rounded before it is compared with a fraction, `x == x` and `x in [x]` hold for NaN by identity, `math.trunc(1e20)` gives 9.2e18, and
+`?.` finds any field absent from text.
+
+The plan was to replace the mixed overloads, as arithmetic does. That would not have reached equality inside lists, `in`, `sort`, `distinct` or
+`math.greatest`, which each call the library's comparison directly, nor `?.` and `has`, which its planner handles itself. So the checked
+expression's calls are pointed at our own functions, and the library still checks types. Every stored expression therefore still compiles.
+
+I compared the first release and this on 37,000 random expressions, of which 9,900 compiled. No value changed. Those that now fail select
+from a value of the wrong kind, but for one mistake of mine that the comparison found: `math.greatest` had stopped taking timestamps and strings.
+
+NaN has no right place in a sorted list. IEEE's total order puts it last, where "take the worst" would pick it, so sorting it is an error.
+`math.greatest` gives NaN, as IEEE's `maximum` does. In text NaN and the infinities are written out, since failing there would lose the page.
+
+## Ending early, and rows
+
+An `end` step is a barrier unless it is skipped, like a wait. The planner already guesses whether a barrier is skipped, so reads pass a guard
+with no new rule. A completed end has its own output. The runbook's would read steps that never ran, and fail on just the quiet days.
+
+`on_item_error` is a new field and not a new meaning of `on_error`, since runbooks test `steps.x != null`. The errors are in the output itself,
+as rows, so that views, guesses, resumes and a new leader need nothing but the output.

@@ -47,6 +47,22 @@ class ExplainCommandTest {
   }
 
   @Test
+  void aGuessPassesAGuardThatParallelReadsWaitFor() throws IOException {
+    JsonNode said =
+        explain(
+            """
+            - {id: a, tool: logs}
+            - {id: quiet, if: steps.a.hits == 0, end: completed}
+            - {id: b, tool: logs}
+            """);
+
+    assertThat(said.at("/steps/1/kind").asText()).isEqualTo("end");
+    assertThat(said.at("/parallel/time").asInt()).isEqualTo(2);
+    assertThat(said.at("/speculative/time").asInt()).isEqualTo(1);
+    assertThat(said.path("brakes")).isEmpty();
+  }
+
+  @Test
   void whatNoGuessCanPassIsNamed() throws IOException {
     JsonNode said =
         explain(

@@ -13,7 +13,12 @@ sealed interface Action {
   /** Throws an {@link ExpressionException} if one of its fields cannot be evaluated. */
   Demand demand(ScopeBindings bindings);
 
-  record Call(String tool, @Nullable Template forEach, Template args, @Nullable Template sharedKey)
+  record Call(
+      String tool,
+      @Nullable Template forEach,
+      Template args,
+      @Nullable Template sharedKey,
+      boolean continuesPerItem)
       implements Action {
     @Override
     public Demand demand(ScopeBindings bindings) {
@@ -31,15 +36,28 @@ sealed interface Action {
                 + " items, and the limit is "
                 + Limits.MAX_FOR_EACH_ITEMS);
       }
+      return each(items, bindings);
+    }
+
+    private Demand each(JsonNode items, ScopeBindings bindings) {
       var invocations = new ArrayList<Invocation>(items.size());
+      var roster = new ArrayList<Roster.Item>();
       long bytes = 0;
-      for (JsonNode item : items) {
+      for (int index = 0; index < items.size(); index++) {
+        String error = null;
         try {
-          invocations.add(invocation(bindings.with(item)));
+          invocations.add(invocation(bindings.with(items.get(index), index)));
+          bytes += invocations.getLast().args().size();
         } catch (ExpressionException e) {
-          throw new ExpressionException("item " + invocations.size() + ": " + e.getMessage());
+          if (!continuesPerItem || bindings.budget().isSpent()) {
+            throw new ExpressionException("item " + index + ": " + e.getMessage());
+          }
+          error = e.getMessage();
         }
-        bytes += invocations.getLast().args().size();
+        if (continuesPerItem) {
+          roster.add(new Roster.Item(Rendering.item(items.get(index)), error));
+          bytes += roster.getLast().value().size();
+        }
         if (bytes > Limits.MAX_FOR_EACH_BYTES) {
           throw new ExpressionException(
               "the items' arguments pass the limit of "
@@ -47,7 +65,10 @@ sealed interface Action {
                   + " bytes in all");
         }
       }
-      return new Demand.Calls(List.copyOf(invocations), true);
+      return new Demand.Calls(
+          List.copyOf(invocations),
+          true,
+          continuesPerItem ? new Roster(List.copyOf(roster)) : null);
     }
 
     private Invocation invocation(Bindings bindings) {
@@ -78,6 +99,24 @@ sealed interface Action {
       return new Demand.Approval(
           Rendering.text("message", message.render(bindings), Limits.MAX_MESSAGE_CHARS),
           timeoutMillis);
+    }
+  }
+
+  /** Ends the workflow as completed. */
+  record Finish(Template output) implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      return new Demand.Finish(
+          Rendering.json("output", output.render(bindings), Limits.MAX_OUTPUT_BYTES));
+    }
+  }
+
+  /** Ends the workflow as failed. */
+  record Fail(Template reason) implements Action {
+    @Override
+    public Demand demand(ScopeBindings bindings) {
+      return new Demand.Invalid(
+          Rendering.text("reason", reason.render(bindings), Limits.MAX_MESSAGE_CHARS));
     }
   }
 }

@@ -1,17 +1,41 @@
 package dev.forkline.runbook;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a step asks for, given the outputs that it reads. */
 public sealed interface Demand {
   /** Its condition is false. */
   record Skip() implements Demand {}
 
-  /** One of its expressions cannot be evaluated, so it fails. */
+  /**
+   * It fails, because one of its expressions cannot be evaluated or it says {@code end: failed}.
+   */
   record Invalid(String error) implements Demand {}
 
-  /** One call of its tool, or with {@code forEach} one for each item, which may be none. */
-  record Calls(List<Invocation> items, boolean forEach) implements Demand {}
+  /**
+   * One call of its tool, or with {@code forEach} one for each item, which may be none.
+   *
+   * @param roster set if the step carries on after an item fails
+   */
+  record Calls(List<Invocation> items, boolean forEach, @Nullable Roster roster) implements Demand {
+    public Calls(List<Invocation> items, boolean forEach) {
+      this(items, forEach, null);
+    }
+
+    /** The arguments as the step's record shows them. */
+    public Json args() {
+      return args(items.stream().map(Invocation::args).toList());
+    }
+
+    /** The same, given what each call really sent. */
+    public Json args(List<Json> sent) {
+      return forEach ? Json.array(roster == null ? sent : roster.align(sent)) : sent.getFirst();
+    }
+  }
+
+  /** The workflow completes here, with this output. */
+  record Finish(Json output) implements Demand {}
 
   record Wait(long millis) implements Demand {}
 

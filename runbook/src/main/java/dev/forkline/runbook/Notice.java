@@ -43,7 +43,7 @@ public final class Notice {
     JsonNode failure =
         JsonNodeFactory.instance.objectNode().put("step", step).put("reason", reason);
     var bindings =
-        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, new Budget());
+        new ScopeBindings(scope, outline, outline.ids().size(), true, failure, 0, new Budget());
     return Rendering.attempt(() -> Rendering.args(args, bindings));
   }
 }

@@ -32,10 +32,19 @@ final class Rendering {
   }
 
   static Json json(String field, JsonNode value, int maxBytes) {
+    Json json = withinLimits(field, value, maxBytes);
+    Expression.refuseMasks(field, value);
+    return json;
+  }
+
+  /** It is only shown beside its reply, so its masked parts may stay. */
+  static Json item(JsonNode value) {
+    return withinLimits("item", value, Limits.MAX_FOR_EACH_BYTES);
+  }
+
+  private static Json withinLimits(String field, JsonNode value, int maxBytes) {
     try {
-      Json json = Json.of(value, maxBytes);
-      Expression.refuseMasks(field, value);
-      return json;
+      return Json.of(value, maxBytes);
     } catch (IllegalArgumentException e) {
       throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
     }

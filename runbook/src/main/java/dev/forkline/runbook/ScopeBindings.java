@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownIsNull whether a step with no output yet reads as null, or is an error
  * @param local the value of {@code item}, {@code output} or {@code failure}, whichever that place
  *     has
+ * @param index where {@code item} is in its list
  */
 record ScopeBindings(
     Scope scope,
@@ -24,14 +26,19 @@ record ScopeBindings(
     int position,
     boolean unknownIsNull,
     JsonNode local,
+    int index,
     Budget budget)
     implements Bindings {
   ScopeBindings(Scope scope, Outline outline, int position) {
-    this(scope, outline, position, false, NullNode.getInstance(), new Budget());
+    this(scope, outline, position, false, NullNode.getInstance(), 0, new Budget());
   }
 
   ScopeBindings with(JsonNode value) {
-    return new ScopeBindings(scope, outline, position, unknownIsNull, value, budget);
+    return with(value, 0);
+  }
+
+  ScopeBindings with(JsonNode item, int at) {
+    return new ScopeBindings(scope, outline, position, unknownIsNull, item, at, budget);
   }
 
   @Override
@@ -39,6 +46,7 @@ record ScopeBindings(
     return switch (variable) {
       case INPUT -> scope.input();
       case WORKFLOW -> scope.workflow();
+      case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
         ObjectNode steps = JsonNodeFactory.instance.objectNode();
         for (int step = 0; step < position; step++) {

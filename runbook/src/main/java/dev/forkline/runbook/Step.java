@@ -55,14 +55,24 @@ public final class Step {
     return outline.ids().get(index);
   }
 
-  /** Null for a wait or an approval. */
+  /** Null for a wait, an approval or an end. */
   public @Nullable String tool() {
     return action instanceof Action.Call call ? call.tool() : null;
   }
 
-  /** Whether it waits for a person. If it has no tool and does not, it waits for a timer. */
+  /** Whether it waits for a person. */
   public boolean isApproval() {
     return action instanceof Action.Approval;
+  }
+
+  /** Whether it ends the workflow, unless it is skipped. */
+  public boolean isEnd() {
+    return action instanceof Action.Finish || action instanceof Action.Fail;
+  }
+
+  /** Whether it carries on after an item fails, so that its output is a {@link Roster}'s. */
+  public boolean continuesPerItem() {
+    return action instanceof Action.Call call && call.continuesPerItem();
   }
 
   public boolean isForEach() {

@@ -28,7 +28,11 @@ final class StepReader {
           "idempotency_window",
           "wait",
           "approval",
+          "end",
+          "output",
+          "reason",
           "on_error",
+          "on_item_error",
           "on_doubt");
 
   private final Field step;
@@ -49,24 +53,29 @@ final class StepReader {
     int[] conditionReads = reads.stream().toArray();
     Action action = action();
     Poll poll = poll();
-    boolean optional = "continue".equals(step.get("on_error").oneOf(List.of("fail", "continue")));
+    boolean optional = continuesAfter("on_error");
+    boolean optionalItems = action instanceof Action.Call call && call.continuesPerItem();
     var rules =
         new Step.Rules(
             optional,
             "continue".equals(step.get("on_doubt").oneOf(List.of("wait", "continue"))),
             step.get("idempotency_window").positiveMillis(0),
             poll,
-            new CallLimits.Declared(step, optional));
+            new CallLimits.Declared(step, optional || optionalItems));
     return new Step(
         index, outline, condition, conditionReads, action, reads.stream().toArray(), rules);
   }
 
   private Action action() {
-    List<String> kinds = Stream.of("tool", "wait", "approval").filter(step.node()::has).toList();
+    List<String> kinds =
+        Stream.of("tool", "wait", "approval", "end").filter(step.node()::has).toList();
     if (kinds.size() != 1 && step.node().isObject()) {
       step.reject(
           kinds.isEmpty() ? "\"tool\" is missing." : "it has " + String.join(" and ", kinds) + ".",
-          "Give each step exactly one of tool, wait and approval.");
+          "Give each step exactly one of tool, wait, approval and end.");
+    }
+    if (!kinds.contains("end")) {
+      step.forbid("means nothing without \"end\"", "output", "reason");
     }
     if (kinds.isEmpty() || kinds.contains("tool")) {
       return call();
@@ -80,8 +89,28 @@ final class StepReader {
         "until",
         "idempotency_key",
         "idempotency_window",
+        "on_item_error",
         "on_doubt");
-    return kinds.contains("wait") ? pause(step.get("wait")) : approval(step.get("approval"));
+    return switch (kinds.getFirst()) {
+      case "wait" -> pause(step.get("wait"));
+      case "approval" -> approval(step.get("approval"));
+      default -> end(step.get("end"));
+    };
+  }
+
+  private Action end(Field end) {
+    step.forbid("cannot go with \"end\"", "on_error");
+    TemplateReader reader = outline.reader(index, reads);
+    if ("failed".equals(end.oneOf(List.of("completed", "failed")))) {
+      step.forbid("is for end: completed", "output");
+      return new Action.Fail(text(step.required("reason", "Say why the workflow fails."), reader));
+    }
+    step.forbid("is for end: failed", "reason");
+    return new Action.Finish(reader.value(step.get("output")));
+  }
+
+  private boolean continuesAfter(String field) {
+    return "continue".equals(step.get(field).oneOf(List.of("fail", "continue")));
   }
 
   private Action call() {
@@ -102,8 +131,18 @@ final class StepReader {
     list.expect(
         !list.node().isObject(), "a list, or an expression that gives one", "Put it in [ ].");
     TemplateReader reader =
-        list.present() ? outline.reader(index, reads, Variable.ITEM) : outline.reader(index, reads);
-    return new Action.Call(tool, forEach, reader.object(step.get("args")), sharedKey(reader));
+        list.present()
+            ? outline.reader(index, reads, Variable.ITEM, Variable.INDEX)
+            : outline.reader(index, reads);
+    if (!list.present()) {
+      step.forbid("means nothing without \"for_each\"", "on_item_error");
+    }
+    return new Action.Call(
+        tool,
+        forEach,
+        reader.object(step.get("args")),
+        sharedKey(reader),
+        continuesAfter("on_item_error"));
   }
 
   private @Nullable Template sharedKey(TemplateReader reader) {

@@ -54,6 +54,7 @@ class FunctionsTest {
       [duration('1d'), duration('1.5d'), duration('-1d12h30m'), duration('1h30m')] -> ["86400s","129600s","-131400s","5400s"]
       [timestamp(1800000299).floor(duration('5m')), workflow.started_at.floor(duration('1d')), timestamp(-1).floor(duration('1h'))] -> ["2027-01-15T08:00:00Z","2027-01-15T00:00:00Z","1969-12-31T23:00:00Z"]
       [$.list.reverse(), $.text.reverse()] -> [[2,1],">lmth<"]
+      math.greatest([timestamp(5), workflow.started_at]) -> "2027-01-15T08:00:00Z"
       json.decode($.embedded).id -> 9007199254740993
       json.decodeLines($.lines).map(x, x.n) + json.decodeLines('') -> [1,2]
       json.decode(base64.decode('WzFd')) -> [1]
@@ -82,7 +83,7 @@ class FunctionsTest {
       [{'ratio': double($.nan)}] -> JSON has no number NaN
       [1, double($.nan)].sort() -> NaN has no place
       ['1', $.nan].sortBy(x, double(x)) -> NaN has no place
-      math.greatest([$.nan, $.inf]) -> 'math.greatest' does not apply
+      math.greatest([$.two, $.inf]) -> 'math.greatest' does not apply
       double($.nan) > $.text -> '>' does not apply
       $.list[$.half] -> a list has no item 0.5
       $.text.?firing.orValue(0) -> steps.a.text is a string, so it has no key "firing"

@@ -114,6 +114,13 @@ class SchemaTest {
         "{kind: runbook, name: r, steps: [{id: a, tool: logs, every: 1s}]}",
         "{kind: runbook, name: r, steps: [{id: a, tool: page, idempotency_key: k}]}",
         "{kind: runbook, name: r, steps: [{id: a, wait: soon}]}",
+        "{kind: runbook, name: r, steps: [{id: a, wait: 1s, timeout: 1s}]}",
+        "{kind: runbook, name: r, steps: [{id: a, wait: 1s, output: 1}]}",
+        "{kind: runbook, name: r, steps: [{id: a, end: now}]}",
+        "{kind: runbook, name: r, steps: [{id: a, end: failed}]}",
+        "{kind: runbook, name: r, steps: [{id: a, end: completed, reason: x}]}",
+        "{kind: runbook, name: r, steps: [{id: a, end: failed, reason: x, on_error: continue}]}",
+        "{kind: runbook, name: r, steps: [{id: a, tool: logs, on_item_error: continue}]}",
         "{kind: runbook, name: r, steps: [{id: a, approval: {}}]}",
         "{kind: runbook, name: r, inputs: {x: text}, steps: [{id: a, wait: 1s}]}"
       })

@@ -14,7 +14,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** What keeps each step of a runbook from starting, if no step is skipped. */
+/** What keeps each step of a runbook from starting, if only its {@code end} steps are skipped. */
 final class Graph {
   private final Program program;
   private final List<Step> steps;
@@ -34,7 +34,7 @@ final class Graph {
 
   String kind(Step step) {
     if (step.tool() == null) {
-      return step.isApproval() ? "approval" : "wait";
+      return step.isEnd() ? "end" : step.isApproval() ? "approval" : "wait";
     }
     return step.poll() != null
         ? "poll"
@@ -64,8 +64,20 @@ final class Graph {
   /** The last step that must be confirmed, with all before it, before this one starts. */
   Optional<Step> barrier(Step step) {
     return steps.subList(0, step.index()).reversed().stream()
-        .filter(earlier -> !mayStartEarly(step) || Ordering.holdsBack(this::tool, earlier, step))
+        .filter(earlier -> !mayStartEarly(step) || holdsBack(earlier, step))
         .findFirst();
+  }
+
+  private boolean holdsBack(Step earlier, Step read) {
+    return !earlier.isEnd() && Ordering.holdsBack(this::tool, earlier, read);
+  }
+
+  /** The steps whose outputs say whether an {@code end} comes before this step. */
+  List<Step> guards(Step step) {
+    return steps.subList(0, step.index()).stream()
+        .filter(Step::isEnd)
+        .flatMap(end -> Arrays.stream(end.conditionDependencies()).mapToObj(steps::get))
+        .toList();
   }
 
   /** Whether {@code never_guess} covers something that the read takes from the input. */

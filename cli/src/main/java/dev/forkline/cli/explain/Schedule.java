@@ -32,6 +32,9 @@ record Schedule(long time, List<String> path) {
       End start = last;
       if (mode != Mode.SERIAL && graph.mayStartEarly(step)) {
         start = graph.barrier(step).map(each -> confirmed.get(each.index())).orElse(End.START);
+        for (Step guard : mode == Mode.PARALLEL ? graph.guards(step) : List.<Step>of()) {
+          start = start.orLater(ends.get(guard.index()));
+        }
         for (Step input : graph.inputs(step)) {
           if (mode == Mode.PARALLEL || graph.isMarked(step, input)) {
             start = start.orLater(ends.get(input.index()));

@@ -51,9 +51,9 @@ final class Recording {
     }
     // What it stopped at, in doubt or at its deadline, never gave a reply.
     int committed = state.path("steps").size();
-    if (committed < runbook.steps().size() && !failedAtAStep()) {
+    if (committed < runbook.steps().size() && !failedAtAStep() && !state.has("output")) {
       Step open = runbook.steps().get(committed);
-      replies.put(open.id(), isWait(open) ? List.of() : List.of(silence()));
+      replies.put(open.id(), takesNoReply(open) ? List.of() : List.of(silence()));
     }
     replies.values().removeIf(List::isEmpty);
     line(2, replies.isEmpty() ? "replies: {}" : "replies:");
@@ -67,8 +67,15 @@ final class Recording {
   private static List<JsonNode> replies(Step step, JsonNode entry) {
     String status = entry.path("status").asText();
     JsonNode output = entry.has("output") ? entry.get("output") : NullNode.getInstance();
-    if (status.equals("skipped") || isWait(step)) {
+    if (status.equals("skipped") || takesNoReply(step)) {
       return List.of();
+    }
+    if (step.continuesPerItem() && output.isArray()) {
+      return output
+          .valueStream()
+          .filter(row -> argsOf(row, entry).isObject())
+          .<JsonNode>map(row -> reply(row).set("args", argsOf(row, entry)))
+          .toList();
     }
     if (status.equals("in_doubt") || step.isApproval()) {
       return List.of(output.has("approved") ? output : silence());
@@ -88,12 +95,24 @@ final class Recording {
         .toList();
   }
 
+  private static JsonNode argsOf(JsonNode row, JsonNode entry) {
+    return entry.path("args").path(row.path("index").asInt());
+  }
+
+  private static ObjectNode reply(JsonNode row) {
+    return switch (row.path("status").asText()) {
+      case "failed" -> object().set("fails", row.path("error"));
+      case "in_doubt" -> silence();
+      default -> object().set("output", row.path("output"));
+    };
+  }
+
   private boolean failedAtAStep() {
     JsonNode last = state.path("steps").path(state.path("steps").size() - 1);
     return last.path("status").asText().equals("failed") && !last.has("carried_on");
   }
 
-  private static boolean isWait(Step step) {
+  private static boolean takesNoReply(Step step) {
     return step.tool() == null && !step.isApproval();
   }
 
@@ -139,7 +158,7 @@ final class Recording {
         : Terminal.escape(value.toString());
   }
 
-  private static JsonNode silence() {
+  private static ObjectNode silence() {
     return object().put("silent", true);
   }
 

@@ -1,5 +1,7 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -13,6 +15,15 @@ public sealed interface FromWorker {
 
   /** A read has ended. */
   record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
+    @Override
+    public int shard() {
+      return call.shard();
+    }
+  }
+
+  /** A read is still open, past its step's own time-out. It is repeated until that is forgotten. */
+  @Since(Formats.SECOND)
+  record ReadOverdue(CallId call) implements FromWorker {
     @Override
     public int shard() {
       return call.shard();

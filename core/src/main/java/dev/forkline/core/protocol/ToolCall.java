@@ -1,5 +1,7 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tool the tool's source
  * @param speculative whether the call rests on an unconfirmed guess
  * @param idempotencyKey set for writes
+ * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
  */
 public record ToolCall(
     CallId id,
@@ -20,7 +23,20 @@ public record ToolCall(
     Json args,
     boolean speculative,
     @Nullable String idempotencyKey,
-    @Nullable String traceParent) {
+    @Nullable String traceParent,
+    @Since(Formats.SECOND) @Nullable Long overdueMillis) {
+  public ToolCall(
+      CallId id,
+      WorkflowKey workflow,
+      String step,
+      Json tool,
+      Json args,
+      boolean speculative,
+      @Nullable String idempotencyKey,
+      @Nullable String traceParent) {
+    this(id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null);
+  }
+
   @Override
   public String toString() {
     return workflow + " step " + step;

@@ -34,9 +34,6 @@ final class Attempt {
   /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
   boolean overdue;
 
-  /** Rings at the step's own time-out, if that is shorter than the tool's. */
-  Alarms.@Nullable Alarm timeout;
-
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 

@@ -80,6 +80,14 @@ final class Attempts {
     }
   }
 
+  /** Its step waits no longer, but the attempt keeps its lease. */
+  void onOverdue(CallId id) {
+    Open late = open.get(id);
+    if (late != null) {
+      late.attempt().call.onOverdue(late.attempt());
+    }
+  }
+
   private void onExpired(Attempt attempt) {
     onDropped(attempt.id, new Outcome.NotSent(), 0);
   }

@@ -200,15 +200,12 @@ final class Call implements Outlook.Call {
     leaveQueue();
   }
 
-  /** Starts the step's own time-out for an attempt that left at this time. */
-  void onLeft(Attempt attempt, long at) {
-    if (limits.stopsWaitingFirst() && attempt.repliedAt == 0) {
-      attempt.timeout = context.alarms.make(() -> onOverdue(attempt));
-      attempt.timeout.ringBy(at + limits.timeoutMillis());
-    }
+  /** The worker keeps this time, so that a lost order or a dead worker never fails the step. */
+  @Nullable Long overdueMillis() {
+    return limits.stopsWaitingFirst() ? limits.timeoutMillis() : null;
   }
 
-  private void onOverdue(Attempt attempt) {
+  void onOverdue(Attempt attempt) {
     if (attempt.repliedAt == 0) {
       attempt.repliedAt = context.now();
       attempt.tookMillis = limits.timeoutMillis();
@@ -219,9 +216,6 @@ final class Call implements Outlook.Call {
   }
 
   void onEnded(Attempt attempt, Outcome outcome) {
-    if (attempt.timeout != null) {
-      attempt.timeout.clear();
-    }
     if (attempt.equals(abandoned)) {
       abandoned = null;
       queuedAt = context.now();
@@ -230,7 +224,7 @@ final class Call implements Outlook.Call {
       return;
     }
     if (attempt.sentAt >= freshFrom) {
-      switch (outcome) {
+      switch (unlessTooSlow(attempt, outcome)) {
         case Outcome.Succeeded(Json real, _) -> win(attempt, real, null);
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, long pause, _) -> retry(attempt, reason, pause);
@@ -247,6 +241,14 @@ final class Call implements Outlook.Call {
       reads.forget(attempt);
     }
     reads.wake();
+  }
+
+  /** A report that the attempt was overdue may have been lost, or gone to an earlier leader. */
+  private Outcome unlessTooSlow(Attempt attempt, Outcome outcome) {
+    boolean late = limits.stopsWaitingFirst() && attempt.tookMillis > limits.timeoutMillis();
+    return late && !(outcome instanceof Outcome.NotSent)
+        ? new Outcome.Unknown(limits.timeoutReason(), 0)
+        : outcome;
   }
 
   private void win(Attempt attempt, @Nullable Json real, @Nullable String failure) {

@@ -17,6 +17,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ final class Delivery {
   private Runnable onChange = () -> {};
   private Context.@Nullable Ticket ticket;
   private @Nullable WorkerId preferred;
+  private @Nullable CallLimits limits;
   private int lateAttempts;
   private long reportAt;
   private boolean held;
@@ -104,9 +106,9 @@ final class Delivery {
     return senders;
   }
 
-  /** The step's own time-out has passed for the released attempt. */
-  void stopWaiting(String reason) {
-    change(machine -> machine.onOverdue(reason, context.now()));
+  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
+  void limitWait(CallLimits step) {
+    limits = step.stopsWaitingFirst() ? step : null;
   }
 
   void halt(boolean byPerson) {
@@ -164,6 +166,7 @@ final class Delivery {
     alarm.clear();
     if (!WriteMachine.isSettled(state.stage())) {
       checkOnSenders();
+      checkTimeout();
       change(machine -> machine.review(context.now()));
     }
     if (state.stage() instanceof Write.Stage.Due(long at, _)) {
@@ -195,6 +198,18 @@ final class Delivery {
             change(machine -> machine.onSilence(context.now()));
           }
         }
+      }
+    }
+  }
+
+  private void checkTimeout() {
+    CallLimits step = limits;
+    if (step != null && state.stage() instanceof Write.Stage.Released released) {
+      long endsAt = senders.overdueAt(released.attempt().call(), step.timeoutMillis());
+      if (context.now() >= endsAt) {
+        change(machine -> machine.onOverdue(step.timeoutReason(), context.now()));
+      } else {
+        alarm.ringBy(endsAt);
       }
     }
   }

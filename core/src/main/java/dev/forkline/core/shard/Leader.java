@@ -104,6 +104,7 @@ public final class Leader {
     switch (message) {
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           attempts.onEnded(call, outcome, took);
+      case FromWorker.ReadOverdue(var call) -> attempts.onOverdue(call);
       case FromWorker.ReadDropped(var call, var outcome, long took) ->
           attempts.onDropped(call, outcome, took);
       case FromWorker.WriteEnded ended -> writes.onEnded(worker, ended);

@@ -13,6 +13,7 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
@@ -22,6 +23,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A workflow's confirmed steps, and what follows from them. It holds real values only. */
@@ -38,6 +40,9 @@ final class Prefix {
   private Scope scope;
   private int length;
   private long bytes;
+
+  /** The workflow's output, once an {@code end} step has completed it. */
+  private @Nullable Json earlyOutput;
 
   Prefix(Context context, Submission submission, Program program, List<StepRecord> committed) {
     this.context = context;
@@ -58,7 +63,12 @@ final class Prefix {
   void extend(StepRecord record, @Nullable JsonNode view) {
     Step step = next();
     Json output = record.output();
-    if (record.result() != StepRecord.Result.COMPLETED || output == null) {
+    boolean completed = record.result() == StepRecord.Result.COMPLETED;
+    boolean hasRows = record.result() == StepRecord.Result.IN_DOUBT && step.continuesPerItem();
+    if (completed && step.isEnd()) {
+      earlyOutput = Objects.requireNonNullElse(output, Json.NULL);
+    }
+    if (!(completed || hasRows) || output == null) {
       scope = scope.with(length, NullNode.getInstance());
     } else {
       scope = scope.with(length, view != null ? view : step.view(output));
@@ -167,8 +177,14 @@ final class Prefix {
     return bytes;
   }
 
+  /** Whether no step is left to run. */
   boolean isWhole() {
-    return length == runbook.steps().size();
+    return earlyOutput != null || length == runbook.steps().size();
+  }
+
+  /** The workflow's output, once it is whole. */
+  Evaluated output() {
+    return earlyOutput != null ? Evaluated.of(earlyOutput) : runbook.output(scope);
   }
 
   /** The step whose turn it is. */

@@ -10,6 +10,7 @@ import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Poll;
+import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,10 +69,14 @@ final class ReadTurn implements Turn {
       calls.add(call);
     }
     var outputs = new ArrayList<Json>(calls.size());
+    Roster roster = demand.roster();
     // In list order, so that the failure that counts is the one that the serial run would meet.
     for (Call call : calls) {
       if (call.error() != null) {
-        return failed(call.error(), calls);
+        if (roster == null) {
+          return failed(call.error(), calls);
+        }
+        continue;
       }
       if (call.output() == null) {
         awaited = call;
@@ -83,7 +88,27 @@ final class ReadTurn implements Turn {
         && outputs.stream().mapToLong(Json::size).sum() > Limits.MAX_FOR_EACH_BYTES) {
       return failed("its outputs are over " + Limits.MAX_FOR_EACH_BYTES + " bytes together", calls);
     }
+    if (roster != null) {
+      List<Roster.Row> rows = calls.stream().map(ReadTurn::row).toList();
+      Json output = roster.output(rows);
+      var record =
+          entry.of(
+              StepRecord.Result.COMPLETED,
+              demand.args(),
+              output,
+              roster.failures(rows),
+              null,
+              null,
+              timing(calls));
+      return new Verdict.Confirmed(record, calls);
+    }
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  private static Roster.Row row(Call ended) {
+    return ended.error() == null
+        ? Roster.Row.completed(requireNonNull(ended.output()))
+        : Roster.Row.failed(ended.error());
   }
 
   @Override
@@ -102,7 +127,7 @@ final class ReadTurn implements Turn {
         return nextRound(poll, calls);
       }
     }
-    return new Verdict.Confirmed(entry.completed(args(), output, timing(calls)), calls);
+    return new Verdict.Confirmed(entry.completed(demand.args(), output, timing(calls)), calls);
   }
 
   private Verdict nextRound(Poll poll, List<Call> calls) {
@@ -120,13 +145,7 @@ final class ReadTurn implements Turn {
   }
 
   private Verdict failed(String error, List<Call> calls) {
-    return new Verdict.Confirmed(entry.failed(args(), error, timing(calls)), calls);
-  }
-
-  private Json args() {
-    return demand.forEach()
-        ? Json.array(demand.items().stream().map(Invocation::args).toList())
-        : demand.items().getFirst().args();
+    return new Verdict.Confirmed(entry.failed(demand.args(), error, timing(calls)), calls);
   }
 
   private StepRecord.Timing timing(List<Call> calls) {

@@ -12,7 +12,6 @@ import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
-import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -106,10 +105,11 @@ final class Reads {
             version.args(),
             attempt.guessed,
             null,
-            submission.traceParent());
+            submission.traceParent(),
+            attempt.call.overdueMillis());
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {
-      send(attempt, order);
+      context.send(attempt.worker, order);
     } else {
       context.journal.then(() -> sendLate(attempt, order, tool));
     }
@@ -124,15 +124,10 @@ final class Reads {
             .catalog()
             .guessing(target.namespace(), target.runbook(), tool.name())
             .enabled()) {
-      send(attempt, order);
+      context.send(attempt.worker, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
     }
-  }
-
-  private void send(Attempt attempt, ToWorker.Read order) {
-    context.send(attempt.worker, order);
-    attempt.call.onLeft(attempt, context.now());
   }
 
   private Allowances.Place place(Attempt attempt, Tool tool) {
@@ -150,12 +145,8 @@ final class Reads {
     if (!isCurrent(step, version) || (outcome != null && !(outcome instanceof Outcome.Succeeded))) {
       return false;
     }
-    Tool tool = prefix.tool(step);
-    CallLimits limits = step.limits(tool);
-    if (limits.stopsWaitingFirst() && held.tookMillis() > limits.timeoutMillis()) {
-      return false;
-    }
     Call call = call(step, version);
+    Tool tool = prefix.tool(step);
     Gate.Permit permit =
         outcome == null ? context.node.gate().adopted(target(tool, version), context.now()) : null;
     var attempt =
@@ -164,9 +155,8 @@ final class Reads {
     call.add(attempt);
     if (outcome == null) {
       // The worker may have got to it as late as this, and its time-out runs from then.
-      long leftAt = context.now() - held.ageMillis();
-      attempts.track(attempt, leftAt - sentAt, place(attempt, limits.tool()));
-      call.onLeft(attempt, leftAt);
+      long within = context.now() - held.ageMillis() - sentAt;
+      attempts.track(attempt, within, place(attempt, step.limits(tool).tool()));
     } else {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());

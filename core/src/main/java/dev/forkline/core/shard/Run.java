@@ -116,6 +116,8 @@ final class Run {
       case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
       case Demand.Invalid(String error) ->
           () -> new Turn.Verdict.Confirmed(entry.failed(null, error, entry.timing()));
+      case Demand.Finish(Json output) ->
+          () -> new Turn.Verdict.Confirmed(entry.completed(null, output, entry.timing()));
       case Demand.Wait wait -> new WaitTurn(this, entry, wait);
       case Demand.Approval approval -> new ApprovalTurn(this, entry, approval);
       case Demand.Calls calls when prefix.isRead(step) -> new ReadTurn(this, entry, calls);
@@ -197,7 +199,7 @@ final class Run {
       endStopped();
       return;
     }
-    Evaluated output = prefix.runbook().output(prefix.scope());
+    Evaluated output = prefix.output();
     if (output.value() == null) {
       fail("output", "output failed: " + output.error());
     } else {

@@ -33,6 +33,9 @@ final class Senders {
     long askAt = Alarms.NEVER;
     int unanswered;
 
+    /** From when this leader knows that it is open. An inherited one may have its reply already. */
+    long openFrom = Alarms.NEVER;
+
     Contact(Write.Attempt attempt, Lease lease, long withinMillis) {
       this.attempt = attempt;
       this.lease = lease;
@@ -75,7 +78,15 @@ final class Senders {
 
   void onDispatched(CallId call) {
     watch(call, context.now() + ASK_EVERY_MILLIS);
-    wake.run();
+    onOpen(call);
+  }
+
+  /** When an attempt will have been open for so long, as far as this leader can be sure. */
+  long overdueAt(CallId call, long timeoutMillis) {
+    Contact contact = contacts.get(call);
+    return contact == null || contact.openFrom == Alarms.NEVER
+        ? Alarms.NEVER
+        : contact.openFrom + timeoutMillis;
   }
 
   private void watch(CallId call, long askAt) {
@@ -91,6 +102,8 @@ final class Senders {
     if (contact != null) {
       contact.unanswered = 0;
       contact.askAt = context.now() + ASK_EVERY_MILLIS;
+      contact.openFrom = Math.min(contact.openFrom, context.now());
+      wake.run();
     }
   }
 

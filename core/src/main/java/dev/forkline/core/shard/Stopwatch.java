@@ -55,6 +55,7 @@ final class Stopwatch {
     var barriers = new ArrayList<Step>();
     var start = new Moment(startedAt, startedAt);
     Moment turn = start;
+    Moment pastGuards = start;
     for (Lap lap : laps) {
       Step step = lap.step();
       Moment free = turn;
@@ -68,6 +69,7 @@ final class Stopwatch {
         for (int input : step.dependencies()) {
           free = free.orLater(ends.get(input));
         }
+        free = free.orLater(pastGuards);
       }
       long sentAt =
           lap.timing().guessed() ? Math.min(lap.timing().sentAt(), free.real()) : free.real();
@@ -75,6 +77,9 @@ final class Stopwatch {
           lap.skipped()
               ? free
               : new Moment(lap.endedAt(), lap.endedAt() + free.unguessed() - sentAt);
+      for (int input : step.isEnd() ? step.conditionDependencies() : new int[0]) {
+        pastGuards = pastGuards.orLater(ends.get(input));
+      }
       turn = turn.orLater(end);
       ends.add(end);
       confirmed.add(turn);

@@ -17,6 +17,7 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,7 @@ final class WriteTurn implements Turn {
         // A stop is no error of the step's, so on_error does not apply: items are still owed.
         return new Verdict.Confirmed(all(StepRecord.Result.FAILED, STOPPED).record().ending());
       }
-      if (item.result() == StepRecord.Result.FAILED) {
+      if (item.result() == StepRecord.Result.FAILED && demand.roster() == null) {
         return all(StepRecord.Result.FAILED, item.error());
       }
       run.logbook().addItem(item);
@@ -142,6 +143,7 @@ final class WriteTurn implements Turn {
         delivery.prefer(run.warmWorker());
       }
       delivery.onChange(run::wake);
+      delivery.limitWait(limits());
     }
     return pollDelivery(delivery);
   }
@@ -176,21 +178,7 @@ final class WriteTurn implements Turn {
     return step.limits(run.prefix().tool(step));
   }
 
-  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
-  private void applyTimeout(Delivery delivery) {
-    CallLimits limits = limits();
-    if (limits.stopsWaitingFirst() && delivery.state().stage() instanceof Write.Stage.Released r) {
-      long endsAt = entry.context().endOf(r.at(), r.at() + limits.timeoutMillis());
-      if (entry.context().now() >= endsAt) {
-        delivery.stopWaiting(limits.timeoutReason());
-      } else {
-        run.wakeAt(endsAt);
-      }
-    }
-  }
-
   private Verdict pollDelivery(Delivery delivery) {
-    applyTimeout(delivery);
     Write.State state = delivery.state();
     Json args = delivery.order().args();
     StepRecord.Timing timing = timing(state);
@@ -281,16 +269,30 @@ final class WriteTurn implements Turn {
       attempts += item.timing().attempts();
       toolMillis += item.timing().toolMillis();
     }
+    Roster roster = demand.roster();
+    List<Roster.Row> rows = done().stream().map(WriteTurn::row).toList();
     if (result == StepRecord.Result.FAILED) {
       error = "after %d of %d items: %s".formatted(outputs.size(), args.size(), error);
+    } else if (roster != null && roster.failures(rows) != null) {
+      error = roster.failures(rows);
     }
+    Json output = roster == null ? Json.array(outputs) : roster.output(rows);
     long now = entry.context().now();
     // Items that a resumed workflow inherits were sent before its start.
     long firstAt =
         done().isEmpty() ? now : Math.max(entry.readyAt(), done().getFirst().timing().sentAt());
     var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
     return new Verdict.Confirmed(
-        entry.of(
-            result, Json.array(args), Json.array(outputs), error, sharedFrom, resolved, timing));
+        entry.of(result, demand.args(args), output, error, sharedFrom, resolved, timing));
+  }
+
+  private static Roster.Row row(StepRecord item) {
+    Roster.Status status =
+        switch (item.result()) {
+          case COMPLETED, SKIPPED -> Roster.Status.COMPLETED;
+          case FAILED -> Roster.Status.FAILED;
+          case IN_DOUBT -> Roster.Status.IN_DOUBT;
+        };
+    return new Roster.Row(status, item.output(), item.error());
   }
 }

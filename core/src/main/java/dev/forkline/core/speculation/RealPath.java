@@ -62,6 +62,8 @@ final class RealPath {
       scope = scope.with(step.index(), NullNode.getInstance());
     } else if (demand instanceof Demand.Invalid) {
       fail(step);
+    } else if (demand instanceof Demand.Finish) {
+      end = step.index();
     } else if (demand instanceof Demand.Calls calls && mayPass(barriers, step)) {
       var result = Result.of(outlook, step, calls, scope);
       if (result.view() != null) {
@@ -136,7 +138,7 @@ final class RealPath {
     return scope;
   }
 
-  /** The first step that is too far ahead, or that a sure failure keeps the workflow from. */
+  /** The first step that is too far ahead, or that a sure end keeps the workflow from. */
   int end() {
     return end;
   }

@@ -5,6 +5,7 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Poll;
+import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -24,7 +25,8 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
         return NOT_ASKED;
       }
       if (call.hasFailed()) {
-        return FAILED;
+        // A row shows its item's error, which is certain only in the step's turn.
+        return demand.roster() == null ? FAILED : AWAITED;
       }
       if (call.output() == null) {
         return AWAITED;
@@ -36,7 +38,10 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
       }
       outputs.add(call.output());
     }
-    Json output = Json.array(outputs);
+    Json output =
+        demand.roster() == null
+            ? Json.array(outputs)
+            : demand.roster().output(outputs.stream().map(Roster.Row::completed).toList());
     return ends(step.poll(), scope, output) ? new Result(true, step.view(output), false) : AWAITED;
   }
 

@@ -41,7 +41,7 @@ public final class Desk {
 
   /** When a {@code TimePassed} is due, or {@code Long.MAX_VALUE} while nothing is remembered. */
   public long nextWakeAt() {
-    return sweepAt;
+    return Math.min(sweepAt, reads.nextOverdueAt());
   }
 
   public boolean isDraining() {
@@ -94,6 +94,7 @@ public final class Desk {
   }
 
   private void sweep(long now) {
+    reads.reportOverdue(now);
     reads.sweep(now);
     attempts.sweep(now);
     sweepAt = Long.MAX_VALUE;

@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -23,6 +25,7 @@ final class Reads {
   static final long MAX_KEPT_BYTES = 32L << 20;
 
   static final long MAX_KEPT_MILLIS = 120_000;
+  private static final long REMIND_AGAIN_MILLIS = 1_000;
   private static final int OVERHEAD_BYTES = 512;
   private static final Comparator<CallId> ISSUED =
       Comparator.comparingLong(CallId::term).thenComparingLong(CallId::number);
@@ -32,6 +35,11 @@ final class Reads {
 
   /** For each shard, the last read that was forgotten. No read up to it is made any more. */
   private final Map<Integer, CallId> floors = new HashMap<>();
+
+  private record Reminder(long at, CallId call) {}
+
+  private final Queue<Reminder> reminders =
+      new PriorityQueue<>(Comparator.comparingLong(Reminder::at));
 
   private final Consumer<DeskEffect> effects;
   private long keptBytes;
@@ -59,6 +67,10 @@ final class Reads {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
       open.put(call, new Read(order, now, from));
+      Long overdueMillis = order.call().overdueMillis();
+      if (overdueMillis != null) {
+        reminders.add(new Reminder(now + overdueMillis, call));
+      }
       effects.accept(new DeskEffect.MakeRead(order.call(), order.deadline()));
     }
   }
@@ -123,6 +135,22 @@ final class Reads {
           });
     }
     return new FromWorker.Holding(shard, term, held, atTools, terms);
+  }
+
+  /** When {@link #reportOverdue} may next have something to say. */
+  long nextOverdueAt() {
+    return reminders.isEmpty() ? Long.MAX_VALUE : reminders.element().at();
+  }
+
+  void reportOverdue(long now) {
+    while (nextOverdueAt() <= now) {
+      CallId call = reminders.remove().call();
+      Read read = open.get(call);
+      if (read != null && !read.forgotten) {
+        tell(read.leader, new FromWorker.ReadOverdue(call));
+        reminders.add(new Reminder(now + REMIND_AGAIN_MILLIS, call));
+      }
+    }
   }
 
   void sweep(long now) {

@@ -65,8 +65,9 @@ class StepLimitsTest {
   @Test
   void aShorterTimeoutVoidsALateReplyAndFreesNoPlace() {
     var story = started("tool: owners, timeout: 1s");
-    story.pass(999);
-    assertThat(story.reads).hasSize(1);
+    assertThat(story.reads.getFirst().call().overdueMillis()).isEqualTo(1000);
+    story.pass(1000);
+    story.report(new FromWorker.ReadOverdue(story.reads.getFirst().call().id()));
     story.pass(300);
     assertThat(story.reads).hasSize(2);
     assertThat(story.permits.open).isEqualTo(2);
@@ -82,10 +83,21 @@ class StepLimitsTest {
   void aRetryDoesNotWaitBehindItsOwnAttemptPastItsTime() {
     var story = started("tool: owners, timeout: 1s, on_error: continue");
     story.permits.full = true;
-    story.pass(15_000);
+    story.pass(1000);
+    story.report(new FromWorker.ReadOverdue(story.reads.getFirst().call().id()));
+    story.pass(14_000);
 
     assertThat(story.get("a").steps().getFirst().error()).startsWith("no reply within 1000 ms");
     assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void aWorkerThatSaysNothingDoesNotFailTheStep() {
+    var story = started("tool: owners, timeout: 1s, retry_for: 0s");
+    story.pass(33_000);
+    story.reply("first", "7");
+
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("7"));
   }
 
   @Test
@@ -113,15 +125,34 @@ class StepLimitsTest {
   @Test
   void aWritePastItsStepsTimeoutIsInDoubtUntilItsReply() {
     var story = started("tool: page, timeout: 1s");
-    story.pass(500);
-    story.failOver();
-    story.pass(500);
+    story.pass(999);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(1);
     assertThat(story.doubt("a").senderStopped()).isFalse();
     assertThat(story.permits.open).isEqualTo(1);
 
     story.endWrite(Story.success("'paged'"));
     assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("'paged'"));
     assertThat(story.writes).extracting(w -> w.call().step()).containsExactly("first", "tell");
+  }
+
+  @Test
+  void neitherASlowLogNorANewLeaderUsesUpAWritesTimeout() {
+    var story = new Story("steps: [{id: look, tool: logs}, {id: wake, tool: page, timeout: 1s}]");
+    story.submit("a");
+    story.replicating = false;
+    story.reply("look", "1");
+    story.pass(2000);
+    story.replicating = true;
+    story.pass(900);
+    story.failOver();
+    story.pass(1500);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+
+    ToWorker.Release write = story.writes.getFirst();
+    story.report(new FromWorker.WriteOpen(write.call().id(), write.write()));
+    story.pass(1000);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test

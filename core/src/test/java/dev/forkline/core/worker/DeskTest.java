@@ -51,6 +51,21 @@ class DeskTest {
   }
 
   @Test
+  void anOverdueReadIsReportedUntilItIsForgottenAndStaysOpen() {
+    var overdue = new Tell("c0", new FromWorker.ReadOverdue(CALL));
+    var call = new ToolCall(CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L);
+    from("c0", new ToWorker.Read(call, VERSION), 0);
+    assertThat(desk.nextWakeAt()).isEqualTo(200);
+    assertThat(tick(199)).isEmpty();
+    assertThat(tick(200)).containsExactly(overdue);
+    assertThat(tick(1_200)).containsExactly(overdue);
+
+    from("c0", new ToWorker.Forget(List.of(CALL)), 1_300);
+    assertThat(tick(5_000)).isEmpty();
+    assertThat(desk.openCalls()).isOne();
+  }
+
+  @Test
   void aReadThatLayUnreadPastItsDeadlineIsNeverMade() {
     assertThat(from("c0", new ToWorker.Read(call(CALL), VERSION, DEADLINE), DEADLINE + 1))
         .containsExactly(new Tell("c0", new FromWorker.ReadEnded(CALL, NOT_SENT, 0)));

@@ -16,8 +16,12 @@ public final class Budget {
     checkSolvent();
   }
 
+  public boolean isSpent() {
+    return left < 0;
+  }
+
   void checkSolvent() {
-    if (left < 0) {
+    if (isSpent()) {
       throw new ExpressionException("it needs more work than one step may do");
     }
   }

@@ -85,6 +85,23 @@ final class Comparisons {
     };
   }
 
+  /** The greatest for a {@code sign} of 1, and the least for -1. It is NaN if any of them is. */
+  static Object extreme(String function, Collection<?> values, int sign) {
+    if (values.isEmpty()) {
+      throw new ExpressionException("'" + function + "' needs a list that is not empty");
+    }
+    Object best = values.iterator().next();
+    for (Object value : values) {
+      // Of two zeros, -0.0 is the lesser.
+      int tie = Boolean.compare(best.equals(-0.0), value.equals(-0.0));
+      if (ordered(function, value, best, order -> sign * (order == 0 ? tie : order) > 0)
+          || Numbers.isNaN(value)) {
+        best = value;
+      }
+    }
+    return best;
+  }
+
   /** Wherever NaN went, a runbook that takes the first or last would blame it for being worst. */
   static List<Object> sortBy(Collection<?> items, Collection<?> keys) {
     List<Object> unsorted = new ArrayList<>(items);

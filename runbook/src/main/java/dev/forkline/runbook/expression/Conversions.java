@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
-import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.Usage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class Conversions {
 
   private static Object decode(String text, String what) {
     try {
-      return Values.toCel(Json.parse(text).tree());
+      return Values.toCel(Usage.whole().read(JsonText.checked(text.getBytes(UTF_8))));
     } catch (IllegalArgumentException e) {
       throw new ExpressionException(what + " cannot be read: " + e.getMessage());
     }
@@ -76,7 +77,9 @@ final class Conversions {
 
   static String encode(Object value) {
     try {
-      return new String(Json.of(Values.toJson(value), Limits.MAX_ARGS_BYTES).bytes(), UTF_8);
+      byte[] json =
+          JsonText.canonical(Values.toJson(value), Limits.MAX_ARGS_BYTES, Limits.MAX_JSON_DEPTH);
+      return new String(json, UTF_8);
     } catch (IllegalArgumentException e) {
       throw new ExpressionException("its JSON is " + e.getMessage());
     }

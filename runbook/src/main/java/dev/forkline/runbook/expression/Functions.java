@@ -174,8 +174,9 @@ final class Functions {
     unary(
         function,
         all ->
-            Numbers.extreme(name, all instanceof Collection<?> list ? list : List.of(all), sign));
-    binary(function, (a, b) -> Numbers.extreme(name, List.of(a, b), sign));
+            Comparisons.extreme(
+                name, all instanceof Collection<?> list ? list : List.of(all), sign));
+    binary(function, (a, b) -> Comparisons.extreme(name, List.of(a, b), sign));
   }
 
   /** The library declares this and the tests below for fractions only. */

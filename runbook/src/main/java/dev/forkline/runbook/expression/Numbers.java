@@ -5,7 +5,6 @@ import dev.forkline.runbook.json.JsonText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
-import java.util.Collection;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -65,29 +64,6 @@ final class Numbers {
       case Huge(var integer) -> new BigDecimal(integer);
       default -> new BigDecimal((Double) finite);
     };
-  }
-
-  /** The greatest for a {@code sign} of 1, and the least for -1. It is NaN if any of them is. */
-  static Object extreme(String function, Collection<?> values, int sign) {
-    Object best = null;
-    for (Object value : values) {
-      if (!isNumber(value)) {
-        throw Functions.misfit(function);
-      }
-      if (best == null || isNaN(value) || (!isNaN(best) && sign * rank(value, best) > 0)) {
-        best = value;
-      }
-    }
-    if (best == null) {
-      throw new ExpressionException("'" + function + "' needs a list that is not empty");
-    }
-    return best;
-  }
-
-  /** As {@link #compare}, but -0.0 is the lesser zero. */
-  private static int rank(Object a, Object b) {
-    int order = compare(a, b);
-    return order != 0 ? order : Boolean.compare(b.equals(-0.0), a.equals(-0.0));
   }
 
   /**

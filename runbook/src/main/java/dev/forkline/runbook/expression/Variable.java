@@ -10,6 +10,7 @@ public enum Variable {
   STEPS,
   WORKFLOW,
   ITEM,
+  INDEX,
   OUTPUT,
   FAILURE,
   ARGS,

@@ -76,13 +76,19 @@ final class Course {
   }
 
   @Nullable String output() {
-    return script.output().value(new Expr.Bindings(input, outputs, ""));
+    return endedEarly()
+        ? ScriptStep.EARLY
+        : script.output().value(new Expr.Bindings(input, outputs, ""));
   }
 
   void add(StepRecord step, long at) {
+    boolean hasRows =
+        script.steps().get(steps.size()).action() instanceof ScriptStep.Use use
+            && use.continuesPerItem()
+            && step.result() == StepRecord.Result.IN_DOUBT;
     steps.add(step);
     committedAt.add(at);
-    Json output = step.result() == StepRecord.Result.COMPLETED ? step.output() : null;
+    Json output = hasRows || step.result() == StepRecord.Result.COMPLETED ? step.output() : null;
     outputs.add(output == null ? NullNode.getInstance() : output.tree());
   }
 
@@ -94,6 +100,12 @@ final class Course {
     return !steps.isEmpty()
         && steps.getLast().result() == StepRecord.Result.FAILED
         && (cutShort || !script.steps().get(steps.size() - 1).continuesOnError());
+  }
+
+  boolean endedEarly() {
+    return !steps.isEmpty()
+        && steps.getLast().result() == StepRecord.Result.COMPLETED
+        && script.steps().get(steps.size() - 1).action() instanceof ScriptStep.End;
   }
 
   boolean isEnded() {

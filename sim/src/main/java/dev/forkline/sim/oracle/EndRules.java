@@ -13,7 +13,9 @@ import dev.forkline.sim.world.World;
 /** Rule 4: how a workflow may end. */
 record EndRules(World world) {
   void check(Course course, Phase.Ended end) {
-    boolean whole = course.steps.size() == course.script.steps().size() && !course.hasFailedStep();
+    boolean whole =
+        course.endedEarly()
+            || (course.steps.size() == course.script.steps().size() && !course.hasFailedStep());
     require(
         !course.dossier.cancelled || end.status() == Status.CANCELLED,
         "a workflow that was cancelled in time ends as cancelled",

@@ -82,7 +82,9 @@ final class LogRules {
         "rule 6: steps commit once and in order",
         course);
     require(
-        !course.hasFailedStep() && !course.isEnded(), "rule 4: nothing follows the end", course);
+        !course.hasFailedStep() && !course.endedEarly() && !course.isEnded(),
+        "rule 4: nothing follows the end",
+        course);
     if (course.parent != null && index < course.parent.bequest()) {
       require(record.equals(course.parent.steps.get(index)), "a resumed step is kept", course);
       course.add(record, course.parent.committedAt.get(index));
@@ -96,7 +98,7 @@ final class LogRules {
       case ScriptStep.Serial.Acts _ -> checkAction(course, step.action(), record, turnAt);
     }
     if (record.result() == StepRecord.Result.IN_DOUBT) {
-      writes.doubted(course);
+      writes.doubted(course, index);
     }
     sightings.atCommit(course, record, term, turnAt);
     course.add(record, world.now());
@@ -117,6 +119,9 @@ final class LogRules {
         expect(course, record, StepRecord.Result.COMPLETED);
         require(waited >= millis, "a wait lasts its time", course);
       }
+      case ScriptStep.End(boolean completed) ->
+          expect(
+              course, record, completed ? StepRecord.Result.COMPLETED : StepRecord.Result.FAILED);
       case ScriptStep.Approval(long timeout) ->
           checkApproval(course, record, timeout > 0 && waited >= timeout);
       case ScriptStep.Use use when Toolbox.READS.contains(use.tool()) ->

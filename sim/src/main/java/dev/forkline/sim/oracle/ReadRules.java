@@ -25,8 +25,8 @@ record ReadRules(World world, History history) {
     Json expected = use.eachOf() == null ? args.getFirst() : Json.array(args);
     require(expected.equals(record.args()), "rule 1: arguments are the serial run's", course);
     require(turnAt >= course.earliestTurn, "a turn follows the earlier steps' replies", course);
-    if (record.result() == StepRecord.Result.FAILED) {
-      checkFailure(course, use, String.valueOf(record.error()), turnAt);
+    if (record.result() == StepRecord.Result.FAILED && !use.continuesPerItem()) {
+      checkFailure(course, use, args, String.valueOf(record.error()), turnAt);
       return;
     }
     require(record.result() == StepRecord.Result.COMPLETED, "a read completes or fails", course);
@@ -35,7 +35,13 @@ record ReadRules(World world, History history) {
     require(replies.size() == asks.size(), "rule 1: each item has its reply", course);
     require(use.pollMillis() == 0 || !isRare(output), "a poll ends on its condition", course);
     for (int item = 0; item < asks.size(); item++) {
-      Exchange source = history.source(replies.get(item), course);
+      JsonNode reply = replies.get(item);
+      if (use.continuesPerItem() && reply.path("status").asText().equals("failed")) {
+        checkFailure(course, use, List.of(args.get(item)), reply.path("error").asText(), turnAt);
+        continue;
+      }
+      Exchange source =
+          history.source(use.continuesPerItem() ? reply.path("output") : reply, course);
       require(
           source.call.workflow().equals(course.submission.key())
               && source.step == step
@@ -80,11 +86,12 @@ record ReadRules(World world, History history) {
     return 0;
   }
 
-  private void checkFailure(Course course, ScriptStep.Use use, String error, long turnAt) {
+  private void checkFailure(
+      Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
     int step = course.steps.size();
     for (Exchange read : course.dossier.reads) {
       if (read.step == step
-          && course.isAsked(step, read.call.args())
+          && args.contains(read.call.args())
           && read.sentAt >= barrierEnd(course, use.tool())
           && isFresh(read, turnAt)
           && explains(read, use, error, turnAt)) {
@@ -98,6 +105,10 @@ record ReadRules(World world, History history) {
   private boolean explains(Exchange read, ScriptStep.Use use, String error, long turnAt) {
     long spent = world.now() - turnAt;
     long allowed = read.tool.retryForMillis();
+    if (use.timeoutMillis() > 0
+        && error.startsWith("no reply within " + use.timeoutMillis() + " ms")) {
+      return spent >= allowed;
+    }
     return switch (read.outcome) {
       case Outcome.Rejected(String reason, _) -> error.contains(reason);
       case Outcome.Unknown(String reason, long pause) ->

@@ -51,15 +51,19 @@ final class WriteRules {
     }
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
       deed.restored |= world.mix().has(Fault.RESTORE) && deed.intents.isEmpty();
-      doubted(deed);
+      doubted(deed.course, ScriptStep.indexOf(deed.order.id().step()));
     }
   }
 
-  void doubted(Object subject) {
+  void doubted(Course course, int step) {
+    boolean impatient =
+        step >= 0
+            && course.script.steps().get(step).action() instanceof ScriptStep.Use use
+            && use.timeoutMillis() > 0;
     require(
-        !world.mix().harmsOnlyCoordinators(),
+        impatient || !world.mix().harmsOnlyCoordinators(),
         "losing coordinators puts no write in doubt",
-        subject);
+        course);
   }
 
   private Deed begin(Write.Order order) {

@@ -17,6 +17,9 @@ import java.util.List;
 
 /** Rules 1 and 5, for a write step that is committed. */
 record WriteStepRules(World world, History history) {
+  private static final String REFUSED =
+      "rule 4: a write fails only when refused, or out of retries";
+
   void check(Course course, ScriptStep.Use use, StepRecord record) {
     int step = course.steps.size();
     JsonNode args = requireNonNull(record.args()).tree();
@@ -32,7 +35,14 @@ record WriteStepRules(World world, History history) {
     for (int item = 0; item < done; item++) {
       boolean single = use.eachOf() == null;
       Json sent = Json.of(single ? args : args.path(item));
-      checkItem(course, use, record, item, sent, single ? output : output.path(item));
+      JsonNode row = output.path(item);
+      if (!use.continuesPerItem()) {
+        checkItem(course, use, record, item, sent, single ? output : row);
+      } else if (row.path("status").asText().equals("failed")) {
+        require(isRefused(course, item, record, row.path("error").asText()), REFUSED, course);
+      } else {
+        checkItem(course, use, record, item, sent, row.path("output"));
+      }
     }
     if (failed) {
       checkFailure(course, done, record);
@@ -96,22 +106,29 @@ record WriteStepRules(World world, History history) {
     require(record.error() != null, "a write without an output says why", course);
   }
 
-  private void checkFailure(Course course, int item, StepRecord record) {
+  private boolean isRefused(Course course, int item, StepRecord record, String error) {
     Submission submission = course.submission;
     Deed deed =
         history.deeds.get(new WriteId(submission.key(), submission.nonce(), record.id(), item));
+    if (deed == null && course.parent != null && course.parent.cutShort) {
+      // A resumed step keeps the rows of its failed items too.
+      if (isRefused(course.parent, item, record, error)) {
+        return true;
+      }
+    }
     if (deed != null) {
       require(
           deed.standing().allMatch(Exchange::isKnownHarmless),
           "rule 5: a write with an unknown outcome never fails",
           deed);
     }
+    return deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error));
+  }
+
+  private void checkFailure(Course course, int item, StepRecord record) {
     boolean stopped = item > 0 && new EndRules(world).mayStop(course);
-    String error = String.valueOf(record.error());
-    boolean refused =
-        deed != null && deed.sent.stream().anyMatch(sent -> explains(sent, deed, error));
-    require(
-        stopped || refused, "rule 4: a write fails only when refused, or out of retries", course);
+    boolean refused = isRefused(course, item, record, String.valueOf(record.error()));
+    require(stopped || refused, REFUSED, course);
     require(refused || !record.carriedOn(), "rule 4: a stop is never carried on from", course);
     course.cutShort = !refused;
   }

@@ -16,6 +16,10 @@ public sealed interface Expr {
   /** Null if it cannot be evaluated. */
   @Nullable String value(Bindings bindings);
 
+  default boolean alwaysHasValue() {
+    return !(this instanceof Part part) || part.guarded();
+  }
+
   /** The workflow's input. */
   record Service() implements Expr {
     @Override
@@ -57,17 +61,18 @@ public sealed interface Expr {
     }
   }
 
-  /** The first value that a {@code for_each} step got. */
-  record First(int step) implements Expr {
+  /** The first value that a {@code for_each} step got, which may be in a row. */
+  record First(int step, boolean inRow) implements Expr {
     @Override
     public String cel() {
       return "(@ != null && size(@) > 0 && @[0] != null ? @[0].value : 'none')"
+          .replace("[0]", inRow ? "[0].output" : "[0]")
           .replace("@", "steps." + ScriptStep.id(step));
     }
 
     @Override
     public String value(Bindings bindings) {
-      return bindings.steps().get(step).path(0).path("value").asText(NONE);
+      return bindings.steps().get(step).at(inRow ? "/0/output/value" : "/0/value").asText(NONE);
     }
   }
 }

@@ -32,7 +32,7 @@ public final class Playwright {
     for (int index = 0; index < 2 + FAN_WIDTH; index++) {
       Expr arg =
           index == 0 ? new Expr.Service() : new Expr.Part(index == 1 ? 0 : 1, "value", false);
-      var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false);
+      var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false, false, 0);
       steps.add(new ScriptStep(index, null, read, false));
     }
     return new Script("fan", steps, new Expr.Part(2, "value", false), 0, false);
@@ -41,7 +41,10 @@ public final class Playwright {
   private Script write(String name) {
     for (int count = dice.between(2, 8); steps.size() < count; ) {
       Expr unless = dice.chance(0.25) ? expr() : null;
-      steps.add(new ScriptStep(steps.size(), unless, action(), dice.chance(0.3)));
+      steps.add(
+          unless != null && dice.chance(extras)
+              ? new ScriptStep(steps.size(), unless, new ScriptStep.End(dice.chance(0.6)), false)
+              : new ScriptStep(steps.size(), unless, action(), dice.chance(0.3)));
     }
     long deadline = dice.chance(extras) ? dice.millis(1_000, 20_000) : 0;
     return new Script(name, List.copyOf(steps), expr(), deadline, dice.chance(0.4));
@@ -58,15 +61,26 @@ public final class Playwright {
     if (eachOf != null || dice.chance(0.3)) {
       args.add(eachOf != null ? new Expr.Item() : expr());
     }
+    boolean perItem = eachOf != null && args.getFirst().alwaysHasValue() && dice.chance(0.5);
+    long timeout = dice.chance(extras / 2) ? dice.oneOf(300L, 1_000L) : 0;
     if (dice.chance(writes)) {
       Expr key = dice.chance(sharing) ? dice.oneOf(new Expr.Service(), args.getLast()) : null;
       String tool = dice.oneOf(Toolbox.PAGE, Toolbox.PAGE, Toolbox.TICKET, Toolbox.CHAT);
       long window = dice.oneOf(1_500L, 6_000L, 3_600_000L);
-      return new ScriptStep.Use(tool, args, eachOf, 0, key, window, dice.chance(extras));
+      return new ScriptStep.Use(
+          tool,
+          args,
+          eachOf,
+          0,
+          key,
+          window,
+          dice.chance(extras),
+          perItem,
+          key == null ? timeout : 0);
     }
     long poll = eachOf == null && dice.chance(extras / 2) ? dice.oneOf(900, 3_000) : 0;
     String tool = dice.chance(0.12) ? Toolbox.HEALTH : dice.oneOf(Toolbox.LOGS, Toolbox.METRICS);
-    return new ScriptStep.Use(tool, args, eachOf, poll, null, 0, false);
+    return new ScriptStep.Use(tool, args, eachOf, poll, null, 0, false, perItem, timeout);
   }
 
   private int listedStep() {
@@ -83,9 +97,10 @@ public final class Playwright {
     }
     ScriptStep from = dice.chance(0.6) ? steps.getLast() : dice.among(steps);
     return switch (from.action()) {
-      case ScriptStep.Wait _ -> new Expr.Service();
+      case ScriptStep.Wait _, ScriptStep.End _ -> new Expr.Service();
       case ScriptStep.Approval _ -> new Expr.Part(from.index(), "by", true);
-      case ScriptStep.Use use when use.eachOf() != null -> new Expr.First(from.index());
+      case ScriptStep.Use use when use.eachOf() != null ->
+          new Expr.First(from.index(), use.continuesPerItem());
       // A reply's number never repeats, so it cannot be guessed.
       case ScriptStep.Use _ ->
           new Expr.Part(from.index(), dice.chance(0.08) ? "reply" : "value", dice.chance(0.8));

@@ -18,6 +18,8 @@ public record ScriptStep(
   /** The value that skips a step, and that keeps a poll going. */
   public static final String RARE = "b";
 
+  public static final String EARLY = "early";
+
   public static final long POLL_EVERY_MILLIS = 400;
 
   private static final List<String> DEFAULT_ITEMS = List.of("a", "b");
@@ -31,11 +33,15 @@ public record ScriptStep(
   /** A question to a person. A time-out of 0 is none. */
   public record Approval(long timeoutMillis) implements Action {}
 
+  /** An early end. A completed workflow's output is {@link #EARLY}. */
+  public record End(boolean completed) implements Action {}
+
   /**
    * Calls to a tool.
    *
    * @param eachOf the step whose list it goes through, or -1 for one that is written out
    * @param pollMillis how long a read is repeated for; 0 if it is not
+   * @param timeoutMillis the step's own; 0 if it has none
    */
   public record Use(
       String tool,
@@ -44,7 +50,9 @@ public record ScriptStep(
       long pollMillis,
       @Nullable Expr sharedKey,
       long windowMillis,
-      boolean continuesOnDoubt)
+      boolean continuesOnDoubt,
+      boolean continuesPerItem,
+      long timeoutMillis)
       implements Action {}
 
   /** What the serial run does at a step. */
@@ -130,6 +138,9 @@ public record ScriptStep(
           approval.put("timeout", timeout + "ms");
         }
       }
+      case End(boolean completed) ->
+          step.put("end", completed ? "completed" : "failed")
+              .put(completed ? "output" : "reason", EARLY);
       case Use use -> describe(use, step);
     }
     return step;
@@ -150,6 +161,12 @@ public record ScriptStep(
     if (use.sharedKey() != null) {
       step.put("idempotency_key", placeholder(use.sharedKey()))
           .put("idempotency_window", use.windowMillis() + "ms");
+    }
+    if (use.continuesPerItem()) {
+      step.put("on_item_error", "continue");
+    }
+    if (use.timeoutMillis() > 0) {
+      step.put("timeout", use.timeoutMillis() + "ms");
     }
     if (use.continuesOnDoubt()) {
       step.put("on_doubt", "continue");
