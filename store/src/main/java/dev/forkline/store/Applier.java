@@ -40,7 +40,8 @@ final class Applier {
     tables.writer.lock();
     try (Change change = tables.database.change()) {
       var applier = new Applier(tables, change);
-      for (Fact fact : batch.facts()) {
+      for (Fact fact :
+          batch.withItems(key -> requireNonNull(tables.live.get(key)).last().progress()).facts()) {
         applier.add(fact);
       }
       applier.commit();
@@ -59,6 +60,7 @@ final class Applier {
       case Fact.StepCommitted(var key, int index, var step) ->
           change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
       case Fact.Advanced last -> advance(last);
+      case Fact.ItemsChanged _ -> {}
       case Fact.WriteChanged(var write) -> {
         change.put(Keys.write(write.order().id()), write);
         tables.note(write);

@@ -9,6 +9,7 @@ import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -61,6 +62,37 @@ class ShardStoreTest extends StoreFixture {
       }
     }
     assertThat(store.progress(new WorkflowKey("other", "w1"))).isNull();
+  }
+
+  @Test
+  void itemsThatAreLoggedOneByOneAddUpAcrossARestartAndOutlastAFailure() throws Exception {
+    var workflow = Facts.of("w", 1);
+    var timing = new StepRecord.Timing(0, 0, 0, 0, 1, false);
+    var items = new ArrayList<StepRecord>();
+    store.apply(workflow.start());
+    for (Batch change :
+        List.of(
+            workflow.enter(0, Phase.RUNNING),
+            workflow.enter(0, Phase.RUNNING),
+            workflow.end(0, Status.FAILED, 9))) {
+      var item =
+          new StepRecord(
+              "s" + items.size(),
+              StepRecord.Result.COMPLETED,
+              Json.NULL,
+              Json.NULL,
+              null,
+              null,
+              null,
+              false,
+              timing);
+      var facts = new ArrayList<>(change.facts());
+      facts.addFirst(new Fact.ItemsChanged(workflow.key(), items.size(), List.of(item)));
+      items.add(item);
+      store.apply(new Batch(facts));
+      store.restore(snapshot("s" + items.size()));
+      assertThat(store.progress(workflow.key())).extracting("items").isEqualTo(items);
+    }
   }
 
   @Test

@@ -29,6 +29,9 @@ final class Logbook {
   private Progress.@Nullable Numbering numbering;
   private boolean hurried;
 
+  /** How many of the items the log has in facts that no later one can replace. */
+  private int itemsLogged;
+
   Logbook(Services services, Submission submission, Progress progress, Runnable wake) {
     this.context = services.context();
     this.watchers = services.watchers();
@@ -37,6 +40,7 @@ final class Logbook {
     this.wake = wake;
     committedAt = new ArrayList<>(Collections.nCopies(progress.committed(), 0L));
     numbering = progress.numbering();
+    itemsLogged = progress.items().size();
   }
 
   Progress progress() {
@@ -122,11 +126,34 @@ final class Logbook {
             second ? Long.valueOf(savedByGuessing) : null));
   }
 
-  void log() {
+  /** Logs a new workflow's first progress, with any items that it inherits. */
+  void begin() {
+    itemsLogged = 0;
+    log();
+  }
+
+  private void log() {
+    Progress logged = logItems() ? progress.withItems(List.of()) : progress;
     context.journal.record(
         submission.key(),
-        new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), progress),
-        progress.bytes());
+        new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), logged),
+        logged.bytes());
+  }
+
+  /** Logs only the items that are new, if the format allows. Returns whether it did. */
+  private boolean logItems() {
+    List<StepRecord> items = progress.items();
+    boolean untouched = items.isEmpty() && itemsLogged == 0;
+    itemsLogged = Math.min(itemsLogged, items.size());
+    if (untouched || context.node.catalog().format() < Formats.SECOND) {
+      return false;
+    }
+    List<StepRecord> added = List.copyOf(items.subList(itemsLogged, items.size()));
+    context.journal.record(
+        new Fact.ItemsChanged(submission.key(), itemsLogged, added),
+        added.stream().mapToLong(StepRecord::bytes).sum());
+    itemsLogged = items.size();
+    return true;
   }
 
   private void update(

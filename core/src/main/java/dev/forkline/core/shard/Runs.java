@@ -60,7 +60,7 @@ final class Runs {
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
     add(submission, program, progress.withClearedFor(cleared ? context.restoreId() : null), steps)
         .logbook()
-        .log();
+        .begin();
   }
 
   private void log(Program program) {

@@ -19,6 +19,13 @@ public sealed interface Fact {
   record Advanced(WorkflowKey key, String runbook, long startedAt, Progress progress)
       implements Fact {}
 
+  /**
+   * A workflow's finished items are now its first {@code kept}, and then these. The same batch
+   * holds its progress, without any. {@link Batch#withItems} puts the two together.
+   */
+  @Since(Formats.SECOND)
+  record ItemsChanged(WorkflowKey key, int kept, List<StepRecord> added) implements Fact {}
+
   /** A write's new state. */
   record WriteChanged(Write write) implements Fact {}
 

@@ -23,7 +23,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public void apply(Batch batch) {
-    for (Fact fact : batch.facts()) {
+    for (Fact fact : batch.withItems(progress::get).facts()) {
       switch (fact) {
         case Fact.ProgramLogged(var program) -> programs.put(program.digest(), program);
         case Fact.Started(var submission) -> {
@@ -36,6 +36,7 @@ public final class MemoryStore implements Store {
           earlier.add(step);
         }
         case Fact.Advanced advanced -> progress.put(advanced.key(), advanced.progress());
+        case Fact.ItemsChanged _ -> {}
         case Fact.WriteChanged(var write) -> writes.put(write.order().id(), write);
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);

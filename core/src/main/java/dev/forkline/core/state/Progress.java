@@ -63,6 +63,10 @@ public record Progress(
     return new Progress(request, steps, phase, items, stop, numbering, clearedFor);
   }
 
+  public Progress withItems(List<StepRecord> finished) {
+    return new Progress(request, committed, phase, finished, stop, numbering, clearedFor);
+  }
+
   public Progress withClearedFor(@Nullable String restore) {
     return new Progress(request, committed, phase, items, stop, numbering, restore);
   }

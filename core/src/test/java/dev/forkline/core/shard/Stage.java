@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
@@ -43,6 +44,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean cutOff;
   @Nullable String refusal;
   @Nullable Restore restore;
+  int format = Formats.NEWEST;
   int liveInNamespace;
 
   /** Of the workflow that was opened last. */
@@ -123,6 +125,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public @Nullable Restore restore() {
     return restore;
+  }
+
+  @Override
+  public int format() {
+    return format;
   }
 
   @Override

@@ -92,7 +92,8 @@ final class ShardLog {
     Batch stored =
         cluster.setting.throughCodec() ? Codec.decode(Codec.encode(batch), Batch.class) : batch;
     stored.facts().forEach(fact -> world.tell(this, () -> "commits " + Narrator.of(fact)));
-    cluster.oracle.committed(stored, term.seat.term(), term.node.skew);
+    cluster.oracle.committed(
+        stored.withItems(committed::progress), term.seat.term(), term.node.skew);
     entries.add(stored);
     committed.apply(stored);
     cluster.onCommit.accept(stored);
