@@ -13,9 +13,7 @@ final class Auction {
 
   /** Whether a bid wins one of the {@code room} places that are left of {@code places}. */
   boolean wins(Gate.Bid bid, int room, int places) {
-    // A guess that is needed only moves a call earlier. It is the rest that cost the tool anything.
-    // Savings are rough here: the planner worked them out as if all its other bids would win.
-    float worth = (float) (Math.cbrt(bid.savedMillis()) / (bid.hedge() ? 1 : 1.01 - bid.odds()));
+    float worth = (float) bid.worth();
     worths[next] = worth;
     next = (next + 1) % REMEMBERED;
     // Open calls vary by chance by about the root of their number. Room beyond that is not scarce.

@@ -65,7 +65,15 @@ public interface Gate {
    * @param odds that its result will be committed
    * @param savedMillis the wait that it is expected to save, with the odds counted in
    */
-  record Bid(double odds, double savedMillis, boolean hedge) {}
+  record Bid(double odds, double savedMillis, boolean hedge) {
+    /**
+     * Ranks the bids for one tool. A guess that is needed only moves a call earlier, so it is the
+     * rest that cost anything. Savings are rough: each supposes that all the other bids win.
+     */
+    public double worth() {
+      return Math.cbrt(savedMillis) / (hedge ? 1 : 1.01 - odds);
+    }
+  }
 
   /** One attempt's share of a tool. */
   interface Permit {

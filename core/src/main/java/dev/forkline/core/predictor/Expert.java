@@ -18,7 +18,6 @@ final class Expert {
   private static final int KINDS = 4 * SHARES * 2;
   private static final float PRIOR_TRIALS = 10;
   private static final float MAX_TRIALS = 200;
-  private static final float MAX_TRIALS_AFTER_A_CHANGE = 16;
   private static final float MERIT_KEPT = 0.995f;
   private static final float MERIT_NEEDED = 1;
   private static final float MIN_ECHO_RATE = 0.15f;
@@ -50,16 +49,15 @@ final class Expert {
   }
 
   /** Scores a tally against the real answer, before the tally counts it. */
-  void score(Tally tally, int meaning, boolean changed) {
+  void score(Tally tally, int meaning) {
     Tally.Entry first = tally.entries().getFirst();
     horizon.score(tally.taughtAt(), odds(tally, first), first.meaning() == meaning);
-    float limit = changed ? MAX_TRIALS_AFTER_A_CHANGE : MAX_TRIALS;
     for (Tally.Entry entry : tally.entries()) {
       int kind = kind(tally, entry);
-      trials[kind] = Math.min(trials[kind] + 1, limit);
+      trials[kind] = Math.min(trials[kind] + 1, MAX_TRIALS);
       hitRates[kind] += ((entry.meaning() == meaning ? 1 : 0) - hitRates[kind]) / trials[kind];
     }
-    repeatTrials = Math.min(repeatTrials + 1, limit);
+    repeatTrials = Math.min(repeatTrials + 1, MAX_TRIALS);
     repeatRate += ((tally.isLatest(meaning) ? 1 : 0) - repeatRate) / repeatTrials;
   }
 

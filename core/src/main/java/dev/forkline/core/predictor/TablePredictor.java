@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class TablePredictor implements Predictor {
   public static final long DEFAULT_MAX_BYTES = 48 << 20;
 
-  private record Runbook(String namespace, String name) {
-    static Runbook of(Topic topic) {
-      return new Runbook(topic.namespace(), topic.runbook());
-    }
-  }
-
   private record Saved(Topic topic, TopicTables tables) {}
 
   /** A topic's place in memory. Its monitor guards the tables. */
@@ -40,9 +34,6 @@ public final class TablePredictor implements Predictor {
   private final long maxBytes;
   private final Map<Topic, Slot> slots = new ConcurrentHashMap<>();
 
-  /** A runbook's steps tend to change together, and together they show it sooner. */
-  private final Map<Runbook, Trust> trusts = new ConcurrentHashMap<>();
-
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong lessons = new AtomicLong();
 
@@ -56,9 +47,8 @@ public final class TablePredictor implements Predictor {
     if (slot == null) {
       return Forecast.NONE;
     }
-    Trust trust = trust(slot.topic);
     synchronized (slot) {
-      return slot.tables.guess(question, trust);
+      return slot.tables.guess(question);
     }
   }
 
@@ -66,10 +56,9 @@ public final class TablePredictor implements Predictor {
   public boolean learn(Question question, Answer answer) {
     Slot slot =
         slots.computeIfAbsent(question.topic(), topic -> new Slot(topic, new TopicTables()));
-    Trust trust = trust(slot.topic);
     boolean right;
     synchronized (slot) {
-      right = slot.tables.learn(question, answer, trust);
+      right = slot.tables.learn(question, answer);
       slot.taughtAt = lessons.incrementAndGet();
       recount(slot);
     }
@@ -90,10 +79,6 @@ public final class TablePredictor implements Predictor {
     }
     makeRoom();
     return useful;
-  }
-
-  private Trust trust(Topic topic) {
-    return trusts.computeIfAbsent(Runbook.of(topic), _ -> new Trust());
   }
 
   private void recount(Slot slot) {
@@ -127,7 +112,6 @@ public final class TablePredictor implements Predictor {
       if (!slot.tables.shrink()) {
         slot.dropped = true;
         slots.remove(slot.topic);
-        trusts.remove(Runbook.of(slot.topic));
       }
       recount(slot);
     }

@@ -50,12 +50,11 @@ final class TopicTables {
 
   private final Map<String, Expert> experts = new LinkedHashMap<>();
   private final LinkedHashMap<Long, Tally> tallies = new LinkedHashMap<>();
-  private final transient Trust trust = new Trust();
   private long tallyBytes;
   private int latestMeaning;
   private long lessonNumber;
 
-  Forecast guess(Question question, Trust runbook) {
+  Forecast guess(Question question) {
     Opinion general = opinion(STEP, 0);
     Opinion best = plain(general, onArguments(question));
     List<Clue> clues = cluesOf(question);
@@ -67,8 +66,7 @@ final class TopicTables {
         heard += Clue.isOutput(clue.name()) ? 1 : 0;
       }
     }
-    double factor = (runbook.isShaken() ? runbook : trust).factor();
-    return new Forecast(guesses(best, general, factor, clues), heard < outputsThatMatter());
+    return new Forecast(guesses(best, general, clues), heard < outputsThatMatter());
   }
 
   private int outputsThatMatter() {
@@ -79,8 +77,7 @@ final class TopicTables {
     return count;
   }
 
-  private static List<Forecast.Guess> guesses(
-      Opinion best, Opinion general, double factor, List<Clue> clues) {
+  private static List<Forecast.Guess> guesses(Opinion best, Opinion general, List<Clue> clues) {
     var candidates = new ArrayList<Candidate>();
     double left = 1 - offer(best, 1, candidates);
     if (best.key() != general.key()) {
@@ -90,7 +87,7 @@ final class TopicTables {
     var guesses = new ArrayList<Forecast.Guess>();
     double room = MAX_ODDS;
     for (Candidate candidate : candidates) {
-      double odds = Math.min(room, candidate.odds() * factor);
+      double odds = Math.min(room, candidate.odds());
       JsonNode example =
           odds < (guesses.isEmpty() ? MIN_ODDS : MIN_RUNNER_UP_ODDS)
               ? null
@@ -129,7 +126,7 @@ final class TopicTables {
     return false;
   }
 
-  boolean learn(Question question, Answer answer, Trust runbook) {
+  boolean learn(Question question, Answer answer) {
     List<Clue> clues = cluesOf(question);
     clues.removeIf(clue -> !admits(clue));
     List<Clue> echoed = echoed(clues, answer.meaning());
@@ -139,7 +136,6 @@ final class TopicTables {
     }
     int meaning = Echoes.toPattern(answer.meaning(), echoed).hashCode();
     lessonNumber++;
-    boolean changed = runbook.isShaken() || trust.isShaken();
 
     Opinion general = opinion(STEP, 0);
     Opinion onArguments = onArguments(question);
@@ -155,13 +151,11 @@ final class TopicTables {
       }
     }
     boolean right = best.isRight(meaning);
-    runbook.score(best.odds(), right);
-    trust.score(best.odds(), right);
     if (onArguments != null) {
       credit(onArguments, general, meaning);
       lessons.add(onArguments);
     }
-    lessons.forEach(opinion -> count(opinion, meaning, pattern, changed));
+    lessons.forEach(opinion -> count(opinion, meaning, pattern));
     return right;
   }
 
@@ -178,7 +172,7 @@ final class TopicTables {
       return false;
     }
     lessonNumber++;
-    add(opinion, Echoes.toPattern(answer.meaning(), echoed).hashCode(), pattern, false);
+    add(opinion, Echoes.toPattern(answer.meaning(), echoed).hashCode(), pattern);
     return true;
   }
 
@@ -212,18 +206,18 @@ final class TopicTables {
     }
   }
 
-  private void count(Opinion opinion, int meaning, Json pattern, boolean changed) {
+  private void count(Opinion opinion, int meaning, Json pattern) {
     if (opinion.tally() != null) {
-      opinion.expert().score(opinion.tally(), meaning, changed);
+      opinion.expert().score(opinion.tally(), meaning);
     }
-    add(opinion, meaning, pattern, changed);
+    add(opinion, meaning, pattern);
   }
 
-  private void add(Opinion opinion, int meaning, Json pattern, boolean changed) {
+  private void add(Opinion opinion, int meaning, Json pattern) {
     Tally old = tallies.get(opinion.key());
     tallyBytes -= old == null ? 0 : old.bytes();
     Tally tally = opinion.tally() == null ? new Tally() : opinion.tally();
-    tally.add(meaning, pattern, changed || opinion.expert().isNoisy(), lessonNumber);
+    tally.add(meaning, pattern, opinion.expert().isNoisy(), lessonNumber);
     tallyBytes += tally.bytes();
     tallies.putLast(opinion.key(), tally);
     if (tallies.size() > MAX_TALLIES) {

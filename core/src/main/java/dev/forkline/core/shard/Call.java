@@ -318,6 +318,11 @@ final class Call implements Outlook.Call {
   }
 
   @Override
+  public boolean isInTurn() {
+    return inTurn;
+  }
+
+  @Override
   public int open() {
     int open = 0;
     for (Attempt attempt : attempts) {

@@ -16,6 +16,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -51,6 +52,10 @@ final class Reads {
 
   @Nullable Call find(Version version) {
     return calls.get(version);
+  }
+
+  Collection<Call> calls() {
+    return calls.values();
   }
 
   /** Starts a read ahead of its turn, or hedges one. */

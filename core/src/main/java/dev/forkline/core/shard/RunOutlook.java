@@ -8,6 +8,7 @@ import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a planner one workflow, and lets it change nothing. */
@@ -40,6 +41,11 @@ record RunOutlook(Prefix prefix, Reads reads) implements Outlook {
   @Override
   public Version version(Step step, Json args) {
     return prefix.version(step, args, 0);
+  }
+
+  @Override
+  public Collection<? extends Outlook.Call> calls() {
+    return reads.calls();
   }
 
   @Override

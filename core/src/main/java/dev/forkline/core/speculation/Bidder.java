@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.Gate.Bid;
 import dev.forkline.core.protocol.Version;
-import dev.forkline.core.speculation.Planner.Plan;
+import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -23,14 +23,6 @@ final class Bidder {
   /** The waits that are weighed against starting now, in typical reads. */
   private static final double[] DELAYS = {0.25, 0.5, 1};
 
-  /** A call that waits also tells later ones its result later, which the timeline leaves out. */
-  private static final double PATIENCE = 0.8;
-
-  private static final double LONG_SHOT_ODDS = 0.17;
-
-  /** Most of a slow call's time would be slow again, so only an early second attempt can win. */
-  private static final double MAX_HEDGE_AGE = 0.3;
-
   /** The reads of an ordinary workflow take this many typical ones. Longer waits count for more. */
   private static final double ORDINARY_WAIT = 3.5;
 
@@ -39,142 +31,135 @@ final class Bidder {
   private final Outlook outlook;
   private final ForkTree tree;
   private final TrackRecord record;
-  private final Terms terms;
-  private final long now;
+  private final Quotes quotes;
+  private final Account account;
+  private final Draft draft;
   private final long waitedMillis;
   private final List<Candidate> candidates;
   private final List<Want> wants = new ArrayList<>();
-  private @Nullable Timeline timeline;
+  private @Nullable Futures futures;
   private double urgency = 1;
-  private long againAt = Long.MAX_VALUE;
+  private boolean tried;
 
   Bidder(
       Outlook outlook,
       ForkTree tree,
       TrackRecord record,
-      Terms terms,
-      long now,
+      Quotes quotes,
+      Account account,
+      Draft draft,
       long waitedMillis) {
     this.outlook = outlook;
     this.tree = tree;
     this.record = record;
-    this.terms = terms;
-    this.now = now;
+    this.quotes = quotes;
+    this.account = account;
+    this.draft = draft;
     this.waitedMillis = waitedMillis;
     candidates = tree.candidates();
   }
 
-  /** The guessed calls to start, best first, and then the hedges. */
-  Plan plan() {
+  /** Adds the guessed calls to start, best first, and then hedges. Returns the running forks. */
+  List<Candidate> bid() {
     var running = new ArrayList<Candidate>();
     for (Candidate candidate : candidates) {
       boolean started = candidate.premises().isSure() || candidate.unstarted() == 0;
-      if (started || (allows(candidate) && start(candidate))) {
+      if (started || (quotes.allows(candidate.level().step) && start(candidate))) {
         running.add(candidate);
       }
     }
-    wants.sort(Comparator.comparingDouble(Bidder::savedPerWaste).reversed());
-    if (terms.hedges()) {
-      running.stream().filter(this::mayHedge).forEach(this::hedge);
+    wants.sort(Comparator.comparingDouble(want -> -requireNonNull(want.bid()).worth()));
+    if (quotes.hedges()) {
+      running.forEach(this::hedgeAtStart);
     }
-    return new Plan(wants, againAt);
-  }
-
-  private boolean allows(Candidate candidate) {
-    return terms.allows(candidate.level().step, candidate.odds());
-  }
-
-  private static double savedPerWaste(Want want) {
-    Bid bid = requireNonNull(want.bid());
-    return bid.savedMillis() / (1.01 - bid.odds());
+    draft.wants.addAll(wants);
+    return running;
   }
 
   private boolean start(Candidate candidate) {
     double odds = candidate.odds();
-    if (terms.unlimited()) {
-      want(candidate, new Bid(odds, 0, false));
+    if (quotes.unlimited()) {
+      want(candidate, new Bid(odds, 0, false), null);
       return true;
     }
-    Timeline.Stakes stakes = timeline().stakes(candidate);
+    Step step = candidate.level().step;
+    Futures.Stakes stakes = futures().stakes(candidate);
     double saved = odds * stakes.costOfDelay(Double.POSITIVE_INFINITY);
-    double price = price(candidate, candidate.isOutsider() && odds < LONG_SHOT_ODDS);
+    double price = quotes.priceOf(step, quotes.meanMillis(step)) * candidate.unstarted() / urgency;
     if (saved <= price * (1 - odds) || wouldGoStale(candidate)) {
       if (odds > 0.5) {
         // An awaited call may take far longer than usual, and no event would say so.
-        lookAgainIn(Math.max(2 * terms.typicalMillis(), (double) waitedMillis));
+        draft.lookAgainIn(Math.max(2 * quotes.typicalMillis(), (double) waitedMillis));
       }
       return false;
     }
-    if (terms.tactics().delays() && waitingPays(stakes, odds, price)) {
-      lookAgainIn(Math.max(DELAYS[0] * terms.typicalMillis(), waitedMillis / 16.0));
+    if (quotes.tactics().delays() && waitingPays(stakes, odds, price)) {
+      draft.lookAgainIn(Math.max(DELAYS[0] * quotes.typicalMillis(), waitedMillis / 16.0));
       return false;
     }
-    want(candidate, new Bid(odds, saved / candidate.unstarted(), false));
+    want(candidate, new Bid(odds, saved / candidate.unstarted(), false), null);
     return true;
   }
 
-  private boolean waitingPays(Timeline.Stakes stakes, double odds, double price) {
+  private boolean waitingPays(Futures.Stakes stakes, double odds, double price) {
     for (double reads : DELAYS) {
-      double delay = reads * terms.typicalMillis();
+      double delay = reads * quotes.typicalMillis();
       double refutedByThen = 1 - Math.pow(odds, stakes.doubtSettledWithin(delay));
-      if (odds * stakes.costOfDelay(delay) < PATIENCE * price * refutedByThen) {
+      if (odds * stakes.costOfDelay(delay) < price * refutedByThen) {
         return true;
       }
     }
     return false;
   }
 
-  private void lookAgainIn(double millis) {
-    againAt = Math.min(againAt, now + 1 + (long) millis);
-  }
-
   private boolean wouldGoStale(Candidate candidate) {
     long freshFor = outlook.tool(candidate.level().step).freshForMillis();
-    return timeline().untilTurn(candidate.level().place) > freshFor;
+    return futures().untilTurn(candidate.level().place) > freshFor;
   }
 
-  private boolean mayHedge(Candidate candidate) {
+  /** Hedges a call that is starting, or has just started, if the workflow will wait for it. */
+  private void hedgeAtStart(Candidate candidate) {
     Step step = candidate.level().step;
     Latency latency = record.timing(step.id()).latency();
-    return !step.isForEach()
-        && step.poll() == null
-        && latency.isKnown()
-        && candidate.elapsedMillis(now) <= MAX_HEDGE_AGE * latency.medianMillis()
-        && (candidate.calls().isEmpty() || candidate.calls().getFirst().open() == 1)
-        && allows(candidate)
-        && candidate.odds() * latency.mostThatHedgeSaves() * 2 > terms.priceMillis(step, true);
-  }
-
-  private void hedge(Candidate candidate) {
-    Timeline.Stakes stakes = timeline().stakes(candidate);
-    double saved = candidate.odds() * stakes.gainOfHedge(candidate.elapsedMillis(now));
-    // The timeline flatters a guessed path, whose other calls may not have started.
-    if (saved * candidate.odds() > price(candidate, true)) {
-      want(candidate, new Bid(candidate.odds(), saved, true));
+    boolean alone = candidate.calls().isEmpty() || candidate.calls().getFirst().open() == 1;
+    if (!alone || step.isForEach() || step.poll() != null || !latency.isKnown()) {
+      return;
+    }
+    HedgeRecord seen = record.hedges(step, HedgeTime.AT_START);
+    long age = candidate.elapsedMillis(draft.now);
+    // It wins about half the time, and each of those wins is shorter by its late start.
+    double gain = Math.max(0, seen.payoff().saves(latency.meanMillis()) - age / 2.0);
+    boolean trial = !tried && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
+    if ((!trial && gain == 0) || !quotes.allows(step)) {
+      return;
+    }
+    double price = quotes.priceOf(step, seen.payoff().takes(latency.meanMillis()));
+    if (!trial && candidate.odds() * gain <= price / (futures == null ? MAX_URGENCY : urgency)) {
+      return;
+    }
+    double share = candidate.odds() * futures().stakes(candidate).shareOfHedgeThatCounts();
+    if (trial || share * gain > price / urgency) {
+      tried |= trial;
+      var bid = new Bid(candidate.odds(), share * gain, true);
+      want(candidate, bid, account.watch(step, seen, age, share));
     }
   }
 
-  private double price(Candidate candidate, boolean luxury) {
-    int calls = Math.max(1, candidate.unstarted());
-    return terms.priceMillis(candidate.level().step, luxury) * calls / urgency;
-  }
-
-  private void want(Candidate candidate, Bid bid) {
+  private void want(Candidate candidate, Bid bid, @Nullable HedgeWatcher watcher) {
     Prospect prospect = candidate.fork().prospect();
     prospect.expectCalls();
-    prospect.hedged |= bid.hedge();
     for (Version version : prospect.versions(outlook)) {
-      wants.add(new Want(version, candidate.premises().isSure(), bid));
+      wants.add(new Want(version, candidate.premises().isSure(), bid, watcher));
     }
   }
 
   /** Many plans have nothing to decide, and never need one. */
-  private Timeline timeline() {
-    if (timeline == null) {
-      timeline = new Timeline(tree, candidates, record, now);
-      double wait = (waitedMillis + timeline.untilEnd()) / (ORDINARY_WAIT * terms.typicalMillis());
-      urgency = Math.clamp(Math.sqrt(wait), 1, MAX_URGENCY);
+  private Futures futures() {
+    if (futures == null) {
+      futures = new Futures(tree, candidates, record, draft.now);
+      double wait = (waitedMillis + futures.untilEnd()) / (ORDINARY_WAIT * quotes.typicalMillis());
+      urgency = Math.clamp(wait, 1, MAX_URGENCY);
     }
-    return timeline;
+    return futures;
   }
 }

@@ -21,7 +21,7 @@ record Candidate(Level level, Fork fork, Premises premises, List<Outlook.Call> c
     return calls.isEmpty() ? 0 : now - calls.getFirst().sentAt();
   }
 
-  /** Whether it is its step's likeliest fork, and so the one that stands for it in a timeline. */
+  /** Whether it is its step's likeliest fork, and so the one that stands for it in the futures. */
   boolean leads() {
     return fork.prospect().equals(level.forks.getFirst().prospect());
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -105,22 +106,30 @@ final class Evaluations {
     return answered;
   }
 
-  /** Drops the forks of a step that is confirmed, and counts their calls. */
-  Ledger.Bill retire(Outlook outlook, boolean ran, List<Outlook.Call> used) {
+  /** The fork that makes these calls; else the one for the calls that none has foreseen. */
+  Prospect calledWith(@Nullable Json args) {
+    for (Prospect prospect : prospects) {
+      if (prospect.demand != null && Guesser.argsOf(prospect.demand).equals(args)) {
+        return prospect;
+      }
+    }
+    return unforeseen;
+  }
+
+  /** Drops the forks of a step that is confirmed, or will never be, and counts the wasted calls. */
+  int retire(Outlook outlook, List<Outlook.Call> used) {
     int refuted = 0;
-    int hedges = 0;
     for (Prospect prospect : prospects) {
       for (Outlook.Call call : prospect.calls(outlook)) {
         refuted += used.contains(call) ? 0 : 1;
-        hedges += prospect.hedged ? 1 : 0;
       }
     }
     prospects.clear();
     values.clear();
-    unforeseen.forgetChances();
+    unforeseen.takeGuesses();
     calls = null;
     skips = null;
-    return new Ledger.Bill(ran ? Math.max(1, used.size()) : 0, refuted, hedges);
+    return refuted;
   }
 
   private static <K, V> Map<K, V> made(@Nullable Map<K, V> map) {

@@ -43,14 +43,14 @@ final class ForkTree {
   private final @Nullable List<Path>[] pathsByFacet;
 
   @SuppressWarnings("unchecked") // Java cannot make an array of a generic type.
-  ForkTree(Outlook outlook, RealPath real, Wiring wiring, Guesser guesser, Terms terms) {
+  ForkTree(Outlook outlook, RealPath real, Wiring wiring, Guesser guesser, Quotes quotes) {
     this.outlook = outlook;
     this.real = real;
     this.guesser = guesser;
     scope = real.scope();
     turn = outlook.turn();
-    prunes = !terms.unlimited();
-    width = prunes ? terms.tactics().width() : 1;
+    prunes = !quotes.unlimited();
+    width = prunes ? quotes.tactics().width() : 1;
     pathsByFacet = (@Nullable List<Path>[]) new List<?>[wiring.facetCount()];
     int end = Math.min(real.end(), turn + Wiring.REACH);
     for (Step step : outlook.runbook().steps().subList(turn, end)) {
@@ -170,7 +170,8 @@ final class ForkTree {
     List<Chance> chances = guesser.chances(fork.prospect(), facet);
     for (Chance chance : chances.subList(0, Math.min(width, chances.size()))) {
       // Only the real path makes a value sure: this one may rest on a barrier being skipped.
-      double odds = Math.min(under.odds() * chance.odds(), Premises.ALMOST_SURE);
+      double odds =
+          Math.min(under.odds() * guesser.odds(fork.prospect(), chance), Premises.ALMOST_SURE);
       if (odds >= MIN_ODDS / 2 || !prunes) {
         add(paths, chance.value(), new Premises(under.guesses(), odds, awaited));
       }

@@ -17,12 +17,16 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One workflow's dealings with the predictor: it asks for guesses, and teaches real results. */
 final class Guesser {
   private static final int MAX_OUTPUT_CLUES = 6;
   private static final int MAX_ARGS_BYTES = 8_192;
+
+  /** What the guesses at one output may claim together. */
+  private static final double MAX_ODDS = 0.99;
 
   private final Outlook outlook;
   private final RealPath real;
@@ -37,7 +41,9 @@ final class Guesser {
   private final double[] usualOdds;
 
   private final double[] follows;
+  private final int era;
   private int lessons;
+  private double factor = 1;
 
   Guesser(Outlook outlook, RealPath real, Wiring wiring, Learning learning, TrackRecord record) {
     this.outlook = outlook;
@@ -45,6 +51,7 @@ final class Guesser {
     this.wiring = wiring;
     this.learning = learning;
     this.record = record;
+    era = record.shared.calibration.era();
     inputs = Clue.fieldsOf("input", outlook.scope().input());
     evaluations = new @Nullable Evaluations[outlook.runbook().steps().size()];
     usualOdds = new double[wiring.facetCount()];
@@ -62,18 +69,42 @@ final class Guesser {
 
   /** What a facet may turn out to be, if its step is called like this: real, or else guessed. */
   List<Chance> chances(Prospect prospect, Facet facet) {
+    JsonNode view = prospect.view();
+    if (view != null) {
+      score(prospect, each -> chances(prospect, each).getFirst().value());
+    }
     Chances known = prospect.chances(facet);
     if (known == null || known.goodFor() < lessons) {
-      JsonNode view = prospect.view();
       known = view == null ? guess(prospect, facet) : settle(view, facet);
       prospect.remember(known);
     }
     return known.list();
   }
 
+  /** Scores the guesses at a fork's output, once, as soon as that has landed. */
+  private void score(Prospect prospect, Function<Facet, Value> outcome) {
+    for (Chances guessed : prospect.takeGuesses()) {
+      if (!guessed.list().isEmpty()) {
+        Chance first = guessed.list().getFirst();
+        JsonNode meaning = outcome.apply(guessed.facet()).meaning;
+        record.calibration.score(first.odds(), first.value().meaning.equals(meaning), era);
+      }
+    }
+  }
+
+  /** Takes the latest calibration, for the plan that is about to be made. */
+  void calibrate() {
+    factor = record.calibration.factor();
+  }
+
+  /** The odds of one of a fork's {@link #chances}, as far as the predictor has earned belief. */
+  double odds(Prospect prospect, Chance chance) {
+    return prospect.view() == null ? chance.odds() * factor : chance.odds();
+  }
+
   double firstOdds(Prospect prospect, Facet facet) {
     List<Chance> chances = chances(prospect, facet);
-    return chances.isEmpty() ? 0 : chances.getFirst().odds();
+    return chances.isEmpty() ? 0 : odds(prospect, chances.getFirst());
   }
 
   private Chances settle(JsonNode view, Facet facet) {
@@ -87,9 +118,11 @@ final class Guesser {
             ? learning.guess(question(facet, arguments(prospect.demand)))
             : Forecast.NONE;
     var chances = new ArrayList<Chance>(forecast.guesses().size());
+    double room = MAX_ODDS;
     for (Forecast.Guess guess : forecast.guesses()) {
       Value value = evaluations(facet.step).value(facet, guess.example(), real.scope());
-      chances.add(new Chance(value, Math.clamp(guess.odds(), 0, 0.99)));
+      chances.add(new Chance(value, Math.clamp(guess.odds(), 0, room)));
+      room -= chances.getLast().odds();
     }
     return new Chances(
         facet, List.copyOf(chances), forecast.provisional() ? lessons : Integer.MAX_VALUE);
@@ -104,6 +137,9 @@ final class Guesser {
     taught[index] = true;
     lessons++;
     JsonNode view = requireNonNull(real.scope().view(index));
+    score(
+        evaluations(index).calledWith(args),
+        each -> evaluations(index).realValue(each, real.scope()));
     for (Facet facet : wiring.of(index).offers) {
       if (mayBeGuessed(facet)) {
         JsonNode meaning = evaluations(index).realValue(facet, real.scope()).meaning;
@@ -134,7 +170,7 @@ final class Guesser {
     if (Double.isNaN(usualOdds[facet.id])) {
       usualOdds[facet.id] = record.accuracy(facet);
     }
-    return usualOdds[facet.id];
+    return usualOdds[facet.id] * factor;
   }
 
   /** The odds that other arguments would change the first guess at a facet. */

@@ -3,11 +3,11 @@ package dev.forkline.core.speculation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Planner.Plan;
-import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one speculative workflow: the sure reads, and then the forks that are worth their price.
@@ -22,14 +22,23 @@ final class GuessingLookahead implements Planner.Lookahead {
   private final Wiring wiring;
   private final RealPath real;
   private final Guesser guesser;
-  private final Terms terms;
+  private final Quotes quotes;
+  private final Account account;
+  private final LateHedger lateHedger;
+
+  /** Whether it asks and teaches the predictor. If not, it only hedges late calls. */
+  private final boolean guesses;
+
+  private @Nullable ParallelEstimate parallel;
 
   /** When the first plan was made since the start, or since the last barrier; 0 before that. */
   private long racingSince;
 
   private long turnAt;
 
-  GuessingLookahead(Outlook outlook, Learning learning, Catalog catalog, Tactics tactics) {
+  GuessingLookahead(
+      Outlook outlook, Learning learning, Catalog catalog, Tactics tactics, boolean guesses) {
+    this.guesses = guesses;
     this.outlook = outlook;
     this.learning = learning;
     record =
@@ -37,8 +46,9 @@ final class GuessingLookahead implements Planner.Lookahead {
     wiring = record.wiring(outlook);
     real = new RealPath(outlook);
     guesser = new Guesser(outlook, real, wiring, learning, record);
-    terms = new Terms(wiring.earlyReads(), catalog, record, tactics);
-    record.ledger.opened();
+    quotes = new Quotes(wiring.earlyReads(), catalog, record, tactics);
+    account = new Account(learning, record, quotes);
+    lateHedger = new LateHedger(outlook, record, quotes, account);
   }
 
   @Override
@@ -47,21 +57,30 @@ final class GuessingLookahead implements Planner.Lookahead {
       racingSince = now;
       turnAt = now;
     }
-    List<Want> wants = real.advance();
+    if (parallel == null) {
+      parallel = new ParallelEstimate(wiring, outlook.runbook().steps().size(), now);
+    }
+    var draft = new Draft(real.advance(), now);
+    List<Candidate> running = guesses ? guess(draft) : List.of();
+    if (quotes.hedges()) {
+      lateHedger.hedge(draft, running, now - turnAt);
+    }
+    return draft.plan();
+  }
+
+  /** Adds the forks that are worth their price, and returns all that are running. */
+  private List<Candidate> guess(Draft draft) {
     teachEarlyResults();
     if (!wiring.hasEarlyReadsFrom(outlook.turn())) {
-      return Plan.NOTHING;
+      return List.of();
     }
-    if (terms.typicalMillis() < QUICK_MILLIS && now < turnAt + QUICK_MILLIS) {
-      return new Plan(wants, turnAt + QUICK_MILLIS);
+    if (quotes.typicalMillis() < QUICK_MILLIS && draft.now < turnAt + QUICK_MILLIS) {
+      draft.lookAgainIn((double) (turnAt + QUICK_MILLIS - draft.now));
+      return List.of();
     }
-    if (!terms.unlimited() && record.ledger.upset.holds(now)) {
-      return new Plan(wants, now + Upset.HOLD_MILLIS);
-    }
-    var tree = new ForkTree(outlook, real, wiring, guesser, terms);
-    Plan guessed = new Bidder(outlook, tree, record, terms, now, now - racingSince).plan();
-    wants.addAll(guessed.wants());
-    return new Plan(wants, guessed.againAt());
+    guesser.calibrate();
+    var tree = new ForkTree(outlook, real, wiring, guesser, quotes);
+    return new Bidder(outlook, tree, record, quotes, account, draft, draft.now - racingSince).bid();
   }
 
   /** A sure result is taught as it lands, so that a change at a tool is noticed without delay. */
@@ -89,15 +108,19 @@ final class GuessingLookahead implements Planner.Lookahead {
       guesser.reset();
     }
     if (result.result() == StepRecord.Result.COMPLETED) {
-      guesser.teach(step, wiring.of(step.index()).evaluated ? result.args() : null);
+      if (guesses) {
+        guesser.teach(step, wiring.of(step.index()).evaluated ? result.args() : null);
+      }
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
     guesser.teachRefuted(step, calls);
-    Ledger.Bill bill = guesser.evaluations(step.index()).retire(outlook, ran, calls);
-    if (step.tool() != null) {
-      terms.charge(step, bill);
-    }
+    account.confirmed(step, result, calls, parallel == null ? 0 : parallel.confirmed(step, result));
+    retire(step, calls);
+  }
+
+  private void retire(Step step, List<Outlook.Call> used) {
+    account.refuted(step, guesser.evaluations(step.index()).retire(outlook, used));
   }
 
   private static long tookMillis(StepRecord.Timing timing, List<Outlook.Call> calls) {
@@ -109,6 +132,8 @@ final class GuessingLookahead implements Planner.Lookahead {
 
   @Override
   public void close(long now) {
-    record.ledger.closed();
+    List<Step> steps = outlook.runbook().steps();
+    steps.subList(outlook.turn(), steps.size()).forEach(step -> retire(step, List.of()));
+    account.close();
   }
 }

@@ -22,8 +22,8 @@ record Latency(int calls, double logMean, double logVariance) {
           .map(p -> 4.91 * (Math.pow(p, 0.14) - Math.pow(1 - p, 0.14)))
           .toArray();
 
-  /** The share of the variance that a second attempt at the same call draws afresh. */
-  private static final double FRESH_SHARE = 0.25;
+  /** Below this, a call's age at the leader says more about the cluster than about the tool. */
+  private static final double LEAST_LATE_MILLIS = 100;
 
   Latency plus(long millis) {
     double log = Math.log((double) Math.max(1, millis));
@@ -41,9 +41,12 @@ record Latency(int calls, double logMean, double logVariance) {
     return calls >= 5;
   }
 
-  /** A bound on what a second attempt saves on average. */
-  double mostThatHedgeSaves() {
-    return Math.sqrt(logVariance * FRESH_SHARE / Math.PI) * meanMillis();
+  /** The age at which a call is late: past 19 in 20 calls, and twice the median. */
+  double lateMillis() {
+    double logFactor = Math.max(NORMAL[SAMPLES * 19 / 20] * Math.sqrt(logVariance), Math.log(2));
+    return isKnown()
+        ? Math.max(LEAST_LATE_MILLIS, Math.exp(logMean + logFactor))
+        : Double.POSITIVE_INFINITY;
   }
 
   double medianMillis() {
@@ -62,12 +65,5 @@ record Latency(int calls, double logMean, double logVariance) {
       millis[rank] = (float) Math.exp(logMean + deviation * NORMAL[rank]);
     }
     return millis;
-  }
-
-  /** A second attempt's time, at the given rank, for a call whose first takes {@code millis}. */
-  double secondAttempt(double millis, int rank) {
-    double kept = 1 - FRESH_SHARE;
-    double fresh = Math.sqrt(logVariance * (1 - kept * kept)) * NORMAL[rank];
-    return Math.exp(logMean + kept * (Math.log(millis) - logMean) + fresh);
   }
 }

@@ -1,15 +1,23 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Forecast;
 import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.Question;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * each learns as fast as one that saw all the traffic, whichever predictor it has.
  */
 final class Learning {
-  private static final int MAX_RUNBOOKS = 2_048;
+  /** At a few KiB each. Past this many, the one that was run longest ago is forgotten. */
+  private static final int MAX_RUNBOOKS = 16_384;
 
   /** Limits what all the others must absorb. A busy runbook is learned well from a sample. */
   private static final int MAX_NEWS_PER_RUNBOOK = 256;
@@ -31,34 +40,40 @@ final class Learning {
 
   private record Name(String namespace, String runbook) {}
 
-  private record Saved(List<TrackRecord.Saved> records, List<byte[]> predictor) {}
+  private record Saved(
+      List<TrackRecord.Saved> records,
+      List<byte[]> predictor,
+      @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
 
   private final Predictor predictor;
+  private final IntSupplier format;
   private final LinkedHashMap<Name, TrackRecord> records = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<String, NamespaceRecord> namespaces = new HashMap<>();
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
 
-  Learning(Predictor predictor) {
+  Learning(Predictor predictor, IntSupplier format) {
+    this.format = format;
     this.predictor = predictor;
   }
 
   TrackRecord record(String namespace, String runbook) {
     synchronized (records) {
       if (records.size() > MAX_RUNBOOKS) {
-        records.pollFirstEntry();
+        TrackRecord oldest = requireNonNull(records.pollFirstEntry()).getValue();
+        if (--oldest.shared.runbooks == 0) {
+          namespaces.remove(oldest.namespace);
+        }
       }
       return records.computeIfAbsent(
           new Name(namespace, runbook),
-          _ -> new TrackRecord(namespace, runbook, ledger(namespace)));
+          _ -> {
+            NamespaceRecord shared =
+                namespaces.computeIfAbsent(namespace, _ -> new NamespaceRecord());
+            shared.runbooks++;
+            return new TrackRecord(namespace, runbook, shared);
+          });
     }
-  }
-
-  private Ledger ledger(String namespace) {
-    return records.values().stream()
-        .filter(record -> record.namespace.equals(namespace))
-        .map(record -> record.ledger)
-        .findFirst()
-        .orElseGet(Ledger::new);
   }
 
   Forecast guess(Question question) {
@@ -109,9 +124,11 @@ final class Learning {
         if (refuted) {
           return predictor.overhear(question, answer);
         }
-        record.guessed(question, predictor.learn(question, answer));
+        record.guessed(question.topic(), predictor.learn(question, answer));
       }
       case Lesson.Timed timed -> record.timed(timed.step(), timed.millis());
+      case Lesson.Hedged hedged ->
+          record.shared.hedges(hedged.tool(), hedged.time()).learn(hedged.payoff());
     }
     return true;
   }
@@ -123,7 +140,7 @@ final class Learning {
       news.clear();
       newsCount = 0;
     }
-    return lessons.isEmpty() ? null : News.encode(lessons);
+    return lessons.isEmpty() ? null : News.encode(lessons, format.getAsInt());
   }
 
   void absorb(byte[] gossip) {
@@ -133,20 +150,43 @@ final class Learning {
             case Lesson.Answered(var question, _, _) ->
                 record(question.topic().namespace(), question.topic().runbook());
             case Lesson.Timed timed -> record(timed.namespace(), timed.runbook());
+            case Lesson.Hedged hedged -> record(hedged.namespace(), hedged.runbook());
           };
       learn(record, lesson);
     }
   }
 
   byte[] save() {
+    List<TrackRecord> all = records();
     return Codec.encode(
-        new Saved(records().stream().map(TrackRecord::save).toList(), predictor.save()));
+        new Saved(
+            all.stream().map(TrackRecord::save).toList(),
+            predictor.save(),
+            format.getAsInt() < Formats.SECOND ? null : hedges(all)));
+  }
+
+  /** Each payoff is a sum of lessons, and so is saved as one. */
+  private static List<Lesson.Hedged> hedges(List<TrackRecord> records) {
+    var lessons = new ArrayList<Lesson.Hedged>();
+    var done = new HashSet<String>();
+    for (TrackRecord record : records) {
+      if (done.add(record.namespace)) {
+        record.shared.hedges.forEach(
+            (of, seen) ->
+                lessons.add(
+                    new Lesson.Hedged(
+                        record.namespace, record.runbook, of.tool(), of.time(), seen.payoff())));
+      }
+    }
+    return lessons;
   }
 
   void load(byte[] bytes) {
     Saved saved = Codec.decode(bytes, Saved.class);
     saved.records().forEach(each -> record(each.namespace(), each.runbook()).load(each));
     saved.predictor().forEach(predictor::load);
+    requireNonNullElse(saved.hedges(), List.<Lesson.Hedged>of())
+        .forEach(hedged -> learn(record(hedged.namespace(), hedged.runbook()), hedged));
   }
 
   List<TrackRecord> records() {

@@ -1,5 +1,7 @@
 package dev.forkline.core.speculation;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Question;
 
@@ -10,4 +12,10 @@ sealed interface Lesson {
 
   /** A step's tool took this long. */
   record Timed(String namespace, String runbook, String step, long millis) implements Lesson {}
+
+  /** Both attempts of a hedged call have ended. */
+  @Since(Formats.SECOND)
+  record Hedged(
+      String namespace, String runbook, String tool, HedgeTime time, HedgeRecord.Payoff payoff)
+      implements Lesson {}
 }

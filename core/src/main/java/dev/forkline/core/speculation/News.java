@@ -1,12 +1,17 @@
 package dev.forkline.core.speculation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One gossip message.
@@ -14,21 +19,28 @@ import java.util.List;
  * @param answers as JSON text, since a tool may send strings that are not valid Unicode, and one of
  *     those would make the codec refuse the whole message
  */
-record News(byte[] answers, List<Lesson.Timed> times) {
+record News(
+    byte[] answers,
+    List<Lesson.Timed> times,
+    @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
-  static byte[] encode(List<Lesson> lessons) {
+  static byte[] encode(List<Lesson> lessons, int format) {
     var answers = new ArrayList<Lesson.Answered>();
     var times = new ArrayList<Lesson.Timed>();
+    var hedges = new ArrayList<Lesson.Hedged>();
     for (Lesson lesson : lessons) {
       switch (lesson) {
         case Lesson.Answered answered -> answers.add(answered);
         case Lesson.Timed timed -> times.add(timed);
+        case Lesson.Hedged hedged -> hedges.add(hedged);
       }
     }
     try {
-      return Codec.encode(new News(JSON.writeValueAsBytes(answers), times));
+      return Codec.encode(
+          new News(
+              JSON.writeValueAsBytes(answers), times, format < Formats.SECOND ? null : hedges));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -37,6 +49,7 @@ record News(byte[] answers, List<Lesson.Timed> times) {
   static List<Lesson> decode(byte[] bytes) {
     News news = Codec.decode(bytes, News.class);
     var lessons = new ArrayList<Lesson>(news.times());
+    lessons.addAll(requireNonNullElse(news.hedges(), List.of()));
     try {
       lessons.addAll(JSON.readValue(news.answers(), ANSWERS));
     } catch (IOException e) {

@@ -8,6 +8,7 @@ import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** What a planner may know of one workflow. */
@@ -35,9 +36,15 @@ public interface Outlook {
   /** The call for a version; null if none was asked for. */
   @Nullable Call call(Version version);
 
+  /** The calls of the steps that are not confirmed, refuted ones too. */
+  Collection<? extends Call> calls();
+
   /** The attempts at one version. */
   interface Call {
     Version version();
+
+    /** Whether its step's turn has come, and the step waits for this very call. */
+    boolean isInTurn();
 
     /** How many attempts are at the tool now. */
     int open();

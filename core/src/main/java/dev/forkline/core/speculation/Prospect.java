@@ -25,11 +25,13 @@ final class Prospect {
   /** Null stands for any arguments that no fork has foreseen. */
   final Demand.@Nullable Calls demand;
 
-  boolean hedged;
   private @Nullable JsonNode view;
 
   /** One for each facet, so seldom more than one. A map would be most of a workflow's memory. */
   private List<Chances> chances = List.of();
+
+  /** Whether those chances are guesses, and not what its real output means. */
+  private boolean guessed;
 
   /** Most prospects never get a call, and are not looked up again. */
   private boolean mayBeCalled = true;
@@ -59,9 +61,6 @@ final class Prospect {
     mayBeCalled = result.asked();
     JsonNode failure = step.continuesOnError() ? NullNode.getInstance() : MissingNode.getInstance();
     view = result.failed() ? failure : result.view();
-    if (view != null) {
-      forgetChances();
-    }
   }
 
   @Nullable Chances chances(Facet facet) {
@@ -78,10 +77,15 @@ final class Prospect {
     all.removeIf(known -> known.facet().equals(latest.facet()));
     all.add(latest);
     chances = List.copyOf(all);
+    guessed = view == null;
   }
 
-  void forgetChances() {
-    chances = List.of();
+  /** Hands over the guesses at its output, which it then forgets. */
+  List<Chances> takeGuesses() {
+    List<Chances> guesses = guessed ? chances : List.of();
+    chances = guessed ? List.of() : chances;
+    guessed = false;
+    return guesses;
   }
 
   void expectCalls() {

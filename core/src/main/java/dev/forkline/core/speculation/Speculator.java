@@ -24,7 +24,7 @@ public final class Speculator implements Planner {
 
   public Speculator(Catalog catalog, Predictor predictor, Tactics tactics) {
     this.catalog = catalog;
-    this.learning = new Learning(predictor);
+    this.learning = new Learning(predictor, catalog::format);
     this.tactics = tactics;
   }
 
@@ -34,9 +34,8 @@ public final class Speculator implements Planner {
       case SERIAL -> SerialLookahead.INSTANCE;
       case PARALLEL -> new ParallelLookahead(new RealPath(outlook));
       case SPECULATIVE ->
-          isWorthTrying(outlook.submission())
-              ? new GuessingLookahead(outlook, learning, catalog, tactics)
-              : new ParallelLookahead(new RealPath(outlook));
+          new GuessingLookahead(
+              outlook, learning, catalog, tactics, isWorthTrying(outlook.submission()));
     };
   }
 

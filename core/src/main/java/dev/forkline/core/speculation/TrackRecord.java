@@ -1,7 +1,9 @@
 package dev.forkline.core.speculation;
 
-import dev.forkline.core.predictor.Question;
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.predictor.Topic;
+import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,24 +19,53 @@ final class TrackRecord {
   /** Old versions of a runbook leave names behind. Past this many, it starts afresh. */
   private static final int MAX_NAMES = 8_192;
 
+  /** After so many results with no right guess among them, most workflows stop trying. */
   private static final int HOPELESS_AFTER = 5_000;
-  private static final double HOPELESS_BELOW = 0.0005;
 
-  /** A mean of the last {@code memory} or so outcomes. */
+  /** A step's accuracy covers about this many results. */
+  private static final int MEMORY = 100;
+
+  /** A mean of the latest outcomes. */
   record Rate(long count, double mean) {
     static final Rate NONE = new Rate(0, 0);
 
-    Rate plus(double outcome, int memory) {
-      return new Rate(count + 1, mean + (outcome - mean) / Math.min(count + 1, memory));
+    Rate plus(double outcome) {
+      return new Rate(count + 1, mean + (outcome - mean) / Math.min(count + 1, MEMORY));
     }
   }
 
-  /** A latency with its quantiles, which are dear to work out for every plan. */
-  record Timing(Latency latency, float[] quantiles) {
-    static final Timing UNKNOWN = new Timing(Latency.UNKNOWN, Latency.UNKNOWN.quantiles());
+  /** A latency, with what is dear to work out from it for every plan. */
+  static final class Timing {
+    static final Timing UNKNOWN = new Timing(Latency.UNKNOWN);
+
+    private final Latency latency;
+    private final double lateMillis;
+    private volatile float @Nullable [] quantiles;
+
+    Timing(Latency latency) {
+      this.latency = latency;
+      lateMillis = latency.lateMillis();
+    }
+
+    double lateMillis() {
+      return lateMillis;
+    }
+
+    Latency latency() {
+      return latency;
+    }
+
+    float[] quantiles() {
+      float[] known = quantiles;
+      if (known == null) {
+        known = latency.quantiles();
+        quantiles = known;
+      }
+      return known;
+    }
   }
 
-  /** What outlives a restart. */
+  /** What outlives a restart. Only nodes of the first format read {@code accuracy}. */
   record Saved(
       String namespace,
       String runbook,
@@ -48,16 +79,18 @@ final class TrackRecord {
   final String runbook;
 
   /** Shared with the other runbooks of its namespace. */
-  final Ledger ledger;
+  final NamespaceRecord shared;
+
+  final Calibration.OfRunbook calibration;
 
   private final Map<String, Timing> timings = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
-  private volatile Rate accuracy = Rate.NONE;
-  private volatile Rate usualAccuracy = Rate.NONE;
+  private volatile long missesInARow;
   private volatile @Nullable Wiring wiring;
 
-  TrackRecord(String namespace, String runbook, Ledger ledger) {
-    this.ledger = ledger;
+  TrackRecord(String namespace, String runbook, NamespaceRecord shared) {
+    this.shared = shared;
+    calibration = shared.calibration.new OfRunbook();
     this.namespace = namespace;
     this.runbook = runbook;
   }
@@ -74,24 +107,13 @@ final class TrackRecord {
 
   synchronized void timed(String step, long millis) {
     forgetIfFull();
-    Timing old = timing(step);
-    Latency latency = old.latency().plus(millis);
-    boolean refresh = latency.calls() < 16 || millis % 8 == 0;
-    timings.put(step, new Timing(latency, refresh ? latency.quantiles() : old.quantiles()));
+    timings.put(step, new Timing(timing(step).latency().plus(millis)));
   }
 
-  synchronized void guessed(Question question, boolean right) {
-    Topic topic = question.topic();
+  synchronized void guessed(Topic topic, boolean right) {
     forgetIfFull();
-    double outcome = right ? 1 : 0;
-    Rate old = accuracies.get(topic);
-    accuracies.put(topic, (old == null ? Rate.NONE : old).plus(outcome, 100));
-    // A topic's first result could not have been guessed, and says nothing about the next.
-    if (old != null) {
-      ledger.upset.guessed(old.mean(), right, question.opensWorkflow());
-      accuracy = accuracy.plus(outcome, 50);
-      usualAccuracy = usualAccuracy.plus(outcome, 1_000);
-    }
+    accuracies.put(topic, accuracies.getOrDefault(topic, Rate.NONE).plus(right ? 1 : 0));
+    missesInARow = right ? 0 : missesInARow + 1;
   }
 
   private void forgetIfFull() {
@@ -110,19 +132,14 @@ final class TrackRecord {
     return timings.getOrDefault(step, Timing.UNKNOWN);
   }
 
-  /** How often first guesses have just been right, over all its steps. */
-  double accuracy() {
-    return accuracy.mean();
+  /** What such hedges have done at a step's tool, in all of the namespace's runbooks. */
+  HedgeRecord hedges(Step step, HedgeTime time) {
+    return shared.hedges(requireNonNull(step.tool()), time);
   }
 
   /** Whether no guess has been right for a long time. One right guess ends that. */
   boolean isHopeless() {
-    Rate usual = usualAccuracy;
-    return usual.count() > HOPELESS_AFTER && usual.mean() < HOPELESS_BELOW;
-  }
-
-  double usualAccuracy() {
-    return usualAccuracy.mean();
+    return missesInARow > HOPELESS_AFTER;
   }
 
   double accuracy(Facet facet) {
@@ -151,14 +168,11 @@ final class TrackRecord {
     timings.forEach((step, timing) -> latencies.put(step, timing.latency()));
     var rates = new ArrayList<Accuracy>();
     accuracies.forEach((topic, rate) -> rates.add(new Accuracy(topic, rate)));
-    return new Saved(namespace, runbook, latencies, rates, accuracy);
+    return new Saved(namespace, runbook, latencies, rates, Rate.NONE);
   }
 
   synchronized void load(Saved saved) {
-    saved
-        .latencies()
-        .forEach((step, time) -> timings.put(step, new Timing(time, time.quantiles())));
+    saved.latencies().forEach((step, time) -> timings.put(step, new Timing(time)));
     saved.accuracies().forEach(each -> accuracies.put(each.topic(), each.rate()));
-    accuracy = saved.accuracy();
   }
 }

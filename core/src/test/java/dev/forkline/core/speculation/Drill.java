@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.LoneWorker;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one runbook again and again through a real leader and planner, on scripted tools. */
@@ -74,6 +76,7 @@ final class Drill implements Catalog {
 
   Speculator planner = new Speculator(this);
   Guessing guessing = Guessing.DEFAULT;
+  int format = Formats.NEWEST;
   Mode mode = Mode.SPECULATIVE;
   String namespace = "default";
   String id = "w";
@@ -120,6 +123,11 @@ final class Drill implements Catalog {
     return this;
   }
 
+  /** Runs it so many times, and counts all the calls. */
+  int callsOf(int runs) {
+    return IntStream.range(0, runs).map(_ -> run().calls().size()).sum();
+  }
+
   Trace run() {
     var store = new MemoryStore();
     var node =
@@ -143,7 +151,12 @@ final class Drill implements Catalog {
         deliver(leader, store, new Event.TimePassed());
       }
     }
-    return new Trace(List.copyOf(sent), now - start);
+    var trace = new Trace(List.copyOf(sent), now - start);
+    while (!replies.isEmpty()) {
+      now = replies.peek().at();
+      deliver(leader, store, new Event.Reported(LoneWorker.ID, replies.remove().message()));
+    }
+    return trace;
   }
 
   private void deliver(Leader leader, MemoryStore store, Event event) {
@@ -194,6 +207,11 @@ final class Drill implements Catalog {
   @Override
   public boolean holds(String namespace, String name, String tool) {
     return false;
+  }
+
+  @Override
+  public int format() {
+    return format;
   }
 
   @Override

@@ -4,11 +4,19 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.predictor.Answer;
+import dev.forkline.core.predictor.Forecast;
+import dev.forkline.core.predictor.Predictor;
+import dev.forkline.core.predictor.Question;
 import dev.forkline.core.speculation.Drill.Sent;
 import dev.forkline.core.speculation.Drill.Trace;
 import dev.forkline.core.state.Mode;
 import dev.forkline.runbook.Limits;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -26,12 +34,7 @@ class GuessingTest {
 
   private final Random random = new Random(1);
 
-  /** Always within the time-out, so that a second call is never a retry. */
-  private long erraticMillis() {
-    return (long) Math.min(25_000, 4_000 * Math.exp(random.nextGaussian()));
-  }
-
-  private static Drill chain() {
+  static Drill chain() {
     return new Drill(CHAIN).answers("a", "{'name':'cart'}").answers("b", "{'name':'db'}");
   }
 
@@ -185,29 +188,67 @@ class GuessingTest {
   }
 
   @Test
-  void erraticReadIsHedgedAndASteadyOneIsNot() {
-    Drill drill = chain().takes("a", () -> erraticMillis());
-
-    Trace trace = drill.train(100).run();
-
-    assertThat(trace.of("a")).extracting(Sent::at).containsExactly(0L, 0L);
-    assertThat(trace.of("b")).hasSize(1);
-  }
-
-  @Test
-  void noiseGetsNeitherGuessesNorHedges() {
+  void noiseGetsNoGuesses() {
     Drill drill =
         chain()
-            .takes("a", () -> erraticMillis())
             .answers("a", _ -> "{'name':'n%d'}".formatted(random.nextInt(50)))
             .answers("b", _ -> "{'name':'n%d'}".formatted(random.nextInt(50)))
             .train(100);
 
     for (int run = 0; run < 100; run++) {
-      assertThat(drill.run().calls()).hasSize(3);
+      assertThat(drill.run().guessed()).isEmpty();
     }
     drill.guessing = new Guessing(true, null, true);
     assertThat(drill.run().guessed()).isNotEmpty();
+  }
+
+  @Test
+  void guessesThatSaveLessThanTheyWasteArePricedOut() {
+    Drill drill =
+        new Drill(CHAIN.substring(0, CHAIN.indexOf("  - {id: c")))
+            .answers("a", _ -> "{'name':'n%d'}".formatted(random.nextInt(4)))
+            .takes("b", () -> 2_000);
+    assertThat(drill.train(5).callsOf(10)).as("at first").isGreaterThan(30);
+
+    assertThat(drill.train(500).callsOf(500)).isLessThan(1_030);
+  }
+
+  @Test
+  void predictorThatIsSureAndWrongIsCutOffAndLetBackOnceItIsRight() {
+    var sureOfCart =
+        new Predictor() {
+          @Override
+          public Forecast guess(Question question) {
+            var cart = JsonNodeFactory.instance.objectNode().put("name", "cart");
+            return new Forecast(List.of(new Forecast.Guess(cart, 1)), false);
+          }
+
+          @Override
+          public boolean learn(Question question, Answer answer) {
+            return true;
+          }
+        };
+    Drill drill = chain().answers("a", "{'name':'search'}");
+    drill.planner = new Speculator(drill, sureOfCart, Tactics.ALL);
+    assertThat(drill.run().guessed()).isNotEmpty();
+
+    assertThat(drill.train(15).callsOf(100)).isEqualTo(300);
+
+    drill.answers("a", "{'name':'cart'}").answers("b", "{'name':'cart'}");
+    assertThat(drill.train(200).run().waited()).isEqualTo(1_000);
+  }
+
+  @Test
+  void thousandsOfOtherRunbooksDoNotDisplaceWhatWasLearned() {
+    Drill drill = chain().train(10);
+    var times = new ArrayList<Lesson>();
+    for (int other = 0; other < 10_000; other++) {
+      times.add(new Lesson.Timed("team" + other, "drill", "a", 1));
+    }
+
+    drill.planner.absorb(News.encode(times, Formats.NEWEST), 0);
+
+    assertThat(drill.planner.statistics("default")).hasSize(3);
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,20 @@ abstract class RetryStories extends Story {
     pause(1500);
     workflow.stops("in_doubt");
     assertThat(tool.calls()).hasSize(1);
+  }
+
+  @Test
+  void aReadThatStallsGetsASecondAttemptLongBeforeItsTimeOut() {
+    Tool tool = tool(READ + ", timeout: '10m'");
+    String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", tool);
+    Stream.generate(() -> start(runbook)).limit(40).toList().forEach(w -> w.stops("completed"));
+    var stalled = new AtomicBoolean();
+    tool.answers(_ -> stalled.getAndSet(true) ? DONE : Reply.SILENCE);
+
+    Workflow workflow = start(runbook);
+
+    assertAt(workflow.stops("completed"), "/steps/0/output", "{done: true}");
+    assertThat(tool.callsOf(workflow)).hasSize(2);
   }
 
   @Test

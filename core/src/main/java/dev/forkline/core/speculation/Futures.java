@@ -14,7 +14,7 @@ import java.util.List;
  * together would wait for the other. Steps that cannot start early, such as writes, run one after
  * another once all before them have ended.
  */
-final class Timeline {
+final class Futures {
   private final List<Level> levels;
   private final Timing[] timings;
 
@@ -39,7 +39,7 @@ final class Timeline {
   /** The tail of the step before the turn. */
   private float[] inTurn = new float[SAMPLES];
 
-  Timeline(ForkTree tree, List<Candidate> candidates, TrackRecord record, long now) {
+  Futures(ForkTree tree, List<Candidate> candidates, TrackRecord record, long now) {
     levels = tree.levels;
     int count = levels.size();
     timings = new Timing[count];
@@ -84,7 +84,7 @@ final class Timeline {
       float[] own = remaining(place, 0);
       add(own, aftermath[place]);
       inTurn = inTurn.clone();
-      raise(inTurn, own, Luck.RUNS.ranks(place), level.mayRunOdds());
+      raise(inTurn, own, SampleShuffle.RUNS.ranks(place), level.mayRunOdds());
     }
   }
 
@@ -104,9 +104,9 @@ final class Timeline {
         double miss = tree.missOdds(source, facet);
         double newMiss = source.hasLanded() ? 1 - tree.guesser.usualOdds(facet) : miss;
         double follows = tree.guesser.followsArguments(facet);
-        raise(aftermath[place], redo, Luck.MISSES.ranks(place), miss);
-        raise(newAftermath[place], redo, Luck.MISSES.ranks(place), newMiss);
-        raise(followers[place], redo, Luck.FOLLOWS.ranks(place), follows);
+        raise(aftermath[place], redo, SampleShuffle.MISSES.ranks(place), miss);
+        raise(newAftermath[place], redo, SampleShuffle.MISSES.ranks(place), newMiss);
+        raise(followers[place], redo, SampleShuffle.FOLLOWS.ranks(place), follows);
         doubt[place] = Math.max(doubt[place], miss);
       }
     }
@@ -118,7 +118,7 @@ final class Timeline {
     if (level.links.early) {
       float[] own = remaining(level.place, 0);
       add(own, newAftermath[level.place]);
-      raise(redo, own, Luck.RUNS.ranks(level.place), level.mayRunOdds());
+      raise(redo, own, SampleShuffle.RUNS.ranks(level.place), level.mayRunOdds());
     }
     return redo;
   }
@@ -128,7 +128,7 @@ final class Timeline {
     if (!level.links.early) {
       add(times, latest(before(level.place)));
     }
-    raise(end[level.place], times, Luck.RUNS.ranks(level.place), level.mayRunOdds());
+    raise(end[level.place], times, SampleShuffle.RUNS.ranks(level.place), level.mayRunOdds());
   }
 
   /** How long a call still takes, given that it has taken so long. */
@@ -139,7 +139,7 @@ final class Timeline {
       past++;
     }
     var times = new float[SAMPLES];
-    int[] ranks = Luck.TIME.ranks(place);
+    int[] ranks = SampleShuffle.TIME.ranks(place);
     for (int sample = 0; sample < SAMPLES; sample++) {
       times[sample] =
           past == SAMPLES
@@ -234,21 +234,20 @@ final class Timeline {
       return all == 0 ? 1 : settled / all;
     }
 
-    /** The wait that a second attempt would save. */
-    double gainOfHedge(long elapsedMillis) {
-      float[] first = remaining(place, elapsedMillis);
-      int[] ranks = Luck.SECOND_ATTEMPT.ranks(place);
-      Latency latency = timings[place].latency();
+    /** Of what a second attempt would gain on the first, the share that shortens the wait. */
+    double shareOfHedgeThatCounts() {
+      float[] first = remaining(place, 0);
+      float[] quantiles = timings[place].quantiles();
+      int[] ranks = SampleShuffle.SECOND_ATTEMPT.ranks(place);
       double gain = 0;
+      double counted = 0;
       for (int sample = 0; sample < SAMPLES; sample++) {
-        double after = newAftermath[place][sample];
-        double alone = first[sample] + after;
-        if (alone > others[sample]) {
-          double second = latency.secondAttempt(first[sample] + elapsedMillis, ranks[sample]);
-          gain += Math.max(0, alone - Math.max(others[sample], second + after));
-        }
+        // Two attempts at one call are more alike than two calls.
+        float ahead = Math.max(0, first[sample] - quantiles[ranks[sample]]) / 2;
+        gain += ahead;
+        counted += Math.clamp(own[sample] - others[sample], 0, ahead);
       }
-      return gain / SAMPLES;
+      return gain == 0 ? 0 : counted / gain;
     }
   }
 
@@ -259,7 +258,7 @@ final class Timeline {
   /** Raises some times to others, in the samples where something with these odds happens. */
   private static void raise(float[] times, float[] floors, int[] ranks, double odds) {
     for (int sample = 0; sample < SAMPLES; sample++) {
-      if (Luck.happens(ranks[sample], odds)) {
+      if (SampleShuffle.happens(ranks[sample], odds)) {
         times[sample] = Math.max(times[sample], floors[sample]);
       }
     }

@@ -6,10 +6,10 @@ import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
- * The things about a step that a timeline leaves to chance. Each has a fixed shuffle of the samples
- * for each step, so that steps draw independently and every run draws alike.
+ * The things about a step that {@link Futures} leave to chance. Each has a fixed shuffle of the
+ * samples for each step, so that steps draw independently and every run draws alike.
  */
-enum Luck {
+enum SampleShuffle {
   TIME,
   RUNS,
   MISSES,
@@ -18,7 +18,7 @@ enum Luck {
 
   private static final int[][] SHUFFLES =
       IntStream.range(0, values().length * Wiring.REACH)
-          .mapToObj(Luck::shuffle)
+          .mapToObj(SampleShuffle::shuffle)
           .toArray(int[][]::new);
 
   /** For each sample, a rank from 0 to {@code SAMPLES - 1}. Nobody may change the array. */

@@ -1,0 +1,78 @@
+package dev.forkline.core.speculation;
+
+/**
+ * Holds a predictor to its word in one namespace: its odds are scaled down by how often its first
+ * guesses came true, over how often it said that they would. A guess is scored as it was made, so
+ * one that went stale while its call was open counts as wrong.
+ *
+ * <p>Each runbook has a score of its own, which starts from the namespace's. All the runbooks
+ * together show a sudden fall far sooner than one does, so a fall begins a new era for them all.
+ */
+final class Calibration {
+  /** A score covers about this many guesses. */
+  private static final int MEMORY = 200;
+
+  /** What is assumed before any guess is scored weighs as much as this many sure ones. */
+  private static final double PRIOR = 10;
+
+  /** How many guesses came true, and how many should have. */
+  record Score(double right, double promised) {
+    static final Score NONE = new Score(0, 0);
+
+    Score plus(double odds, boolean cameTrue) {
+      double kept = 1 - 1.0 / MEMORY;
+      return new Score(right * kept + (cameTrue ? 1 : 0), promised * kept + odds);
+    }
+
+    double factor(double assumed) {
+      return Math.min(1, (right + PRIOR * assumed) / (promised + PRIOR));
+    }
+  }
+
+  private final FallDetector detector = new FallDetector();
+  private final Runnable onFall;
+  private Score all = Score.NONE;
+  private volatile int era;
+
+  Calibration(Runnable onFall) {
+    this.onFall = onFall;
+  }
+
+  /**
+   * Counts the falls so far. A workflow of an earlier era may still be about the world before the
+   * fall, and its right guesses would hide what new workflows meet.
+   */
+  int era() {
+    return era;
+  }
+
+  /** One runbook's part. */
+  final class OfRunbook {
+    private Score own = Score.NONE;
+    private int ownEra;
+
+    /** What to multiply the predictor's odds by. */
+    double factor() {
+      synchronized (Calibration.this) {
+        return (ownEra == era ? own : Score.NONE).factor(all.factor(1));
+      }
+    }
+
+    /** A first guess with these odds, for a workflow of this era, has met its real result. */
+    void score(double odds, boolean right, int workflowEra) {
+      synchronized (Calibration.this) {
+        if (workflowEra != era) {
+          return;
+        }
+        Score fallen = detector.score(odds, odds * factor(), right);
+        own = (ownEra == era ? own : Score.NONE).plus(odds, right);
+        ownEra = era;
+        all = fallen == null ? all.plus(odds, right) : fallen;
+        if (fallen != null) {
+          era = workflowEra + 1;
+          onFall.run();
+        }
+      }
+    }
+  }
+}

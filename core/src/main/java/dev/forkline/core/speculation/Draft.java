@@ -1,0 +1,30 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.core.speculation.Planner.Plan;
+import dev.forkline.core.speculation.Planner.Want;
+import java.util.List;
+
+/** A plan while it is being made. */
+final class Draft {
+  final long now;
+  final List<Want> wants;
+  private long againAt = Long.MAX_VALUE;
+
+  Draft(List<Want> sureReads, long now) {
+    this.now = now;
+    wants = sureReads;
+  }
+
+  void lookAgainIn(double millis) {
+    againAt = Math.min(againAt, now + 1 + (long) millis);
+  }
+
+  /** Whether nothing would bring another plan within so long. */
+  boolean looksAgainAfter(double millis) {
+    return now + millis < againAt;
+  }
+
+  Plan plan() {
+    return new Plan(wants, againAt);
+  }
+}

@@ -1,0 +1,111 @@
+package dev.forkline.core.speculation;
+
+import dev.forkline.core.guard.Gate.Bid;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.speculation.HedgeRecord.Payoff;
+import dev.forkline.core.speculation.Planner.Want;
+import dev.forkline.runbook.Step;
+import java.util.List;
+
+/** Gives a late read a second attempt, if those before it at its tool were worth their price. */
+final class LateHedger {
+  private final Outlook outlook;
+  private final TrackRecord record;
+  private final Quotes quotes;
+  private final Account account;
+
+  LateHedger(Outlook outlook, TrackRecord record, Quotes quotes, Account account) {
+    this.outlook = outlook;
+    this.record = record;
+    this.quotes = quotes;
+    this.account = account;
+  }
+
+  /**
+   * Hedges the calls that are late now, and asks for a plan when the next one will be.
+   *
+   * @param turnMillis how long the turn has lasted. A call that has not left may be in a long
+   *     queue, and is looked at no sooner than that
+   */
+  void hedge(Draft draft, List<Candidate> candidates, long turnMillis) {
+    for (Want want : draft.wants) {
+      lookAgainWhenLate(draft, step(want.version()), 0, turnMillis);
+    }
+    int hedges = 0;
+    for (Outlook.Call call : outlook.calls()) {
+      Step step = step(call.version());
+      int open = call.output() == null ? call.open() : -1;
+      if (open == 0 && call.isInTurn()) {
+        lookAgainWhenLate(draft, step, 0, turnMillis);
+      } else if (open == 1) {
+        long age = draft.now - call.sentAt();
+        lookAgainWhenLate(draft, step, age, 0);
+        if (age >= record.timing(step.id()).lateMillis()) {
+          hedges += hedge(draft, call, hedges, candidates) ? 1 : 0;
+        }
+      }
+    }
+  }
+
+  private void lookAgainWhenLate(Draft draft, Step step, long age, long leastMillis) {
+    double late = record.timing(step.id()).lateMillis();
+    if (age < late && draft.looksAgainAfter(late - age) && mayPay(step, HedgeTime.LATE)) {
+      draft.lookAgainIn(Math.max(late - age, (double) leastMillis));
+    } else if (age < 2 * late
+        && draft.looksAgainAfter(2 * late - age)
+        && mayPay(step, HedgeTime.VERY_LATE)) {
+      draft.lookAgainIn(Math.max(2 * late - age, (double) leastMillis));
+    }
+  }
+
+  private boolean mayPay(Step step, HedgeTime time) {
+    HedgeRecord seen = record.hedges(step, time);
+    Payoff payoff = seen.payoff();
+    return payoff.savedMillis() > record.shared.price.get() * payoff.tookMillis()
+        || seen.isTrialDue();
+  }
+
+  private boolean hedge(Draft draft, Outlook.Call call, int before, List<Candidate> candidates) {
+    Step step = step(call.version());
+    long age = draft.now - call.sentAt();
+    TrackRecord.Timing timing = record.timing(step.id());
+    HedgeTime time = age < 2 * timing.lateMillis() ? HedgeTime.LATE : HedgeTime.VERY_LATE;
+    if (!mayPay(step, time)) {
+      return false;
+    }
+    // There may be no room for it now.
+    draft.lookAgainIn(age / 4.0);
+    HedgeRecord seen = record.hedges(step, time);
+    if (!quotes.allows(step) || !seen.hasRoomFor(before + 1)) {
+      return false;
+    }
+    double odds = odds(draft, call, candidates);
+    double mean = timing.latency().meanMillis();
+    // A trial bids as if its call would take as long again.
+    boolean trial = before == 0 && odds > 0.5 && seen.isTrialDue();
+    double saved = odds * (trial ? age : seen.payoff().saves(mean));
+    if (!trial && saved <= quotes.priceOf(step, seen.payoff().takes(mean))) {
+      return false;
+    }
+    var bid = new Bid(odds, saved, true);
+    draft.wants.add(new Want(call.version(), odds == 1, bid, account.watch(step, seen, age, odds)));
+    return true;
+  }
+
+  /** The odds that an open call is needed. */
+  private static double odds(Draft draft, Outlook.Call call, List<Candidate> candidates) {
+    if (call.isInTurn()
+        || draft.wants.stream().anyMatch(w -> w.sure() && w.version().equals(call.version()))) {
+      return 1;
+    }
+    return candidates.stream()
+        .filter(candidate -> candidate.calls().contains(call))
+        .mapToDouble(Candidate::odds)
+        .findFirst()
+        .orElse(0);
+  }
+
+  private Step step(Version version) {
+    return outlook.runbook().steps().get(version.step());
+  }
+}

@@ -1,0 +1,87 @@
+package dev.forkline.core.speculation;
+
+/**
+ * The wait that a second of wasted tool time must save, in one namespace on this node.
+ *
+ * <p>Guessing has to pay its way: for each percent that it adds to the tools' time, workflows must
+ * get a percent faster than in {@code parallel}. The price rises while the waste is more than that
+ * allows, and falls while it is less.
+ */
+final class WastePrice {
+  static final double LOWEST = 0.07;
+
+  /** Only guesses that are nearly sure are worth this, and they show when better times come. */
+  private static final double HIGHEST = 4;
+
+  /** Of what the gain would allow, this share is spent. The rest is slack. */
+  private static final double SPENT = 0.95;
+
+  // Whatever the gain, this much of the needed tool time may be wasted, and no more than that much.
+  private static final double LEAST_WASTE = 0.015;
+  private static final double MOST_WASTE = 2 / 3.0;
+
+  /**
+   * The sums cover this many steps, and so many more for each live workflow. A price shows in the
+   * waste only as workflows go on, so it would swing if it moved before a good part of them had.
+   */
+  private static final int LEAST_STEPS = 200;
+
+  private static final int STEPS_PER_WORKFLOW = 4;
+
+  private volatile double price = LOWEST;
+  private int workflows;
+  private double steps;
+  private double neededMillis;
+  private double waitedMillis;
+  private double wastedMillis;
+  private double savedMillis;
+
+  double get() {
+    return price;
+  }
+
+  synchronized void opened() {
+    workflows++;
+  }
+
+  synchronized void closed() {
+    workflows--;
+  }
+
+  /** A confirmed step took so much of its tool's time, and added so much to its workflow's wait. */
+  synchronized void confirmed(double needed, double waited) {
+    double kept = 1 - 1 / memory();
+    steps = steps * kept + 1;
+    neededMillis = neededMillis * kept + needed;
+    waitedMillis = waitedMillis * kept + waited;
+    wastedMillis *= kept;
+    savedMillis *= kept;
+    double gain = savedMillis / Math.max(1, waitedMillis);
+    move(-needed * Math.clamp(SPENT * gain, LEAST_WASTE, MOST_WASTE));
+  }
+
+  /** Guesses or hedges wasted so much of a tool's time, and saved so much of the wait. */
+  synchronized void settle(double wasted, double saved) {
+    wastedMillis += wasted;
+    savedMillis += saved;
+    move(wasted);
+  }
+
+  /** Guesses have suddenly gone bad. Until they earn more, each must save what it would waste. */
+  synchronized void fell() {
+    price = Math.max(price, 1);
+    savedMillis = 0;
+  }
+
+  /** Moves in proportion to the usual waste, so a small one is corrected as soon as a large one. */
+  private void move(double overspentMillis) {
+    if (neededMillis > 0) {
+      double usual = (wastedMillis + LEAST_WASTE * neededMillis) * memory() / steps;
+      price = Math.clamp(price * StrictMath.exp(overspentMillis / usual), LOWEST, HIGHEST);
+    }
+  }
+
+  private double memory() {
+    return LEAST_STEPS + (double) STEPS_PER_WORKFLOW * workflows;
+  }
+}
