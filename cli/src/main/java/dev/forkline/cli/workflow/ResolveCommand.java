@@ -29,7 +29,8 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(
       names = "--output",
       paramLabel = "JSON",
-      description = "With --applied: the tool's reply. Default: null, unless the runbook reads it.")
+      description =
+          "With --applied: the tool's reply. Default: null, unless the runbook reads its fields.")
   @Nullable String output;
 
   @Option(names = "--not-applied", description = "It took no effect. Send it again.")
@@ -96,11 +97,12 @@ public final class ResolveCommand extends WorkflowCommand {
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
     }
-    String needed = WorkflowView.neededOutput(state);
-    if (applied && output == null && !needed.isEmpty()) {
+    // A null may be passed on or tested, but selecting a field of it fails.
+    boolean needsFields = !state.at("/next_step/needed_output/0").asText().isEmpty();
+    if (applied && output == null && needsFields) {
       throw new IllegalArgumentException(
           "The runbook goes on to read this of the write's output: %s. Give it with --output JSON, or give --output null, which may fail the workflow for good."
-              .formatted(needed));
+              .formatted(WorkflowView.neededOutput(state)));
     }
     return showState(
         workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
