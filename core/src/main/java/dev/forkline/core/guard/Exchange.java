@@ -5,6 +5,10 @@ import dev.forkline.core.guard.Mail.Report;
 import dev.forkline.core.guard.Mail.Seat;
 import dev.forkline.core.guard.Mail.Sender;
 import dev.forkline.core.guard.Mail.Serial;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.servers.Schedule;
+import dev.forkline.core.guard.servers.ServerExchange;
+import dev.forkline.core.state.Sharding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +36,8 @@ public final class Exchange {
   private final Guard guard;
   private final Cluster cluster;
   private final Map<ToolId, Ledger> ledgers = new HashMap<>();
-  private final Schedule schedule = new Schedule();
+  private final Schedule<ToolId> schedule = new Schedule<>();
+  private final ServerExchange servers;
 
   /** The tools that the next {@link #send} looks at. */
   private final Set<ToolId> changed = new TreeSet<>();
@@ -43,10 +48,14 @@ public final class Exchange {
   public Exchange(Guard guard, Cluster cluster) {
     this.guard = guard;
     this.cluster = cluster;
+    servers = new ServerExchange(guard.servers(), new Keepers());
   }
 
   /** Takes in a node's mail, which may be this node's own. Call {@link #send} afterwards. */
   public void receive(String from, Mail mail, long now) {
+    if (mail.servers() != null) {
+      servers.receive(from, mail.servers(), now);
+    }
     for (Grant grant : mail.grants()) {
       changed.add(grant.tool());
       guard.gate(grant.tool(), grant.quota()).obey(from, grant, now).forEach(Runnable::run);
@@ -58,7 +67,11 @@ public final class Exchange {
         continue; // Or idle nodes would keep a deleted tool alive in each other for ever.
       }
       changed.add(report.tool());
-      Ledger ledger = ledger(guard.gate(report.tool(), report.quota()), guard.seats.sender(), now);
+      ToolGate gate = guard.gate(report.tool(), report.quota());
+      if (!gate.quota().equals(report.quota())) {
+        guard.redefine(gate);
+      }
+      Ledger ledger = ledger(gate, guard.seats.sender(), now);
       if (ledger != null) {
         ledger.hear(from, mail.sender(), report, now);
       }
@@ -79,7 +92,14 @@ public final class Exchange {
       }
     }
     changed.clear();
-    dueAt = Math.min(now + Pacing.BUSY_MILLIS, schedule.nextAt());
+    servers
+        .send(now)
+        .forEach(
+            (node, letter) -> {
+              Mail rest = to(node, self, mail);
+              mail.put(node, new Mail(self, rest.reports(), rest.grants(), letter));
+            });
+    dueAt = Math.min(now + Pacing.BUSY_MILLIS, Math.min(schedule.nextAt(), servers.dueAt()));
     return mail;
   }
 
@@ -108,20 +128,20 @@ public final class Exchange {
     gate.tick(now).forEach(Runnable::run);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));
     Report report = gate.report(keeper, !self.seats().isEmpty(), guard.format(), now);
-    if (keeper != null) {
+    if (keeper != null && report.quota().isDeclared()) {
       to(keeper, self, mail).reports().add(report);
     }
   }
 
   private static Mail to(String node, Sender self, Map<String, Mail> mail) {
-    return mail.computeIfAbsent(node, _ -> new Mail(self, new ArrayList<>(), new ArrayList<>()));
+    return mail.computeIfAbsent(node, _ -> new Mail(self, new ArrayList<>(), new ArrayList<>(), null));
   }
 
-  /** The tool's ledger, if this node leads its shard. */
+  /** The tool's ledger, if it declares a limit and this node leads its shard. */
   private @Nullable Ledger ledger(ToolGate gate, Sender self, long now) {
     int shard = gate.id.shard(cluster.shards());
     for (Seat seat : self.seats()) {
-      if (seat.shard() == shard) {
+      if (seat.shard() == shard && gate.quota().isDeclared()) {
         return ledgers.compute(
             gate.id,
             (_, known) ->
@@ -133,5 +153,22 @@ public final class Exchange {
     }
     ledgers.remove(gate.id);
     return null;
+  }
+
+  private final class Keepers implements ServerExchange.Keepers {
+    @Override
+    public boolean areApart() {
+      return guard.format() < Formats.SECOND;
+    }
+
+    @Override
+    public @Nullable String keeper(String server) {
+      return cluster.leader(Sharding.shardOf(server, cluster.shards()));
+    }
+
+    @Override
+    public long term(String server) {
+      return guard.seats.term(Sharding.shardOf(server, cluster.shards()));
+    }
   }
 }

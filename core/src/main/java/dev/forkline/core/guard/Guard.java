@@ -2,6 +2,8 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.guard.servers.Servers;
+import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ public final class Guard implements Gate {
   private static final long DELETED_MILLIS = 60_000;
 
   final Seats seats;
+  private final Servers servers;
   private final Map<ToolId, Long> deletedAndUsedAt = new HashMap<>();
   private final Catalog catalog;
   private final Runnable onNews;
@@ -42,20 +45,26 @@ public final class Guard implements Gate {
     this.catalog = catalog;
     this.onNews = onNews;
     seats = new Seats(life);
+    servers = new Servers(onNews);
+  }
+
+  public Servers servers() {
+    return servers;
   }
 
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     Tool tool = current(target);
     keepIfDeleted(new ToolId(target.namespace(), tool.name()), now);
-    return gate(target, tool)
-        .confirmed(bucket(tool, target.args()), guessing(target), workflowStartedAt, onGrant, now);
+    ToolGate gate = gate(target, tool);
+    return gate.confirmed(route(gate, target), bucket(tool, target.args()), guessing(target), workflowStartedAt, onGrant, now);
   }
 
   @Override
   public @Nullable Permit speculative(Target target, Bid bid, long now) {
     Tool tool = target.tool();
-    return gate(target, tool).speculative(bucket(tool, target.args()), guessing(target), bid, now);
+    ToolGate gate = gate(target, tool);
+    return gate.speculative(route(gate, target), bucket(tool, target.args()), guessing(target), bid, now);
   }
 
   @Override
@@ -69,10 +78,26 @@ public final class Guard implements Gate {
   }
 
   @Override
+  public Permit adopted(Target target, long now) {
+    var id = new ToolId(target.namespace(), target.tool().name());
+    ToolGate gate = gateToAdopt(id, Quota.of(target.tool()), now);
+    return gate.adopted(route(gate, target), now);
+  }
+
+  @Override
   public Permit adopted(ToolId id, Quota quota, long now) {
+    return gateToAdopt(id, quota, now).adopted(null, now);
+  }
+
+  private ToolGate gateToAdopt(ToolId id, Quota quota, long now) {
     keepIfDeleted(id, now);
     Tool tool = catalog.tool(id.namespace(), id.name());
-    return gate(id, tool == null ? quota : Quota.of(tool)).adopted(now);
+    return gate(id, tool == null ? quota : Quota.of(tool));
+  }
+
+  private Route route(ToolGate gate, Target target) {
+    Address address = gate.address(target.tool());
+    return new Route(servers.gate(address.server()), address.path());
   }
 
   /** A write keeps the definition that it began with, but the limits are always today's. */
@@ -179,14 +204,20 @@ public final class Guard implements Gate {
     return gates.get(id);
   }
 
-  /** Brings a gate up to date with the catalog. Returns false if it is gone, with its tool. */
-  boolean refresh(ToolGate gate, long now) {
+  /** Brings a gate up to date with the catalog. Returns false if its tool has been deleted. */
+  boolean redefine(ToolGate gate) {
     Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
     if (tool != null) {
       gate.redefine(Quota.of(tool));
     }
+    return tool != null;
+  }
+
+  /** Returns false if the gate is gone, with its tool. */
+  boolean refresh(ToolGate gate, long now) {
+    boolean defined = redefine(gate);
     synchronized (deletedAndUsedAt) {
-      if (tool != null || !gate.isUnused()) {
+      if (defined || !gate.isUnused()) {
         deletedAndUsedAt.remove(gate.id);
       } else if (now - deletedAndUsedAt.computeIfAbsent(gate.id, _ -> now) > DELETED_MILLIS) {
         deletedAndUsedAt.remove(gate.id);

@@ -27,8 +27,6 @@ final class Ledger {
   private final Supplier<Serial> serials;
   private final Roll roll;
   private final Buckets buckets;
-  private final LimitFinder finder;
-  private final Refusals refusals = new Refusals();
   private long sharedAt;
 
   /** Until then, idle shares are moved at once, to a node that had no place for a guess. */
@@ -45,15 +43,12 @@ final class Ledger {
     term = first.term();
     roll = new Roll(first, local.id.shard(shards), shards, now);
     buckets = new Buckets(local.fullAt(), local.quota(), now);
-    finder = new LimitFinder(local.finding(), now);
   }
 
   void hear(String node, Sender sender, Report report, long now) {
     buckets.fill(local.quota(), roll.holders(), now);
     if (roll.hear(node, sender, report, now)) {
       buckets.heard(report.tokens(), now);
-      finder.observe(report.signs(), roll.atTool(), roll.guesses(), local.quota(), now);
-      refusals.observe(report.signs(), roll.atTool(), now);
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;
       }
@@ -94,13 +89,13 @@ final class Ledger {
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
     active.forEach(holder -> needs.add(holder.report.need()));
-    int limit = quota.concurrency() > 0 ? roll.usable(quota) : foundLimit(needs, now);
+    int limit = quota.concurrency() > 0 ? roll.usable(quota) : Quota.UNLIMITED;
     int free = limit - roll.held();
     // What a silent node holds may all be in use.
     int frozen = roll.held() - active.stream().mapToInt(holder -> holder.bound).sum();
     int capacity = quota.concurrency() > 0 ? Math.max(0, limit - frozen) : limit;
     int[] shares = Shares.divide(capacity, needs);
-    int[] guesses = guessShares(Math.min(capacity, finder.guessLimit(now)), needs);
+    int[] guesses = guessShares(capacity, needs);
     Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), now);
     for (int i = 0; i < shares.length; i++) {
       Holder holder = active.get(i);
@@ -115,18 +110,6 @@ final class Ledger {
         grant(holder, slots, guesses[i], transfers.getOrDefault(holder, List.of()), out, now);
       }
     }
-  }
-
-  /**
-   * The limit on confirmed calls to a tool that declares none. A moment's wait for a guess to end
-   * is better than a 429, but they wait for no more places than guesses have taken, or than a
-   * chance burst fills.
-   */
-  private int foundLimit(List<Need> needs, long now) {
-    int found = finder.refusalLimit(now);
-    long held = roll.guesses() + (long) refusals.burst(found, now);
-    long limit = held == 0 ? Quota.UNLIMITED : Math.max(found, Shares.wanted(needs) - held);
-    return (int) Math.min(limit, refusals.limit(now));
   }
 
   /** Guesses get what is left after confirmed calls, and a reserve for their chance bursts. */
@@ -165,7 +148,7 @@ final class Ledger {
             roll.isComplete() ? holder.sender.revision() : 0,
             transfers,
             fullAt,
-            finder.finding(now));
+            Mail.Finding.NONE);
     out.accept(holder.node, new Grant(local.id, local.quota(), serial, lease));
   }
 }

@@ -2,12 +2,17 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.guard.servers.ServerMail;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All that one node's guard has to tell another's at one moment. It may be lost or late. */
-public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
+public record Mail(
+    Sender sender,
+    List<Report> reports,
+    List<Grant> grants,
+    @Since(Formats.SECOND) @Nullable ServerMail servers) {
   /**
    * A node, and the shards that it led before the reports were made.
    *
@@ -81,26 +86,10 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
   public record Unused(int tokens, long since) {}
 
   /**
-   * What a gate has seen of the tool's health since its last report.
-   *
-   * @param throttled calls that got a 429
-   * @param throttledAt the most calls that the cluster had open when one of those was sent
-   * @param guessesOpen speculative calls that it has open now
-   * @param lingering slots that it counts as used, though it has no call in them
-   * @param guessesHeld guesses that it refused for want of room
+   * Whether a gate has refused guesses for want of a place since its last report. Release 0.1 reads
+   * {@code samples} too, so an empty list is sent.
    */
-  public record Signs(
-      int answered,
-      long answeredMillis,
-      int throttled,
-      int throttledAt,
-      int guessesOpen,
-      int lingering,
-      int guessesHeld,
-      List<Sample> samples) {}
-
-  /** How long the faster half of a few calls took, and how many were open when they were sent. */
-  public record Sample(double open, double millis) {}
+  public record Signs(int guessesHeld, List<Integer> samples) {}
 
   /**
    * From the ledger to a gate.
@@ -119,7 +108,6 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    * @param elsewhere calls that the other nodes have open
    * @param countedRevision as of this revision of its seats, others count the calls it left open
    * @param fullAt when buckets will be full again, for whoever keeps the ledger next
-   * @param finding also for the next keeper
    */
   public record Lease(
       long life,
@@ -140,12 +128,11 @@ public record Mail(Sender sender, List<Report> reports, List<Grant> grants) {
    */
   public record Transfer(String key, int tokens, int reserve) {}
 
-  /**
-   * What is known of a tool's undeclared limit.
-   *
-   * @param limit calls that it can work on at once; 0 if it has never been seen to be full
-   */
+  /** Release 0.1 needs one in each lease. This one says that no limit was found. */
   public record Finding(int limit, Baseline baseline) {
-    static final Finding NONE = new Finding(0, Baseline.NONE);
+    static final Finding NONE = new Finding(0, new Baseline(0));
   }
+
+  /** Part of a {@link Finding}. */
+  public record Baseline(long samples) {}
 }

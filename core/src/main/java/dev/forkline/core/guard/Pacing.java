@@ -8,6 +8,9 @@ final class Pacing {
   static final long IDLE_MILLIS = 2_500;
   static final long BUSY_MILLIS = 100;
 
+  /** How often a node looks whether an idle tool that declares nothing has been deleted. */
+  static final long UNDECLARED_MILLIS = 30_000;
+
   /** The least pause, however urgent the news. */
   static final long URGENT_MILLIS = 4;
 

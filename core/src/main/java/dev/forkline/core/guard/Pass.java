@@ -1,5 +1,6 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.guard.servers.Visit;
 import dev.forkline.core.protocol.Outcome;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,11 @@ final class Pass implements Gate.Permit {
   Gate.@Nullable Bid bid;
 
   long grantedAt;
-  int openWhenGranted;
-  Cohorts.@Nullable Place place;
+
+  /** Null for a place that is held for a call which may not exist. */
+  @Nullable Route route;
+
+  @Nullable Visit visit;
   volatile boolean granted;
 
   Pass(ToolGate gate, long number) {

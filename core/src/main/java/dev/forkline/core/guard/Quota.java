@@ -15,6 +15,11 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return new Quota(concurrency, tool.maxRate(), tool.maxBurst(), tool.timeoutMillis());
   }
 
+  /** Whether the nodes must share something out. If not, they never speak of the tool. */
+  boolean isDeclared() {
+    return concurrency > 0 || rate > 0;
+  }
+
   /**
    * Whether a guess that finds no place, with so few calls open, has only come to the wrong node.
    */

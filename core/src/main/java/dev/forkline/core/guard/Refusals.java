@@ -1,14 +1,13 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.guard.Mail.Signs;
-
 /**
- * Holds confirmed calls back from a tool that keeps answering 429, so that they wait here, oldest
- * first, and not in ever longer pauses between retries.
+ * Holds one node's confirmed calls back from a tool that keeps answering them with 429, so that
+ * they wait here, oldest first, and not in ever longer pauses between retries. Only that tool's own
+ * 429s count: what other namespaces meet at its server holds back nothing but guesses.
  */
 final class Refusals {
   /** A few 429s, or a small share, may be about single calls and not about load. */
-  private static final int MANY = 20;
+  private static final int MANY = 10;
 
   /**
    * What a 429 takes from the limit, and what an answer adds. They balance when one attempt in
@@ -20,26 +19,26 @@ final class Refusals {
 
   private static final long MEMORY_MILLIS = 3_000;
 
-  /** A chance burst passes a limit by this share at most, and so waits that share of a call. */
-  private static final double BURST = 0.1;
-
-  private static final long BURST_MILLIS = 10_000;
-
   private final Fading throttled = new Fading(MEMORY_MILLIS);
   private final Fading answered = new Fading(MEMORY_MILLIS);
+  private final Fading answeredMillis = new Fading(MEMORY_MILLIS);
   private double limit;
   private long throttledAt;
 
-  /** Takes in one gate's report. {@code open} is the whole cluster's. */
-  void observe(Signs signs, int open, long now) {
-    throttled.add(signs.throttled(), now);
-    answered.add(signs.answered(), now);
+  void answered(long tookMillis, long now) {
+    answered.add(1, now);
+    answeredMillis.add((double) tookMillis, now);
+    limit += limit(now) < Quota.UNLIMITED ? GAIN : 0;
+  }
+
+  void throttled(int open, long now) {
+    throttled.add(1, now);
     if (limit(now) < Quota.UNLIMITED) {
-      limit = Math.max(1, limit + GAIN * signs.answered() - LOSS * signs.throttled());
-    } else if (signs.throttled() > 0 && isFlood(open, now)) {
+      limit = Math.max(1, limit - LOSS);
+    } else if (isFlood(open, now)) {
       limit = open + 1;
     }
-    throttledAt = signs.throttled() > 0 ? now : throttledAt;
+    throttledAt = now;
   }
 
   /** The share must be beyond chance, or a cold start would choke a tool that refuses at random. */
@@ -49,10 +48,10 @@ final class Refusals {
         && refused - 2 * Math.sqrt(refused) >= GAIN / LOSS * (answered.get(now) + open);
   }
 
-  /** How many calls may wait below a found limit, since a burst's first 429 is seldom its last. */
-  int burst(int found, long now) {
-    boolean rare = throttled.get(now) < BURST * answered.get(now);
-    return rare && now - throttledAt < BURST_MILLIS ? (int) (BURST * found) : 0;
+  /** How long a slot rests after a 429. Else the whole queue would rush through it. */
+  long restMillis(long now) {
+    double callMillis = answeredMillis.get(now) / Math.max(Double.MIN_NORMAL, answered.get(now));
+    return Math.clamp((long) callMillis, Pacing.BUSY_MILLIS, 2 * MEMORY_MILLIS / 3);
   }
 
   /** It is lifted as soon as the 429s have stopped. */

@@ -121,16 +121,6 @@ final class Roll {
     return holders.values().stream().mapToInt(holder -> holder.bound).sum();
   }
 
-  int guesses() {
-    return holders.values().stream().mapToInt(holder -> holder.report.signs().guessesOpen()).sum();
-  }
-
-  /** The open calls, without the slots that only rest after a 429. */
-  int atTool() {
-    return open()
-        - holders.values().stream().mapToInt(holder -> holder.report.signs().lingering()).sum();
-  }
-
   int open() {
     return holders.values().stream().mapToInt(holder -> holder.report.need().used()).sum();
   }

@@ -59,6 +59,12 @@ final class Seats {
     return oldestRevision <= revision;
   }
 
+  /** The term in which this node leads the shard, or 0. */
+  synchronized long term(int shard) {
+    Seat seat = seats.get(shard);
+    return seat == null ? 0 : seat.term();
+  }
+
   Sender sender() {
     return sender;
   }

@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.guard.Mail.Finding;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Serial;
 import java.util.Map;
@@ -13,7 +12,6 @@ final class Tenancy {
   private Serial obeyed = Serial.NONE;
   private @Nullable Lease lease;
   private @Nullable String keeper;
-  private Finding finding = Finding.NONE;
 
   /** Returns false for a grant that is late, or from a keeper that has been replaced. */
   boolean obey(String from, Serial serial) {
@@ -32,7 +30,6 @@ final class Tenancy {
 
   void renew(Lease next, long now) {
     lease = next;
-    finding = next.finding();
     fullAt.putAll(next.fullAt());
     fullAt.values().removeIf(at -> at <= now);
   }
@@ -53,14 +50,16 @@ final class Tenancy {
     return lease != null && now >= lease.until();
   }
 
-  /** With no lease, a declared limit admits nothing, and a limit that was only found is lifted. */
+  /** With no lease, a declared limit admits nothing. */
   int slots(Quota quota) {
-    int slots = lease == null ? Quota.UNLIMITED : lease.slots();
-    return quota.concurrency() > 0 && slots == Quota.UNLIMITED ? 0 : slots;
+    if (quota.concurrency() == 0) {
+      return Quota.UNLIMITED;
+    }
+    return lease == null || lease.slots() == Quota.UNLIMITED ? 0 : lease.slots();
   }
 
   int guessSlots(Quota quota) {
-    return Math.min(slots(quota), lease == null ? Quota.UNLIMITED : lease.guessSlots());
+    return lease == null || quota.concurrency() == 0 ? slots(quota) : Math.min(slots(quota), lease.guessSlots());
   }
 
   int elsewhere() {
@@ -69,10 +68,6 @@ final class Tenancy {
 
   Serial obeyed() {
     return obeyed;
-  }
-
-  Finding finding() {
-    return finding;
   }
 
   Map<String, Long> fullAt() {

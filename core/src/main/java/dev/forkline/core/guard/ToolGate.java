@@ -2,12 +2,14 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate.Bid;
-import dev.forkline.core.guard.Mail.Finding;
+import dev.forkline.core.guard.servers.ServerGate.Room;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Report;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Address;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +20,7 @@ import org.jspecify.annotations.Nullable;
  * their callbacks, to be run once the lock is let go.
  */
 final class ToolGate {
-  /** After a 429 the node guesses nothing for this long, by when the ledger has acted on it. */
-  private static final long THROTTLED_MILLIS = 500;
-
   private static final long DEMAND_MILLIS = 2_000;
-
-  /** Guesses may pass the most calls that the tool has answered at once by this factor. */
-  private static final double STEP = 1.25;
-
-  private static final int FIRST_CALLS = 4;
 
   final ToolId id;
   private final Seats seats;
@@ -38,14 +32,16 @@ final class ToolGate {
   private final RetryBudget retries = new RetryBudget();
   private final Trust trust = new Trust();
   private final Auction auction = new Auction();
-  private final Symptoms symptoms = new Symptoms();
+  private final Refusals refusals = new Refusals();
   private final Tally tally = new Tally();
   private final Fading demand = new Fading(DEMAND_MILLIS);
   private volatile Quota quota;
+  private @Nullable Address address;
+  private String addressed = "";
   private int calls;
-  private int proven;
+  private int guessesHeld;
+  private @Nullable Route lastRoute;
   private long numbers;
-  private long throttledUntil;
   private long reportedAt;
   private boolean busy;
   private boolean urgent;
@@ -64,6 +60,15 @@ final class ToolGate {
     return quota;
   }
 
+  /** Works it out once for each definition. */
+  synchronized Address address(Tool tool) {
+    if (address == null || !tool.digest().equals(addressed)) {
+      address = Address.of(tool);
+      addressed = tool.digest();
+    }
+    return address;
+  }
+
   synchronized void redefine(Quota next) {
     if (!next.equals(quota)) {
       quota = next;
@@ -74,12 +79,12 @@ final class ToolGate {
   }
 
   synchronized Pass confirmed(
-      String bucket, Guessing guessing, long workflowStartedAt, Runnable onGrant, long now) {
-    Pass pass = ask(now);
+      Route route, String bucket, Guessing guessing, long workflowStartedAt, Runnable onGrant, long now) {
+    Pass pass = ask(route, now);
     pass.budget = purse.budget(guessing);
     Lane lane = lanes.open(bucket, now);
     // Whatever frees a slot or brings a token serves the queue first, so this jumps no queue.
-    if (open() < tenancy.slots(quota) && lanes.hasToken(lane)) {
+    if (open() < slots(now) && lanes.hasToken(lane)) {
       lanes.spend(lane, pass);
       grant(pass, now);
     } else {
@@ -91,13 +96,14 @@ final class ToolGate {
     return pass;
   }
 
-  synchronized @Nullable Pass speculative(String bucket, Guessing guessing, Bid bid, long now) {
-    Pass pass = ask(now);
+  synchronized @Nullable Pass speculative(Route route, String bucket, Guessing guessing, Bid bid, long now) {
+    Pass pass = ask(route, now);
+    cramped = false;
     Lane lane = lanes.openForGuess(bucket, now);
     WasteBudget budget = guessing.unlimited() ? null : purse.budget(guessing);
-    Throttle objection = guessing.enabled() ? objection(lane, budget, bid, now) : Throttle.OFF;
-    cramped = objection == Throttle.DECLARED_LIMIT && quota.isRoomy(open() + tenancy.elsewhere());
-    if (cramped) {
+    Throttle objection = guessing.enabled() ? objection(route, lane, budget, bid, now) : Throttle.OFF;
+    if (objection == Throttle.DECLARED_LIMIT && quota.isRoomy(open() + tenancy.elsewhere())) {
+      cramped = true;
       hurry();
     }
     if (lane == null || objection != Throttle.NONE) {
@@ -124,7 +130,7 @@ final class ToolGate {
   }
 
   /** With no budget the guard is off, and only what the tool declares still holds. */
-  private Throttle objection(@Nullable Lane lane, @Nullable WasteBudget budget, Bid bid, long now) {
+  private Throttle objection(Route route, @Nullable Lane lane, @Nullable WasteBudget budget, Bid bid, long now) {
     boolean declared = quota.concurrency() > 0;
     if (lane == null || !lanes.hasToken(lane)) {
       return Throttle.RATE;
@@ -134,23 +140,31 @@ final class ToolGate {
       return Throttle.QUEUE;
     } else if (quota.rate() > 0 && !auction.wins(bid, lane.tokens - lane.reserve, lane.tokens)) {
       return Throttle.RATE;
-    } else if (now < throttledUntil) {
-      return Throttle.FOUND_LIMIT;
-    } else if (!declared && open() + tenancy.elsewhere() >= STEP * proven + FIRST_CALLS) {
-      return Throttle.FOUND_LIMIT;
     }
     int places = tenancy.guessSlots(quota);
-    if (places < Quota.UNLIMITED && !auction.wins(bid, places - open(), places)) {
-      symptoms.guessHeld();
-      return declared ? Throttle.DECLARED_LIMIT : Throttle.FOUND_LIMIT;
-    } else if (budget.isSpent()) {
+    if (declared && places <= open()) {
+      guessesHeld++;
+      return Throttle.DECLARED_LIMIT;
+    }
+    Room room = route.server().room(route.path(), quota.concurrency(), now);
+    if (declared && places - open() <= room.places()) {
+      if (!auction.wins(bid, places - open(), places)) {
+        guessesHeld++;
+        return Throttle.DECLARED_LIMIT;
+      }
+    } else if (!auction.wins(bid, room.places(), room.window())) {
+      cramped = room.soon();
+      return Throttle.FOUND_LIMIT;
+    }
+    if (budget.isSpent()) {
       return Throttle.BUDGET;
     }
     return trust.admit(now) ? Throttle.NONE : Throttle.WRONG_GUESSES;
   }
 
-  synchronized Pass adopted(long now) {
-    Pass pass = ask(now);
+  synchronized Pass adopted(@Nullable Route route, long now) {
+    Pass pass = ask(route, now);
+    pass.visit = route == null ? null : route.server().enter(route.path(), false, false, now);
     calls++;
     pass.grantedAt = now;
     pass.granted = true;
@@ -158,23 +172,25 @@ final class ToolGate {
     return pass;
   }
 
-  private Pass ask(long now) {
+  private Pass ask(@Nullable Route route, long now) {
     endLapsedLease(now);
     demand.add(1, now);
-    if (!busy) {
+    if (!busy && quota.isDeclared()) {
       busy = true;
       onNews.run();
     }
-    return new Pass(this, numbers++);
+    var pass = new Pass(this, numbers++);
+    pass.route = route;
+    lastRoute = route == null ? lastRoute : route;
+    return pass;
   }
 
   private void grant(Pass pass, long now) {
     calls++;
     pass.grantedAt = now;
-    pass.openWhenGranted = calls + tenancy.elsewhere();
     pass.granted = true;
-    if (quota.concurrency() == 0) {
-      symptoms.sent(pass, now);
+    if (pass.route != null) {
+      pass.visit = pass.route.server().enter(pass.route.path(), pass.bid != null, true, now);
     }
     if (pass.bid != null) {
       tally.speculative++;
@@ -215,15 +231,17 @@ final class ToolGate {
       return List.of();
     }
     calls--;
-    busy = true;
-    symptoms.ended(pass, outcome, took, quota);
+    busy = quota.isDeclared();
+    if (pass.visit != null) {
+      pass.visit.end(outcome, took);
+    }
     if (outcome == null) {
       lingering.orphan(quota.overAt(pass.grantedAt), seats.revision());
     } else if (outcome instanceof Outcome.NotApplied refusal && refusal.throttled()) {
-      onThrottled(pass, now);
+      onThrottled(now);
     } else if (outcome instanceof Outcome.Succeeded) {
       retries.answered(took, quota);
-      proven = Math.max(proven, pass.openWhenGranted);
+      refusals.answered(took, now);
     } else if (outcome instanceof Outcome.NotSent && pass.paidFrom != null) {
       lanes.open(pass.paidFrom, now).giveBack(1, pass.grantedAt);
       hurry();
@@ -234,13 +252,12 @@ final class ToolGate {
     return serve(now);
   }
 
-  private void onThrottled(Pass pass, long now) {
+  private void onThrottled(long now) {
     tally.throttled++;
-    symptoms.throttled(pass);
-    throttledUntil = now + THROTTLED_MILLIS;
-    if (quota.concurrency() == 0 && tenancy.slots(quota) < Quota.UNLIMITED) {
-      long callMillis = (long) tenancy.finding().baseline().meanMillis();
-      lingering.rest(now + Math.clamp(callMillis, Pacing.BUSY_MILLIS, 2_000));
+    refusals.throttled(open(), now);
+    if (quota.concurrency() == 0 && refusals.limit(now) < Quota.UNLIMITED) {
+      lingering.rest(now + refusals.restMillis(now));
+      hurry();
     }
   }
 
@@ -251,7 +268,7 @@ final class ToolGate {
     endLapsedLease(now);
     var callbacks = new ArrayList<Runnable>();
     Pass next;
-    while (open() < tenancy.slots(quota) && (next = lanes.next()) != null) {
+    while (open() < slots(now) && (next = lanes.next()) != null) {
       grant(next, now);
       callbacks.add(next.onGrant);
     }
@@ -315,6 +332,10 @@ final class ToolGate {
     if (urgent) {
       return reportedAt + Pacing.urgentMillis(calls, lanes.count());
     }
+    if (!quota.isDeclared()) {
+      boolean waits = lanes.queued() > 0 || lingering.count() > 0;
+      return reportedAt + (waits ? Pacing.BUSY_MILLIS : Pacing.UNDECLARED_MILLIS);
+    }
     boolean active = busy || open() > 0 || lanes.queued() > 0;
     return reportedAt + (active ? Pacing.BUSY_MILLIS : Pacing.IDLE_MILLIS);
   }
@@ -325,6 +346,8 @@ final class ToolGate {
     busy = false;
     // An idle node keeps a share too, so that its first calls and guesses need not ask for one.
     double weight = seated ? 1 + demand.get(now) : 0;
+    var signs = new Mail.Signs(guessesHeld, List.of());
+    guessesHeld = 0;
     return new Report(
         id,
         quota,
@@ -333,7 +356,11 @@ final class ToolGate {
         tenancy.slots(quota),
         lanes.need(open(), weight),
         lanes.report(weight, format >= Formats.SECOND && tenancy.isKeptBy(keeper), now),
-        symptoms.take(lingering.count(), now));
+        signs);
+  }
+
+  private int slots(long now) {
+    return quota.concurrency() > 0 ? tenancy.slots(quota) : refusals.limit(now);
   }
 
   private int open() {
@@ -349,10 +376,6 @@ final class ToolGate {
     return lanes.queued() >= queued && lanes.waitingSince() < time;
   }
 
-  synchronized Finding finding() {
-    return tenancy.finding();
-  }
-
   synchronized Map<String, Long> fullAt() {
     return tenancy.fullAt();
   }
@@ -364,7 +387,7 @@ final class ToolGate {
         open(),
         lanes.queued(),
         open() + tenancy.elsewhere(),
-        declared ? quota.concurrency() : tenancy.finding().limit(),
+        declared ? quota.concurrency() : lastRoute == null ? 0 : lastRoute.server().limit(lastRoute.path()),
         declared,
         tally.confirmed,
         tally.speculative,

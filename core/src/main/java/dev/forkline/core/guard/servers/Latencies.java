@@ -1,0 +1,45 @@
+package dev.forkline.core.guard.servers;
+
+import java.util.Arrays;
+
+/**
+ * The running means of one path's latency and load. Each call is compared only with its own path's,
+ * so quick and slow paths can share a {@link Bend}, and no usual latency has to be known.
+ */
+final class Latencies {
+  /**
+   * How far one call was from the means.
+   *
+   * @param excess for each rung, by how much more than usual its load passed that rung
+   */
+  record Deviation(double level, double[] excess) {}
+
+  private double count;
+  private double level;
+  private double[] excess = {};
+
+  /** {@code kept} is the share of its weight that the past keeps. */
+  Deviation add(int load, long millis, double kept) {
+    excess = Arrays.copyOf(excess, Math.max(excess.length, Scale.rung(load) + 1));
+    count = count * kept + 1;
+    double weight = Math.sqrt((count - 1) / count);
+    double height = StrictMath.log(load);
+    double[] deviations = new double[excess.length];
+    for (int rung = 0; rung < excess.length; rung++) {
+      double off = Math.max(0, height - rung * Scale.RUNG) - excess[rung];
+      excess[rung] += off / count;
+      deviations[rung] = weight * off;
+    }
+    double off = Scale.level((double) millis) - level;
+    level += off / count;
+    return new Deviation(weight * off, deviations);
+  }
+
+  double count() {
+    return count;
+  }
+
+  double level() {
+    return level;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.forkline.core.guard.servers;
+
+import dev.forkline.core.guard.servers.ServerMail.Calls;
+import dev.forkline.core.guard.servers.ServerMail.Load;
+import dev.forkline.core.guard.servers.ServerMail.PathView;
+import dev.forkline.core.guard.servers.ServerMail.Report;
+import dev.forkline.core.guard.servers.ServerMail.View;
+import dev.forkline.core.protocol.Outcome;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts one node's calls to one server, and says whether the window has room for a guess. */
+public final class ServerGate {
+  /** A busier path has only so many of its calls in each round measured. */
+  private static final int SAMPLES = 200;
+
+  /**
+   * How much of the window is left.
+   *
+   * @param places that this node may take now
+   * @param soon whether a view is on its way that may bring more
+   */
+  public record Room(int places, int window, boolean soon) {}
+
+  final String server;
+  private final Runnable onNews;
+  private final SequencedMap<String, PathCalls> paths = new LinkedHashMap<>(2, 0.75f, true);
+
+  /** The paths that the next report names. */
+  private final Map<String, PathCalls> active = new TreeMap<>();
+
+  private @Nullable View view;
+  private long viewAt;
+  private int open;
+  private int openAtView;
+  private int guesses;
+  private long numbers;
+  private long reportedAt;
+  private long pauseMillis = Long.MAX_VALUE;
+  private @Nullable String keeper;
+
+  /** {@code onNews} runs, under the lock, when the next report has become due sooner. */
+  ServerGate(String server, Runnable onNews) {
+    this.server = server;
+    this.onNews = onNews;
+  }
+
+  /**
+   * The room for a guess at a tool that declares a limit of {@code declared}, or 0. That counts as
+   * shown, and keeps the guess out of the server's window until the server has been seen full.
+   */
+  public synchronized Room room(String name, int declared, long now) {
+    PathCalls path = path(name);
+    if (view == null || now - viewAt > Rhythm.QUIET_MILLIS) {
+      reportWithin(Rhythm.URGENT_MILLIS);
+      return new Room(declared - path.open, declared, true);
+    }
+    reportWithin(Rhythm.BUSY_MILLIS);
+    Capacity whole = path.view == null ? view.capacity() : path.view.server();
+    int own = Math.max(declared, (path.view == null ? Capacity.UNKNOWN : path.view.own()).window());
+    Room room = room(own, path.elsewhere(), path.open, path.openAtView, view.nodes());
+    if (declared == 0 || whole.limit() > 0) {
+      Room other = room(whole.window(), view.elsewhere(), open, openAtView, view.nodes());
+      room = other.places < room.places ? other : room;
+    }
+    boolean soon = room.soon || path.viewAt != viewAt;
+    if (room.places <= 0 && soon) {
+      reportWithin(Rhythm.URGENT_MILLIS);
+    }
+    return new Room(room.places, room.window, soon);
+  }
+
+  /** Every other node may have added as many calls as this one has since the view. */
+  private static Room room(int window, int elsewhere, int here, int hereAtView, int nodes) {
+    int left = window - elsewhere - here;
+    return new Room(left - (nodes - 1) * Math.max(0, here - hereAtView), window, left > 0);
+  }
+
+  /** Counts a call from now on. {@code fresh} is false for one that has been open for a while. */
+  public synchronized Visit enter(String name, boolean guess, boolean fresh, long now) {
+    PathCalls path = path(name);
+    open++;
+    guesses += guess ? 1 : 0;
+    boolean sampled = fresh && numbers++ % (1 + (path.open + path.elsewhere()) / SAMPLES) == 0;
+    var visit = new Visit(this, path, guess, sampled, new Load(path.open + 1, open), now);
+    path.add(visit);
+    boolean recent = view != null && now - viewAt <= Rhythm.BUSY_MILLIS && path.viewAt == viewAt;
+    if (view != null && recent) {
+      path.place(view.elsewhere());
+    }
+    reportWithin(recent ? Rhythm.BUSY_MILLIS : Rhythm.URGENT_MILLIS);
+    return visit;
+  }
+
+  private PathCalls path(String name) {
+    PathCalls path = paths.computeIfAbsent(name, _ -> new PathCalls());
+    if (paths.size() > Servers.MAX_PATHS && !active.containsKey(paths.firstEntry().getKey())) {
+      paths.pollFirstEntry();
+    }
+    active.put(name, path);
+    return path;
+  }
+
+  synchronized void end(Visit visit, @Nullable Outcome outcome, long tookMillis) {
+    boolean fails = outcome instanceof Outcome.Unknown || outcome instanceof Outcome.NotApplied;
+    visit.tookMillis = outcome instanceof Outcome.Succeeded ? tookMillis : Visit.UNTIMED;
+    if (visit.counted) {
+      leave(visit);
+      if (fails) {
+        visit.path.failed(visit);
+      }
+      reportWithin(fails ? Rhythm.URGENT_MILLIS : Rhythm.BUSY_MILLIS);
+    }
+  }
+
+  private void leave(Visit visit) {
+    visit.counted = false;
+    visit.path.open--;
+    open--;
+    guesses -= visit.guess ? 1 : 0;
+  }
+
+  private void reportWithin(long millis) {
+    if (millis < pauseMillis) {
+      pauseMillis = millis;
+      onNews.run();
+    }
+  }
+
+  synchronized long reportAt() {
+    return pauseMillis == Long.MAX_VALUE ? Long.MAX_VALUE : reportedAt + pauseMillis;
+  }
+
+  synchronized Report report(@Nullable String to, long now) {
+    var calls = new TreeMap<String, Calls>();
+    for (var each : active.entrySet()) {
+      each.getValue().dropUnplaced(now - Rhythm.SILENT_MILLIS);
+      calls.put(each.getKey(), each.getValue().report(this::leave, now));
+    }
+    active.values().removeIf(path -> path.open == 0 && !path.hasNews());
+    boolean known = to != null && to.equals(keeper) && now - viewAt < Rhythm.SILENT_MILLIS;
+    reportedAt = now;
+    pauseMillis = active.isEmpty() ? Long.MAX_VALUE : Rhythm.QUIET_MILLIS / 2;
+    return new Report(server, guesses, calls, known ? null : memory());
+  }
+
+  synchronized void take(String from, View next, long now) {
+    keeper = from;
+    view = next;
+    viewAt = now;
+    openAtView = open;
+    next.paths()
+        .forEach(
+            (name, seen) -> {
+              PathCalls path = paths.computeIfAbsent(name, _ -> new PathCalls());
+              path.view = seen;
+              path.viewAt = now;
+              path.openAtView = path.open;
+              path.place(next.elsewhere());
+            });
+  }
+
+  /** All that this node has been told, for the next ledger or its own next start. */
+  synchronized @Nullable View memory() {
+    if (view == null) {
+      return null;
+    }
+    var known = new TreeMap<String, PathView>();
+    paths.forEach(
+        (name, path) -> {
+          if (path.view != null) {
+            known.put(name, path.view);
+          }
+        });
+    return new View(server, view.at(), 1, 0, 0, view.answered(), view.capacity(), known);
+  }
+
+  /** The load at which the path or its server has been seen to be full, or 0. */
+  public synchronized int limit(String name) {
+    PathCalls path = paths.get(name);
+    if (path == null || path.view == null) {
+      return 0;
+    }
+    return path.view.server().limit() > 0 ? path.view.server().limit() : path.view.own().limit();
+  }
+
+  synchronized boolean isIdle() {
+    return active.isEmpty();
+  }
+}

@@ -1,0 +1,165 @@
+package dev.forkline.core.guard.servers;
+
+import dev.forkline.core.guard.servers.ServerMail.Calls;
+import dev.forkline.core.guard.servers.ServerMail.Load;
+import dev.forkline.core.guard.servers.ServerMail.PathView;
+import dev.forkline.core.guard.servers.ServerMail.Report;
+import dev.forkline.core.guard.servers.ServerMail.Timed;
+import dev.forkline.core.guard.servers.ServerMail.View;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns one server's capacity from the reports of all nodes.
+ *
+ * <p>The paths are taken to share the server, until a path's own calls show that they do well at a
+ * load at which the others do not. That is how a gateway is told from one server.
+ */
+final class ServerLedger {
+  /** A call is overdue this many standard deviations past its path's usual latency. */
+  private static final double OVERDUE = Tune.get("overdue", 3);
+
+  private record Heard(Report report, int open, long at) {}
+
+  private static final class Path {
+    final Gauge own = new Gauge();
+
+    /** This path's calls, against the load on the whole server. */
+    final Gauge amongAll = new Gauge();
+
+    boolean recalled;
+  }
+
+  final long term;
+  private final long openedAt;
+  private final Gauge whole = new Gauge();
+  private final SequencedMap<String, Path> paths = new LinkedHashMap<>(2, 0.75f, true);
+  private final Map<String, Heard> nodes = new TreeMap<>();
+  private boolean recalled;
+  private int answered;
+  private double roundMillis = 1_000;
+
+  /** The one path that the server's brim rests on. Null once it rests on several. */
+  private @Nullable Path onlyFailing;
+
+  ServerLedger(long term, long now) {
+    this.term = term;
+    openedAt = now;
+  }
+
+  View hear(String node, Report report, long now) {
+    View memory = report.memory();
+    if (memory != null && memory.at() < openedAt) {
+      recall(memory);
+    }
+    report.paths().forEach((name, calls) -> learn(path(name), calls, now));
+    nodes.remove(node);
+    nodes.values().removeIf(heard -> now - heard.at > Rhythm.SILENT_MILLIS);
+    View view = view(report, now);
+    nodes.put(node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
+    return view;
+  }
+
+  private Path path(String name) {
+    if (paths.size() > Servers.MAX_PATHS) {
+      paths.pollFirstEntry();
+    }
+    return paths.computeIfAbsent(name, _ -> new Path());
+  }
+
+  private void recall(View memory) {
+    if (!recalled) {
+      recalled = true;
+      whole.recall(memory.capacity());
+      answered = Math.max(answered, memory.answered());
+    }
+    memory
+        .paths()
+        .forEach(
+            (name, known) -> {
+              Path path = path(name);
+              if (!path.recalled) {
+                path.recalled = true;
+                path.own.recall(known.own());
+                path.amongAll.recall(known.server());
+              }
+            });
+  }
+
+  private void learn(Path path, Calls calls, long now) {
+    Latencies latencies = path.own.latencies();
+    double round = latencies.count() == 0 ? roundMillis : StrictMath.exp(latencies.level());
+    for (Load load : calls.sent()) {
+      path.own.sent(load.path(), round, now);
+      path.amongAll.sent(load.server(), round, now);
+      whole.sent(load.server(), roundMillis, now);
+    }
+    for (Load load : calls.failed()) {
+      path.own.brim.failed(load.path(), now);
+      path.amongAll.brim.failed(load.server(), now);
+      boolean first = whole.brim.load(now) == 0;
+      if (whole.brim.failed(load.server(), now)) {
+        onlyFailing = first || path.equals(onlyFailing) ? path : null;
+      }
+    }
+    for (Timed call : calls.timed()) {
+      path.own.timed(call.load().path(), call.millis(), round, now);
+      whole.timed(
+          path.amongAll.timed(call.load().server(), call.millis(), round, now), roundMillis, now);
+      whole.rival.add(call.load().server(), path.amongAll.overUsual);
+      roundMillis += (round - roundMillis) / call.load().server();
+      answered = Math.max(answered, call.load().server());
+    }
+  }
+
+  private View view(Report report, long now) {
+    Capacity server = whole.capacity(now);
+    var views = new TreeMap<String, PathView>();
+    for (String name : report.paths().keySet()) {
+      Path path = path(name);
+      views.put(
+          name,
+          new PathView(
+              elsewhere(name), overdueMillis(path), path.own.capacity(now), concerning(path, server)));
+    }
+    if (Tune.get("trace", 0) > 0 && now / 2000 != traced) { traced = now / 2000; System.err.println((now - 1000000000) / 1000 + " open " + nodes.values().stream().mapToInt(Heard::open).sum() + "+" + report.paths().values().stream().mapToInt(Calls::open).sum() + " w " + server.window() + " " + server.toString().replaceAll("(\\.\\d)\\d+|Capacity|, brimUntil=\\d+", "$1") + views.values().stream().limit(4).map(v -> " | " + v.elsewhere() + " od " + v.overdueMillis() + " own " + v.own().window() + (v.own().bent() ? "b" : "") + "/" + v.own().brim() + " srv " + v.server().window()).toList()); }
+    return new View(
+        report.server(),
+        now,
+        nodes.size() + 1,
+        nodes.values().stream().mapToInt(Heard::open).sum(),
+        nodes.values().stream().mapToInt(heard -> heard.report.guesses()).sum(),
+        answered,
+        onlyFailing == null ? server : server.withoutBrim(),
+        views);
+  }
+  long traced;
+
+  private Capacity concerning(Path path, Capacity server) {
+    boolean blamed = onlyFailing == null || path.equals(onlyFailing);
+    Capacity shown = CongestionWindow.CHOSEN ? server : server.atLeast(path.amongAll.bend.size());
+    return blamed && !path.amongAll.brim.refutes(server.brim()) ? shown : shown.withoutBrim();
+  }
+
+  private int elsewhere(String path) {
+    int open = 0;
+    for (Heard heard : nodes.values()) {
+      Calls calls = heard.report.paths().get(path);
+      open += calls == null ? 0 : calls.open();
+    }
+    return open;
+  }
+
+  private long overdueMillis(Path path) {
+    Latencies latencies = path.own.latencies();
+    if (latencies.count() == 0) {
+      return 0;
+    }
+    // The mean of a few calls is itself unsure.
+    double variance = path.own.bend.variance() * (1 + 1 / latencies.count());
+    return (long) Scale.millis(latencies.level() + OVERDUE * Math.sqrt(variance));
+  }
+}

@@ -1,0 +1,61 @@
+package dev.forkline.core.guard.servers;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one node has to tell another about servers. It may be lost or late. */
+@Since(Formats.SECOND)
+public record ServerMail(List<Report> reports, List<View> views) {
+  /**
+   * From a gate to the ledger.
+   *
+   * @param guesses how many of the gate's open calls are speculative
+   * @param memory the gate's last view, if the ledger may be a new one
+   */
+  @Since(Formats.SECOND)
+  public record Report(
+      String server, int guesses, Map<String, Calls> paths, @Nullable View memory) {}
+
+  /** The calls that a gate has open at one path, and what it has seen there since it last said. */
+  @Since(Formats.SECOND)
+  public record Calls(int open, List<Load> sent, List<Load> failed, List<Timed> timed) {}
+
+  /** How many calls the cluster had open as one was sent, that one included. */
+  @Since(Formats.SECOND)
+  public record Load(int path, int server) {}
+
+  @Since(Formats.SECOND)
+  public record Timed(Load load, long millis) {}
+
+  /**
+   * The ledger's answer to a report.
+   *
+   * @param nodes how many are calling the server
+   * @param elsewhere the calls that the others have open
+   * @param guessesElsewhere how many of those are speculative
+   * @param answered the highest load at which a call has been answered
+   */
+  @Since(Formats.SECOND)
+  public record View(
+      String server,
+      long at,
+      int nodes,
+      int elsewhere,
+      int guessesElsewhere,
+      int answered,
+      Capacity capacity,
+      Map<String, PathView> paths) {}
+
+  /**
+   * The same for one path.
+   *
+   * @param overdueMillis when a call stops being waited for; 0 if that is not known yet
+   * @param own what it can take of its own calls
+   * @param server what the whole server can take, as far as that concerns this path
+   */
+  @Since(Formats.SECOND)
+  public record PathView(int elsewhere, long overdueMillis, Capacity own, Capacity server) {}
+}

@@ -1,0 +1,25 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.Locale;
+
+/**
+ * Where a tool's calls go, whatever the tool is called and whoever defined it.
+ *
+ * @param server the host and port, as in {@code prometheus:9090}
+ * @param path a digest of the rest, which is equal for tools that call the same thing there
+ */
+public record Address(String server, String path) {
+  public static Address of(Tool tool) {
+    URI url = tool.url();
+    int port = url.getPort() >= 0 ? url.getPort() : tool.usesTls() ? 443 : 80;
+    var added = tool.endpoint().path();
+    String rest =
+        Arrays.asList(url.getRawPath(), added == null ? null : added.pieces(), tool.mcpTool())
+            .toString();
+    String host = String.valueOf(url.getHost()).toLowerCase(Locale.ROOT);
+    return new Address(host + ":" + port, Json.of(TextNode.valueOf(rest)).digest());
+  }
+}
