@@ -1,11 +1,11 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Report;
 import dev.forkline.core.guard.Mail.Seat;
 import dev.forkline.core.guard.Mail.Sender;
 import dev.forkline.core.guard.Mail.Serial;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.servers.Schedule;
 import dev.forkline.core.guard.servers.ServerExchange;
 import dev.forkline.core.state.Sharding;
@@ -134,7 +134,8 @@ public final class Exchange {
   }
 
   private static Mail to(String node, Sender self, Map<String, Mail> mail) {
-    return mail.computeIfAbsent(node, _ -> new Mail(self, new ArrayList<>(), new ArrayList<>(), null));
+    return mail.computeIfAbsent(
+        node, _ -> new Mail(self, new ArrayList<>(), new ArrayList<>(), null));
   }
 
   /** The tool's ledger, if it declares a limit and this node leads its shard. */

@@ -1,11 +1,12 @@
 package dev.forkline.core.guard;
 
+import dev.forkline.core.guard.servers.Servers;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
-import dev.forkline.core.guard.servers.Servers;
 import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,14 +58,21 @@ public final class Guard implements Gate {
     Tool tool = current(target);
     keepIfDeleted(new ToolId(target.namespace(), tool.name()), now);
     ToolGate gate = gate(target, tool);
-    return gate.confirmed(route(gate, target), bucket(tool, target.args()), guessing(target), workflowStartedAt, onGrant, now);
+    return gate.confirmed(
+        route(gate, target),
+        bucket(tool, target.args()),
+        guessing(target),
+        workflowStartedAt,
+        onGrant,
+        now);
   }
 
   @Override
   public @Nullable Permit speculative(Target target, Bid bid, long now) {
     Tool tool = target.tool();
     ToolGate gate = gate(target, tool);
-    return gate.speculative(route(gate, target), bucket(tool, target.args()), guessing(target), bid, now);
+    return gate.speculative(
+        route(gate, target), bucket(tool, target.args()), guessing(target), bid, now);
   }
 
   @Override
@@ -97,7 +105,11 @@ public final class Guard implements Gate {
 
   private Route route(ToolGate gate, Target target) {
     Address address = gate.address(target.tool());
-    return new Route(servers.gate(address.server()), address.path());
+    Tool tool = target.tool();
+    // Writes that have taken their tokens must not be held, and then leave together.
+    boolean fragile =
+        tool.effect() == ToolEffect.WRITE && tool.deduplicatesMillis() == 0 && tool.maxRate() == 0;
+    return new Route(servers.gate(address.server()), address.path(), fragile);
   }
 
   /** A write keeps the definition that it began with, but the limits are always today's. */

@@ -43,7 +43,7 @@ final class Pass implements Gate.Permit {
 
   @Override
   public boolean isGranted() {
-    return granted;
+    return granted && (visit == null || !visit.isWaiting());
   }
 
   @Override

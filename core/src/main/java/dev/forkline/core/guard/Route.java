@@ -2,5 +2,9 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.servers.ServerGate;
 
-/** The server that a call goes to, and the path on it. */
-record Route(ServerGate server, String path) {}
+/**
+ * The server that a call goes to, and the path on it.
+ *
+ * @param fragile whether the call is a write that a full server would leave in doubt
+ */
+record Route(ServerGate server, String path, boolean fragile) {}

@@ -59,7 +59,9 @@ final class Tenancy {
   }
 
   int guessSlots(Quota quota) {
-    return lease == null || quota.concurrency() == 0 ? slots(quota) : Math.min(slots(quota), lease.guessSlots());
+    return lease == null || quota.concurrency() == 0
+        ? slots(quota)
+        : Math.min(slots(quota), lease.guessSlots());
   }
 
   int elsewhere() {

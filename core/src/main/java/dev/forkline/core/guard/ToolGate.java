@@ -2,10 +2,10 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate.Bid;
-import dev.forkline.core.guard.servers.ServerGate.Room;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Report;
+import dev.forkline.core.guard.servers.ServerGate.Room;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Address;
@@ -79,29 +79,36 @@ final class ToolGate {
   }
 
   synchronized Pass confirmed(
-      Route route, String bucket, Guessing guessing, long workflowStartedAt, Runnable onGrant, long now) {
+      @Nullable Route route,
+      String bucket,
+      Guessing guessing,
+      long workflowStartedAt,
+      Runnable onGrant,
+      long now) {
     Pass pass = ask(route, now);
     pass.budget = purse.budget(guessing);
+    pass.workflowStartedAt = workflowStartedAt;
+    pass.onGrant = onGrant;
     Lane lane = lanes.open(bucket, now);
     // Whatever frees a slot or brings a token serves the queue first, so this jumps no queue.
     if (open() < slots(now) && lanes.hasToken(lane)) {
       lanes.spend(lane, pass);
       grant(pass, now);
     } else {
-      pass.workflowStartedAt = workflowStartedAt;
-      pass.onGrant = onGrant;
       lanes.join(lane, pass);
       hurry();
     }
     return pass;
   }
 
-  synchronized @Nullable Pass speculative(Route route, String bucket, Guessing guessing, Bid bid, long now) {
+  synchronized @Nullable Pass speculative(
+      Route route, String bucket, Guessing guessing, Bid bid, long now) {
     Pass pass = ask(route, now);
     cramped = false;
     Lane lane = lanes.openForGuess(bucket, now);
     WasteBudget budget = guessing.unlimited() ? null : purse.budget(guessing);
-    Throttle objection = guessing.enabled() ? objection(route, lane, budget, bid, now) : Throttle.OFF;
+    Throttle objection =
+        guessing.enabled() ? objection(route, lane, budget, bid, now) : Throttle.OFF;
     if (objection == Throttle.DECLARED_LIMIT && quota.isRoomy(open() + tenancy.elsewhere())) {
       cramped = true;
       hurry();
@@ -130,7 +137,8 @@ final class ToolGate {
   }
 
   /** With no budget the guard is off, and only what the tool declares still holds. */
-  private Throttle objection(Route route, @Nullable Lane lane, @Nullable WasteBudget budget, Bid bid, long now) {
+  private Throttle objection(
+      Route route, @Nullable Lane lane, @Nullable WasteBudget budget, Bid bid, long now) {
     boolean declared = quota.concurrency() > 0;
     if (lane == null || !lanes.hasToken(lane)) {
       return Throttle.RATE;
@@ -141,25 +149,29 @@ final class ToolGate {
     } else if (quota.rate() > 0 && !auction.wins(bid, lane.tokens - lane.reserve, lane.tokens)) {
       return Throttle.RATE;
     }
-    int places = tenancy.guessSlots(quota);
-    if (declared && places <= open()) {
-      guessesHeld++;
-      return Throttle.DECLARED_LIMIT;
-    }
-    Room room = route.server().room(route.path(), quota.concurrency(), now);
-    if (declared && places - open() <= room.places()) {
-      if (!auction.wins(bid, places - open(), places)) {
-        guessesHeld++;
-        return Throttle.DECLARED_LIMIT;
-      }
-    } else if (!auction.wins(bid, room.places(), room.window())) {
-      cramped = room.soon();
-      return Throttle.FOUND_LIMIT;
+    Throttle crowded = objectionToPlace(route, bid, now);
+    if (crowded != Throttle.NONE) {
+      return crowded;
     }
     if (budget.isSpent()) {
       return Throttle.BUDGET;
     }
     return trust.admit(now) ? Throttle.NONE : Throttle.WRONG_GUESSES;
+  }
+
+  /** The bid is ranked for whichever is scarcer: the declared limit's places, or the window's. */
+  private Throttle objectionToPlace(Route route, Bid bid, long now) {
+    int places = tenancy.guessSlots(quota);
+    Room room = route.server().room(route.path(), quota.concurrency(), now);
+    if (room.places() < places - open()) {
+      boolean wins = auction.wins(bid, room.places(), room.window());
+      cramped = room.places() <= 0 && room.soon();
+      return wins ? Throttle.NONE : Throttle.FOUND_LIMIT;
+    } else if (auction.wins(bid, places - open(), places)) {
+      return Throttle.NONE;
+    }
+    guessesHeld++;
+    return Throttle.DECLARED_LIMIT;
   }
 
   synchronized Pass adopted(@Nullable Route route, long now) {
@@ -188,10 +200,14 @@ final class ToolGate {
   private void grant(Pass pass, long now) {
     calls++;
     pass.grantedAt = now;
-    pass.granted = true;
-    if (pass.route != null) {
-      pass.visit = pass.route.server().enter(pass.route.path(), pass.bid != null, true, now);
+    Route route = pass.route;
+    if (route != null) {
+      pass.visit =
+          route.fragile()
+              ? route.server().enterWrite(route.path(), pass.onGrant, now)
+              : route.server().enter(route.path(), pass.bid != null, true, now);
     }
+    pass.granted = true;
     if (pass.bid != null) {
       tally.speculative++;
     } else {
@@ -387,7 +403,9 @@ final class ToolGate {
         open(),
         lanes.queued(),
         open() + tenancy.elsewhere(),
-        declared ? quota.concurrency() : lastRoute == null ? 0 : lastRoute.server().limit(lastRoute.path()),
+        declared
+            ? quota.concurrency()
+            : lastRoute == null ? 0 : lastRoute.server().limit(lastRoute.path()),
         declared,
         tally.confirmed,
         tally.speculative,

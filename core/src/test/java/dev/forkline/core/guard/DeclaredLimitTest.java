@@ -112,7 +112,7 @@ class DeclaredLimitTest {
 
     gate.obey("keeper", new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 
-    assertThat(gate.confirmed(Lane.COMMON, Guessing.DEFAULT, 0, () -> {}, 2_000).isGranted())
+    assertThat(gate.confirmed(null, Lane.COMMON, Guessing.DEFAULT, 0, () -> {}, 2_000).isGranted())
         .isFalse();
   }
 

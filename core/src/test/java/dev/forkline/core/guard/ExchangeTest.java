@@ -6,7 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ExchangeTest implements Exchange.Cluster {
-  private final Guard guard = new Guard(new Site(1, "", 1), 1, () -> {});
+  private final Guard guard = new Guard(new Site(1, "'max_concurrency':5", 1), 1, () -> {});
   private final Exchange exchange = new Exchange(guard, this);
 
   /** The exchange asks how many shards there are for each tool that it looks at. */
@@ -14,7 +14,7 @@ class ExchangeTest implements Exchange.Cluster {
 
   @Test
   void oneBusyToolAmongThousandsCostsNoLookAtTheOthers() {
-    var quota = new Quota(0, 0, 0, 30_000);
+    var quota = new Quota(5, 0, 0, 30_000);
     for (int i = 0; i < 5_000; i++) {
       guard.gate(new ToolId("default", "tool" + i), quota);
     }
@@ -22,7 +22,7 @@ class ExchangeTest implements Exchange.Cluster {
 
     looks = 0;
     var busy = new ToolId("default", "tool7");
-    guard.gate(busy, quota).adopted(10_050);
+    guard.gate(busy, quota).adopted(null, 10_050);
     assertThat(reportsAt(10_050)).containsExactly(busy);
     assertThat(looks).isLessThan(5);
 

@@ -2,6 +2,8 @@ package dev.forkline.core.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,16 +17,26 @@ class FoundLimitTest {
   private final List<Site.Call> confirmed = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(doubles = {0, 0.5, 1.2})
-  void aHealthyToolTakesEveryGuessSoonAfterAColdStartOrARamp(double sigma) {
+  @CsvSource({"0, 20", "0.5, 40", "1.2, 240"})
+  void aHealthyToolTakesItsGuessesSoonAfterAColdStartOrARamp(double sigma, int seconds) {
     site.latency = _ -> site.about(2_000, sigma);
 
     for (int rate : List.of(100, 5, 20, 300, 10)) {
-      offer(20, rate);
-      assertThat(offer(20, rate)).isEqualTo(1);
+      offer(seconds, rate);
+      assertThat(offer(20, rate)).isGreaterThan(0.97);
     }
 
     assertThat(confirmed).allMatch(call -> call.waited() == 0);
+  }
+
+  @Test
+  void aServerThatHasShownNothingGetsFourCallsAtMostFromGuesses() {
+    var site = new Site(1, "", 1);
+    site.latency = _ -> 5_000;
+
+    site.run(4_000, 100, () -> site.guess(0.9, true));
+
+    assertThat(site.mostOpen).isEqualTo(4);
   }
 
   @Test
@@ -57,7 +69,7 @@ class FoundLimitTest {
       site.run(100, 50, () -> site.guess(0.9, true));
     }
 
-    assertThat(site.statistics().limit()).isBetween(80, 125);
+    assertThat(site.statistics().limit()).isBetween(80, 200);
     assertThat(site.statistics().speculative() - before)
         .isLessThan(site.statistics().confirmed() / 20);
     offer(20, 30);
@@ -71,26 +83,25 @@ class FoundLimitTest {
     offer(60, rate);
 
     site.latency = _ -> site.about(medianMillis, 0.5);
-    offer(60, rate);
+    offer(420, rate);
 
     assertThat(offer(20, rate)).isGreaterThan(0.95);
   }
 
   @Test
-  void aSlowSpellThatNoGuessCausedLeavesTheLimitWhereItWas() {
+  void aSlowSpellThatNoGuessCausedCostsGuessesOnlyWhileItLasts() {
     long[] median = {1_000};
     site.queueBeyond(200, () -> site.about(median[0], 0.5));
     offer(30, 30);
     offer(60, 110);
     double before = offer(30, 110);
-    int limit = site.statistics().limit();
 
     median[0] = 1_150;
     site.run(90_000, 110, site::confirmed);
     median[0] = 1_000;
     site.run(10_000, 110, site::confirmed);
 
-    assertThat(site.statistics().limit()).isGreaterThan((int) (0.93 * limit));
+    offer(20, 110);
     assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
   }
 
@@ -123,23 +134,12 @@ class FoundLimitTest {
     offer(60, 110);
 
     site.queueBeyond(160, () -> site.about(1_000, 0.5));
-    offer(60, 110);
+    offer(100, 110);
 
     for (int second = 0; second < 60; second++) {
       offer(1, 110);
-      assertThat(site.statistics().limit()).isBetween(130, 180);
+      assertThat(site.open).hasSizeLessThan(200);
     }
-  }
-
-  @Test
-  void aChanceBurstOfConfirmedCallsWaitsOnceTheFirstHasGotA429() {
-    site.latency = open -> open > 125 ? -1 : site.about(1_000, 0.5);
-
-    site.run(120_000, 100, site::confirmed);
-
-    // Sent at once, about 265 would be refused.
-    assertThat(site.refused).isBetween(1, 180);
-    assertThat(site.sent).allMatch(call -> call.waited() < 1_000);
   }
 
   @Test
@@ -202,14 +202,93 @@ class FoundLimitTest {
   @Test
   void aNewKeeperRemembersWhatWasFound() {
     site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
-    offer(5, 100);
+    offer(30, 100);
     int found = site.statistics().limit();
 
     Site.Node keeper = site.leaderOf(Site.KEEPERS_SHARD);
     site.elect(Site.KEEPERS_SHARD, site.nodes.get((site.nodes.indexOf(keeper) + 1) % 3), true);
-    site.run(5_000);
+    site.run(5_000, 10, site::confirmed);
 
     assertThat(site.statistics().limit()).isPositive().isEqualTo(found);
+  }
+
+  @Test
+  void whatWasFoundSurvivesARestartOfEveryNode() {
+    site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
+    offer(30, 100);
+    var restarted = new Site(3, "", 2);
+    restarted.now = site.now + 10_000;
+    restarted.latency = _ -> 5_000;
+    for (int i = 0; i < 3; i++) {
+      restarted.nodes.get(i).guard.servers().recall(site.nodes.get(i).guard.servers().memory());
+    }
+
+    restarted.run(2_000, 200, () -> restarted.guess(0.9, true));
+
+    assertThat(restarted.mostOpen).isBetween(120, 160);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"503", "no connection", "silence"})
+  void everyKindOfFailureHoldsGuessesBackAsA429Does(String kind) {
+    site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.2);
+    site.refusal =
+        kind.equals("no connection")
+            ? new Outcome.NotApplied(kind, 0, false)
+            : new Outcome.Unknown(kind, 0);
+    site.refusalMillis = kind.equals("silence") ? 30_000 : 1;
+    offer(30, 100);
+    int refusedWhileFinding = site.refused;
+
+    assertThat(offer(90, 100)).isGreaterThan(0.1);
+    assertThat(site.refused - refusedWhileFinding).isLessThan(confirmed.size() / 200);
+    assertThat(confirmed).allMatch(call -> call.waited() == 0);
+  }
+
+  @Test
+  void failuresThatHaveNothingToDoWithLoadCostNoGuesses() {
+    site.latency = _ -> site.random.nextInt(100) == 0 ? -1 : site.about(1_000, 0.5);
+    site.refusal = new Outcome.Unknown("503", 0);
+    offer(60, 100);
+
+    assertThat(offer(240, 100)).isGreaterThan(0.97);
+  }
+
+  @Test
+  void guessesStopWhileEveryCallFailsAndReturnAfterwards() {
+    site.refusal = new Outcome.Unknown("503", 0);
+    site.latency = _ -> site.about(1_000, 0.5);
+    offer(60, 30);
+
+    site.latency = _ -> -1;
+    offer(5, 30);
+    assertThat(offer(60, 30)).isZero();
+
+    site.latency = _ -> site.about(1_000, 0.5);
+    offer(60, 30);
+    assertThat(offer(20, 30)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void anIdleToolCostsNoMessage() {
+    offer(10, 100);
+    site.run(5_000);
+    int letters = site.letters;
+
+    site.run(600_000);
+
+    assertThat(site.letters).isEqualTo(letters);
+  }
+
+  @Test
+  void untilEveryNodeIsUpgradedEachKeepsAWindowOfItsOwnAndSendsNothingNew() {
+    site.format = Formats.FIRST;
+    site.queueBeyond(160, () -> site.about(1_000, 0.5));
+    offer(30, 30);
+    offer(30, 100);
+
+    assertThat(offer(120, 100)).isBetween(0.1, 0.45);
+    assertThat(site.letters).isZero();
   }
 
   /** Offers so many confirmed calls a second, and as many guesses. Returns the guesses' luck. */

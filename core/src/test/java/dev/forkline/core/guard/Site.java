@@ -3,6 +3,7 @@ package dev.forkline.core.guard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Program;
@@ -91,10 +92,13 @@ final class Site implements Catalog, Exchange.Cluster {
   int mostOpen;
   int refused;
   int letters;
+  int format = Formats.NEWEST;
+  Outcome refusal = new Outcome.NotApplied("429", 0, true);
+  long refusalMillis = 1;
   double loss;
   int mostDelayMillis = 1;
 
-  /** How long a call takes, given how many are open; negative for a 429. */
+  /** How long a call takes, given how many are open; negative for the refusal. */
   IntToLongFunction latency = _ -> 100;
 
   private final PriorityQueue<Task> tasks =
@@ -102,12 +106,14 @@ final class Site implements Catalog, Exchange.Cluster {
   private final Set<Call> queued = new LinkedHashSet<>();
   private final Map<Integer, Node> leaders = new HashMap<>();
   private final long[] terms = new long[SHARDS];
+  private final Random serversLuck;
   private Tool tool;
   private long numbers;
 
   /** {@code limits} are more fields of the tool's document, in JSON. */
   Site(int coordinators, String limits, long seed) {
     random = new Random(seed);
+    serversLuck = new Random(~seed);
     tool = tool(limits);
     for (int i = 0; i < coordinators; i++) {
       nodes.add(new Node("c" + i));
@@ -154,9 +160,10 @@ final class Site implements Catalog, Exchange.Cluster {
   private void carry(String from, String to, Mail mail) {
     letters++;
     Mail copy = letters < 50 ? Codec.decode(Codec.encode(mail), Mail.class) : mail;
-    if (random.nextDouble() >= loss) {
+    Random luck = mail.reports().isEmpty() && mail.grants().isEmpty() ? serversLuck : random;
+    if (luck.nextDouble() >= loss) {
       after(
-          1 + random.nextInt(mostDelayMillis),
+          1 + luck.nextInt(mostDelayMillis),
           () -> {
             for (Node node : nodes) {
               if (node.up && node.id.equals(to)) {
@@ -281,7 +288,7 @@ final class Site implements Catalog, Exchange.Cluster {
     long millis = latency.applyAsLong(open.size() + 1);
     if (millis < 0) {
       refused++;
-      after(1, () -> end(call, new Outcome.NotApplied("429", 0, true)));
+      after(refusalMillis, () -> end(call, refusal));
       return;
     }
     sent.add(call);
@@ -324,6 +331,11 @@ final class Site implements Catalog, Exchange.Cluster {
   private Gate.Target target(Call call) {
     return new Gate.Target(
         "default", "triage", tool, Json.parse("{\"service\":\"" + call.subject + "\"}"));
+  }
+
+  @Override
+  public int format() {
+    return format;
   }
 
   @Override

@@ -11,51 +11,64 @@ import java.util.Arrays;
  */
 final class Bend {
   /** How much worse than the best a fit must be to count as refuted: two standard errors. */
-  private static final double REFUTED = Tune.get("refuted", 4);
+  private static final double REFUTED = 4;
 
   /** The variance of a call's level that is assumed at first, as if from one call. */
   private static final double FIRST_VARIANCE = 0.5;
 
   /** A server that is as steady as a clock is still not measured more finely than this. */
-  private static final double LEAST_VARIANCE = Tune.get("leastvar", 0.02);
+  private static final double LEAST_VARIANCE = 0.02;
 
-  /** For each rung, how much more error it leaves than a server with no limit does. */
-  private double[] misfit = {};
+  /** No size is ever refuted more firmly than this, so new replies can soon overturn old ones. */
+  private static final double FIRMEST = 10 * REFUTED;
 
-  private double squares;
-  private double count;
+  private static final int VARIANCE_CALLS = 200;
 
-  void add(Latencies.Deviation call, double kept) {
-    grow(call.excess().length);
-    for (int rung = 0; rung < misfit.length; rung++) {
-      double excess = rung < call.excess().length ? call.excess()[rung] : 0;
-      misfit[rung] = misfit[rung] * kept + excess * (excess - 2 * call.level());
+  /**
+   * For each rung, its error beyond that of the best. The last stands for a server with no limit.
+   */
+  private double[] misfit = {0};
+
+  private double variance = FIRST_VARIANCE;
+  private int calls = 1;
+
+  void add(Latencies.Deviation call) {
+    if (call.excess().length == 0) {
+      return;
     }
-    squares = squares * kept + call.level() * call.level();
-    count = count * kept + (call.level() == 0 ? 0 : 1);
+    grow(call.excess().length + 1);
+    int best = 0;
+    for (int rung = 0; rung < misfit.length; rung++) {
+      misfit[rung] += call.error(rung);
+      best = misfit[rung] < misfit[best] ? rung : best;
+    }
+    calls = Math.min(calls + 1, VARIANCE_CALLS);
+    variance += (call.error(best) - variance) / calls;
+    double least = misfit[best];
+    for (int rung = 0; rung < misfit.length; rung++) {
+      misfit[rung] = Math.min(misfit[rung] - least, FIRMEST * variance());
+    }
   }
 
   private void grow(int rungs) {
-    if (rungs > misfit.length) {
+    int known = misfit.length;
+    if (rungs > known) {
       misfit = Arrays.copyOf(misfit, rungs);
+      Arrays.fill(misfit, known, rungs, misfit[known - 1]);
     }
   }
 
-  /** Starts from what an earlier ledger found, as evidence that fades like any other. */
+  /** Starts from what an earlier ledger found. */
   void recall(Capacity known) {
     int size = Scale.rung(known.size());
-    double sure = 2 * REFUTED * FIRST_VARIANCE;
-    grow(size + 1);
-    for (int rung = 0; rung < size; rung++) {
-      misfit[rung] += sure;
-    }
-    misfit[size] -= known.bent() ? sure : 0;
+    misfit = new double[Math.max(misfit.length, size + 2)];
+    Arrays.fill(misfit, FIRMEST * variance());
+    Arrays.fill(misfit, size, known.bent() ? size + 1 : misfit.length, 0);
   }
 
   double size() {
-    double bound = best() + REFUTED * variance();
     int rung = 0;
-    while (rung < misfit.length && misfit[rung] > bound) {
+    while (isRefuted(rung)) {
       rung++;
     }
     return Scale.load(rung);
@@ -63,19 +76,15 @@ final class Bend {
 
   /** Whether the replies refute that the server has no limit. */
   boolean isSeen() {
-    return -best() > REFUTED * variance();
+    return isRefuted(misfit.length - 1);
+  }
+
+  private boolean isRefuted(int rung) {
+    return misfit[rung] > REFUTED * variance();
   }
 
   /** That of a call's level, once its load is allowed for. */
   double variance() {
-    return LEAST_VARIANCE + (Math.max(0, squares + best()) + FIRST_VARIANCE) / (count + 1);
-  }
-
-  private double best() {
-    double best = 0;
-    for (double each : misfit) {
-      best = Math.min(best, each);
-    }
-    return best;
+    return LEAST_VARIANCE + variance;
   }
 }

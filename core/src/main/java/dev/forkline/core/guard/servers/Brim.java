@@ -11,19 +11,18 @@ import java.util.Arrays;
  */
 final class Brim {
   /** The share of calls that a full server fails, at the least. */
-  private static final double FULL = Tune.get("full", 0.2);
+  private static final double FULL = 0.1;
 
   /** The most that is ever taken for a healthy server's share. */
-  private static final double HEALTHY = Tune.get("healthy", 0.05);
+  private static final double HEALTHY = 0.03;
 
   /** The logarithm of the odds at which the sum is believed, either way. */
-  private static final double SURE = Tune.get("sure", 5);
+  private static final double SURE = 5;
 
-  private static final double LIFT = Tune.get("lift", 1);
   private static final int USUAL_CALLS = 5_000;
 
   /** Each failure that bears a brim out doubles the time for which it is kept. */
-  private static final long FIRST_KEPT_MILLIS = (long) Tune.get("kept", 120_000);
+  private static final long FIRST_KEPT_MILLIS = 120_000;
 
   private static final long LONGEST_KEPT_MILLIS = 3_600_000;
 
@@ -50,7 +49,6 @@ final class Brim {
   /** Returns whether the failure is put down to load. */
   boolean failed(int open, long now) {
     score(open, StrictMath.log(FULL / Math.clamp(failures / calls, 1.0 / USUAL_CALLS, HEALTHY)));
-    failures++;
     double sum = 0;
     double highest = SURE;
     int from = -1;
@@ -60,6 +58,7 @@ final class Brim {
       highest = Math.max(highest, sum);
     }
     if (from < 0 || from > Scale.rung(open)) {
+      failures++;
       return false;
     }
     int found = (int) Math.ceil(Scale.load(from));
@@ -83,7 +82,7 @@ final class Brim {
     for (int rung = Scale.rung(brim); rung < scores.length; rung++) {
       sum += scores[rung];
     }
-    return sum < -SURE * LIFT;
+    return sum < -SURE;
   }
 
   void recall(Capacity known) {

@@ -15,23 +15,27 @@ import dev.forkline.core.codec.Since;
 public record Capacity(double size, boolean bent, int brim, long brimUntil) {
   static final Capacity UNKNOWN = new Capacity(1, false, 0, 0);
 
-  private static final int FIRST_WINDOW = (int) Tune.get("first", 4);
+  static final int FIRST_WINDOW = 4;
 
   /** How far guesses may pass the size, which is the only way to learn of more. */
-  private static final double STEP = Tune.get("step", 1.25);
+  private static final double STEP = 1.25;
 
-  private static final double STEP_PAST_BEND = Tune.get("bentstep", 1.1);
+  private static final double STEP_PAST_BEND = 1.1;
+
+  /** What the step past a bend is in the rounds that show whether less load is quicker. */
+  private static final double EASED = 0.8;
 
   /** In roots of the brim, which is how far the number of open calls swings by chance. */
-  private static final double RESERVE = Tune.get("reserve", 1);
+  private static final double RESERVE = 1;
 
   static Capacity of(Bend bend, Brim brim, long now) {
     return new Capacity(bend.size(), bend.isSeen(), brim.load(now), brim.until());
   }
 
   /** A guess may start while fewer calls than this are open. */
-  int window() {
-    double window = bent ? STEP_PAST_BEND * size : Math.max(FIRST_WINDOW, STEP * size);
+  int window(boolean easing) {
+    double window =
+        bent ? (easing ? EASED : STEP_PAST_BEND) * size : Math.max(FIRST_WINDOW, STEP * size);
     return (int) Math.min(Math.ceil(window), belowBrim());
   }
 

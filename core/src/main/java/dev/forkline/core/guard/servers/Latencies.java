@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * The running means of one path's latency and load. Each call is compared only with its own path's,
- * so quick and slow paths can share a {@link Bend}, and no usual latency has to be known.
+ * so quick and slow paths can share a {@link Bend}, and the latency of an idle server need not be
+ * known.
  */
 final class Latencies {
   /**
@@ -12,7 +13,13 @@ final class Latencies {
    *
    * @param excess for each rung, by how much more than usual its load passed that rung
    */
-  record Deviation(double level, double[] excess) {}
+  record Deviation(double level, double[] excess) {
+    /** The squared error, if the server's size is this rung. */
+    double error(int rung) {
+      double error = level - (rung < excess.length ? excess[rung] : 0);
+      return error * error;
+    }
+  }
 
   private double count;
   private double level;
@@ -32,7 +39,8 @@ final class Latencies {
     }
     double off = Scale.level((double) millis) - level;
     level += off / count;
-    return new Deviation(weight * off, deviations);
+    // A path's first call has nothing to be compared with.
+    return new Deviation(weight * off, count == 1 ? new double[0] : deviations);
   }
 
   double count() {

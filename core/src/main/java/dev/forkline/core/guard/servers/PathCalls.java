@@ -36,7 +36,8 @@ final class PathCalls {
   /** Completes the loads of the calls that were sent since the last time. */
   void place(int elsewhereOnServer) {
     for (Visit visit : unplaced) {
-      visit.load = new Load(visit.load.path() + elsewhere(), visit.load.server() + elsewhereOnServer);
+      visit.load =
+          new Load(visit.load.path() + elsewhere(), visit.load.server() + elsewhereOnServer);
       inOrder.add(visit);
       if (visit.sampled) {
         sent.add(visit.load);
@@ -70,10 +71,12 @@ final class PathCalls {
 
   /** {@code onOverdue} gets each call that is now taken to be lost, and to hold no place. */
   Calls report(Consumer<Visit> onOverdue, long now) {
-    long overdue = view == null || view.overdueMillis() == 0 ? Long.MAX_VALUE : view.overdueMillis();
+    long overdue =
+        view == null || view.overdueMillis() == 0 ? Long.MAX_VALUE : view.overdueMillis();
     var timed = new ArrayList<Timed>();
     while (!inOrder.isEmpty()
-        && (inOrder.getFirst().tookMillis != Visit.OPEN || now - inOrder.getFirst().sentAt > overdue)) {
+        && (inOrder.getFirst().tookMillis != Visit.OPEN
+            || now - inOrder.getFirst().sentAt > overdue)) {
       Visit visit = inOrder.removeFirst();
       long millis = visit.tookMillis;
       if (millis == Visit.OPEN) {
@@ -82,7 +85,7 @@ final class PathCalls {
         onOverdue.accept(visit);
       }
       if (visit.sampled && millis != Visit.UNTIMED) {
-        timed.add(new Timed(visit.load, millis));
+        timed.add(new Timed(visit.load, millis, visit.tookMillis != Visit.OPEN));
       }
     }
     var calls = new Calls(open, List.copyOf(sent), List.copyOf(failed), timed);

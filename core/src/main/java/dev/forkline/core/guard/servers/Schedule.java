@@ -7,7 +7,10 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** When each tool or server next needs a look, so that a node with thousands looks only at those few. */
+/**
+ * When each tool or server next needs a look, so that a node with thousands looks only at those
+ * few.
+ */
 public final class Schedule<K extends Comparable<K>> {
   private record Entry<K>(long at, K key) {}
 

@@ -38,7 +38,11 @@ public final class ServerExchange {
 
   /** Takes in a node's mail, which may be this node's own. Call {@link #send} afterwards. */
   public void receive(String from, ServerMail letter, long now) {
-    letter.views().forEach(view -> servers.gate(view.server()).take(from, view, now));
+    for (View view : letter.views()) {
+      ServerGate gate = servers.gate(view.server());
+      gate.take(from, view, now);
+      gate.releaseWrites(now).forEach(Runnable::run);
+    }
     for (Report report : letter.reports()) {
       long term = keepers.term(report.server());
       if (term > 0) {
@@ -70,6 +74,7 @@ public final class ServerExchange {
       if (gate != null) {
         if (now >= gate.reportAt()) {
           report(gate, now);
+          gate.releaseWrites(now).forEach(Runnable::run);
         }
         schedule.set(server, gate.reportAt());
       }

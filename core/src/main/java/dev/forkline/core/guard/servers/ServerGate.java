@@ -1,12 +1,18 @@
 package dev.forkline.core.guard.servers;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.guard.servers.ServerMail.Calls;
 import dev.forkline.core.guard.servers.ServerMail.Load;
 import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.guard.servers.ServerMail.Report;
 import dev.forkline.core.guard.servers.ServerMail.View;
 import dev.forkline.core.protocol.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -17,13 +23,17 @@ public final class ServerGate {
   /** A busier path has only so many of its calls in each round measured. */
   private static final int SAMPLES = 200;
 
+  private static final long LONGEST_WRITE_WAIT_MILLIS = 3_000;
+
   /**
    * How much of the window is left.
    *
    * @param places that this node may take now
    * @param soon whether a view is on its way that may bring more
    */
-  public record Room(int places, int window, boolean soon) {}
+  public record Room(int places, int window, boolean soon) {
+    static final Room ANY = new Room(Integer.MAX_VALUE, 0, false);
+  }
 
   final String server;
   private final Runnable onNews;
@@ -32,6 +42,7 @@ public final class ServerGate {
   /** The paths that the next report names. */
   private final Map<String, PathCalls> active = new TreeMap<>();
 
+  private final Deque<Visit> waitingWrites = new ArrayDeque<>(1);
   private @Nullable View view;
   private long viewAt;
   private int open;
@@ -56,14 +67,21 @@ public final class ServerGate {
     PathCalls path = path(name);
     if (view == null || now - viewAt > Rhythm.QUIET_MILLIS) {
       reportWithin(Rhythm.URGENT_MILLIS);
-      return new Room(declared - path.open, declared, true);
+      return declared > 0 ? Room.ANY : new Room(0, 0, true);
     }
     reportWithin(Rhythm.BUSY_MILLIS);
+    if (!waitingWrites.isEmpty() || view.writeWaitsElsewhere()) {
+      return new Room(0, 0, true);
+    }
     Capacity whole = path.view == null ? view.capacity() : path.view.server();
-    int own = Math.max(declared, (path.view == null ? Capacity.UNKNOWN : path.view.own()).window());
-    Room room = room(own, path.elsewhere(), path.open, path.openAtView, view.nodes());
+    int own = (path.view == null ? Capacity.UNKNOWN : path.view.own()).window(view.easing());
+    Room room =
+        path.open + path.elsewhere() < declared
+            ? Room.ANY
+            : room(own, path.elsewhere(), path.open, path.openAtView, view.nodes());
     if (declared == 0 || whole.limit() > 0) {
-      Room other = room(whole.window(), view.elsewhere(), open, openAtView, view.nodes());
+      Room other =
+          room(whole.window(view.easing()), view.elsewhere(), open, openAtView, view.nodes());
       room = other.places < room.places ? other : room;
     }
     boolean soon = room.soon || path.viewAt != viewAt;
@@ -95,6 +113,46 @@ public final class ServerGate {
     return visit;
   }
 
+  /**
+   * Counts a write that would be in doubt if the server were full. While guesses keep the server
+   * above any load at which it has answered, the write waits, and {@code onRoom} runs afterwards.
+   */
+  public synchronized Visit enterWrite(String name, Runnable onRoom, long now) {
+    boolean waits = isFilledByGuesses(open - waitingWrites.size(), now);
+    Visit visit = enter(name, false, !waits, now);
+    if (waits) {
+      visit.onRoom = onRoom;
+      waitingWrites.add(visit);
+      reportWithin(Rhythm.URGENT_MILLIS);
+    }
+    return visit;
+  }
+
+  private boolean isFilledByGuesses(int here, long now) {
+    if (view == null || now - viewAt > Rhythm.SILENT_MILLIS || view.capacity().bent()) {
+      return false;
+    }
+    int brim = view.capacity().brim();
+    int shown = Math.min(view.answered(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
+    // The others' count is a moment old.
+    int room = Math.max(Capacity.FIRST_WINDOW, view.elsewhere() > 0 ? shown - 1 : shown);
+    int load = here + view.elsewhere();
+    return load >= room && load - guesses - view.guessesElsewhere() < room;
+  }
+
+  /** Lets go the writes that have room, or have waited long enough. Returns what to run. */
+  synchronized List<Runnable> releaseWrites(long now) {
+    var released = new ArrayList<Runnable>(0);
+    while (!waitingWrites.isEmpty()
+        && (now - waitingWrites.getFirst().sentAt >= LONGEST_WRITE_WAIT_MILLIS
+            || !isFilledByGuesses(open - waitingWrites.size(), now))) {
+      Visit write = waitingWrites.removeFirst();
+      released.add(requireNonNull(write.onRoom));
+      write.onRoom = null;
+    }
+    return released;
+  }
+
   private PathCalls path(String name) {
     PathCalls path = paths.computeIfAbsent(name, _ -> new PathCalls());
     if (paths.size() > Servers.MAX_PATHS && !active.containsKey(paths.firstEntry().getKey())) {
@@ -107,12 +165,15 @@ public final class ServerGate {
   synchronized void end(Visit visit, @Nullable Outcome outcome, long tookMillis) {
     boolean fails = outcome instanceof Outcome.Unknown || outcome instanceof Outcome.NotApplied;
     visit.tookMillis = outcome instanceof Outcome.Succeeded ? tookMillis : Visit.UNTIMED;
+    if (visit.isWaiting()) {
+      waitingWrites.remove(visit);
+    }
     if (visit.counted) {
       leave(visit);
       if (fails) {
         visit.path.failed(visit);
       }
-      reportWithin(fails ? Rhythm.URGENT_MILLIS : Rhythm.BUSY_MILLIS);
+      reportWithin(fails || !waitingWrites.isEmpty() ? Rhythm.URGENT_MILLIS : Rhythm.BUSY_MILLIS);
     }
   }
 
@@ -144,7 +205,8 @@ public final class ServerGate {
     boolean known = to != null && to.equals(keeper) && now - viewAt < Rhythm.SILENT_MILLIS;
     reportedAt = now;
     pauseMillis = active.isEmpty() ? Long.MAX_VALUE : Rhythm.QUIET_MILLIS / 2;
-    return new Report(server, guesses, calls, known ? null : memory());
+    pauseMillis = waitingWrites.isEmpty() ? pauseMillis : Rhythm.BUSY_MILLIS;
+    return new Report(server, guesses, !waitingWrites.isEmpty(), calls, known ? null : memory());
   }
 
   synchronized void take(String from, View next, long now) {
@@ -175,7 +237,8 @@ public final class ServerGate {
             known.put(name, path.view);
           }
         });
-    return new View(server, view.at(), 1, 0, 0, view.answered(), view.capacity(), known);
+    return new View(
+        server, view.at(), 1, 0, 0, false, false, view.answered(), view.capacity(), known);
   }
 
   /** The load at which the path or its server has been seen to be full, or 0. */
@@ -188,6 +251,6 @@ public final class ServerGate {
   }
 
   synchronized boolean isIdle() {
-    return active.isEmpty();
+    return active.isEmpty() && waitingWrites.isEmpty();
   }
 }

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ServerLedger {
   /** A call is overdue this many standard deviations past its path's usual latency. */
-  private static final double OVERDUE = Tune.get("overdue", 3);
+  private static final double OVERDUE = 3;
+
+  private static final int CYCLE_ROUNDS = 8;
+  private static final int EASED_ROUNDS = 2;
 
   private record Heard(Report report, int open, long at) {}
 
@@ -40,6 +43,8 @@ final class ServerLedger {
   private final Map<String, Heard> nodes = new TreeMap<>();
   private boolean recalled;
   private int answered;
+  private double rounds;
+  private long heardAt;
   private double roundMillis = 1_000;
 
   /** The one path that the server's brim rests on. Null once it rests on several. */
@@ -56,10 +61,13 @@ final class ServerLedger {
       recall(memory);
     }
     report.paths().forEach((name, calls) -> learn(path(name), calls, now));
+    rounds += Math.min(1, (now - heardAt) / roundMillis);
+    heardAt = now;
     nodes.remove(node);
     nodes.values().removeIf(heard -> now - heard.at > Rhythm.SILENT_MILLIS);
     View view = view(report, now);
-    nodes.put(node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
+    nodes.put(
+        node, new Heard(report, report.paths().values().stream().mapToInt(Calls::open).sum(), now));
     return view;
   }
 
@@ -107,11 +115,9 @@ final class ServerLedger {
     }
     for (Timed call : calls.timed()) {
       path.own.timed(call.load().path(), call.millis(), round, now);
-      whole.timed(
-          path.amongAll.timed(call.load().server(), call.millis(), round, now), roundMillis, now);
-      whole.rival.add(call.load().server(), path.amongAll.overUsual);
+      whole.bend.add(path.amongAll.timed(call.load().server(), call.millis(), round, now));
       roundMillis += (round - roundMillis) / call.load().server();
-      answered = Math.max(answered, call.load().server());
+      answered = call.answered() ? Math.max(answered, call.load().server()) : answered;
     }
   }
 
@@ -123,24 +129,32 @@ final class ServerLedger {
       views.put(
           name,
           new PathView(
-              elsewhere(name), overdueMillis(path), path.own.capacity(now), concerning(path, server)));
+              elsewhere(name),
+              overdueMillis(path),
+              path.own.capacity(now),
+              concerning(path, server)));
     }
-    if (Tune.get("trace", 0) > 0 && now / 2000 != traced) { traced = now / 2000; System.err.println((now - 1000000000) / 1000 + " open " + nodes.values().stream().mapToInt(Heard::open).sum() + "+" + report.paths().values().stream().mapToInt(Calls::open).sum() + " w " + server.window() + " " + server.toString().replaceAll("(\\.\\d)\\d+|Capacity|, brimUntil=\\d+", "$1") + views.values().stream().limit(4).map(v -> " | " + v.elsewhere() + " od " + v.overdueMillis() + " own " + v.own().window() + (v.own().bent() ? "b" : "") + "/" + v.own().brim() + " srv " + v.server().window()).toList()); }
     return new View(
         report.server(),
         now,
         nodes.size() + 1,
         nodes.values().stream().mapToInt(Heard::open).sum(),
         nodes.values().stream().mapToInt(heard -> heard.report.guesses()).sum(),
+        nodes.values().stream().anyMatch(heard -> heard.report.writeWaits()),
+        easing(),
         answered,
         onlyFailing == null ? server : server.withoutBrim(),
         views);
   }
-  long traced;
+
+  /** At one steady load, a queue looks like a server's usual time. So the window is varied. */
+  private boolean easing() {
+    return rounds % CYCLE_ROUNDS >= CYCLE_ROUNDS - EASED_ROUNDS;
+  }
 
   private Capacity concerning(Path path, Capacity server) {
     boolean blamed = onlyFailing == null || path.equals(onlyFailing);
-    Capacity shown = CongestionWindow.CHOSEN ? server : server.atLeast(path.amongAll.bend.size());
+    Capacity shown = server.atLeast(path.amongAll.bend.size());
     return blamed && !path.amongAll.brim.refutes(server.brim()) ? shown : shown.withoutBrim();
   }
 

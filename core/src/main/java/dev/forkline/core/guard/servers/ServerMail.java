@@ -17,7 +17,11 @@ public record ServerMail(List<Report> reports, List<View> views) {
    */
   @Since(Formats.SECOND)
   public record Report(
-      String server, int guesses, Map<String, Calls> paths, @Nullable View memory) {}
+      String server,
+      int guesses,
+      boolean writeWaits,
+      Map<String, Calls> paths,
+      @Nullable View memory) {}
 
   /** The calls that a gate has open at one path, and what it has seen there since it last said. */
   @Since(Formats.SECOND)
@@ -27,8 +31,9 @@ public record ServerMail(List<Report> reports, List<View> views) {
   @Since(Formats.SECOND)
   public record Load(int path, int server) {}
 
+  /** How long a call took, or had taken when it became overdue. */
   @Since(Formats.SECOND)
-  public record Timed(Load load, long millis) {}
+  public record Timed(Load load, long millis, boolean answered) {}
 
   /**
    * The ledger's answer to a report.
@@ -36,6 +41,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * @param nodes how many are calling the server
    * @param elsewhere the calls that the others have open
    * @param guessesElsewhere how many of those are speculative
+   * @param easing whether windows are lowered for the moment
    * @param answered the highest load at which a call has been answered
    */
   @Since(Formats.SECOND)
@@ -45,6 +51,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
       int nodes,
       int elsewhere,
       int guessesElsewhere,
+      boolean writeWaitsElsewhere,
+      boolean easing,
       int answered,
       Capacity capacity,
       Map<String, PathView> paths) {}

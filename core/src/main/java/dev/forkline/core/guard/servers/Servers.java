@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A node's gates to servers. Past a bound, it forgets those that it has not called for longest. */
@@ -18,6 +19,7 @@ public final class Servers {
   final Queue<String> news = new ConcurrentLinkedQueue<>();
 
   private final SequencedMap<String, ServerGate> gates = new LinkedHashMap<>(16, 0.75f, true);
+  private final AtomicLong version = new AtomicLong();
   private final Runnable onNews;
 
   /** {@code onNews} runs on any thread, under a lock, and must only leave a note. */
@@ -35,6 +37,7 @@ public final class Servers {
             new ServerGate(
                 server,
                 () -> {
+                  version.incrementAndGet();
                   news.add(server);
                   onNews.run();
                 }));
@@ -42,6 +45,11 @@ public final class Servers {
 
   synchronized @Nullable ServerGate find(String server) {
     return gates.get(server);
+  }
+
+  /** Changes whenever {@link #memory} may have. */
+  public long version() {
+    return version.get();
   }
 
   /** What this node knows of every server, to be given to {@link #recall} after a restart. */

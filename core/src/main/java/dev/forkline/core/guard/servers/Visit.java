@@ -26,6 +26,9 @@ public final class Visit {
   boolean failed;
   boolean counted = true;
 
+  /** Set while it is a write that waits for guesses to leave. */
+  volatile @Nullable Runnable onRoom;
+
   Visit(ServerGate gate, PathCalls path, boolean guess, boolean sampled, Load load, long now) {
     this.gate = gate;
     this.path = path;
@@ -33,6 +36,10 @@ public final class Visit {
     this.sampled = sampled;
     this.load = load;
     sentAt = now;
+  }
+
+  public boolean isWaiting() {
+    return onRoom != null;
   }
 
   /** The call has left the server. A null outcome says that nobody here follows it any longer. */

@@ -1,0 +1,33 @@
+package dev.forkline.sim.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Servers that declare nothing, from a cold start. Time is virtual. */
+class SmallServerTest {
+  private static Comparison compare(String workload, Map<String, String> fields) {
+    return Comparison.of(new Scenario(1, workload, fields), 3, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crowd", "overflow", "rush"})
+  void guessesDoNoHarm(String workload) {
+    Comparison run = compare(workload, Map.of());
+
+    assertThat(run.p50()).isLessThan(1.05);
+    assertThat(run.p99()).isLessThan(1.3);
+    assertThat(run.guessing().failed() + run.guessing().doubts()).isZero();
+  }
+
+  @Test
+  void namespacesWithPathsOfTheirOwnStillShareTheServer() {
+    Comparison run = compare("crowd", Map.of("server.own_paths", "true"));
+
+    assertThat(run.p50()).isLessThan(1.05);
+    assertThat(run.p99()).isLessThan(1.3);
+  }
+}
