@@ -332,6 +332,38 @@ paths:
           description: The namespace.
           content: {application/json: {schema: {$ref: "#/components/schemas/Namespace"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/hosts:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    put:
+      operationId: putHosts
+      summary: Limit the hosts that the namespace's tools may call
+      tags: [definitions]
+      x-role: cluster admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [allow]
+              additionalProperties: false
+              properties:
+                allow: {type: array, maxItems: 200, items: {type: string}}
+      responses:
+        "200":
+          description: Set. It holds for every call from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hosts"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getHosts
+      summary: Read the hosts that the namespace's tools may call
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The limit. Without one, it allows "*".
+          content: {application/json: {schema: {$ref: "#/components/schemas/Hosts"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/tools:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -354,6 +386,11 @@ paths:
       summary: Define a tool, as JSON or YAML
       tags: [definitions]
       x-role: admin
+      parameters:
+        - name: allow_unused_args
+          in: query
+          description: Accept a GET or DELETE tool that stops using an argument which a runbook passes.
+          schema: {type: boolean}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
@@ -1318,6 +1355,12 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         tools: {type: integer}
         runbooks: {type: integer}
+    Hosts:
+      type: object
+      required: [allow, barred_tools]
+      properties:
+        allow: {type: array, items: {type: string}}
+        barred_tools: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Namespaces:
       type: object
       required: [namespaces]

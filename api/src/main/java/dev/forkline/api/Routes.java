@@ -18,6 +18,7 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import dev.forkline.api.admin.Audit;
 import dev.forkline.api.admin.Cluster;
 import dev.forkline.api.admin.Controls;
+import dev.forkline.api.admin.Hosts;
 import dev.forkline.api.admin.Namespaces;
 import dev.forkline.api.admin.Runbooks;
 import dev.forkline.api.admin.Tokens;
@@ -85,6 +86,8 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list)),
         Route.of(GET, NAMESPACE, READ, blocking(Namespaces::get)),
         Route.of(PUT, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::put)),
+        Route.of(GET, NAMESPACE + "/hosts", READ, blocking(Hosts::get)),
+        Route.of(PUT, NAMESPACE + "/hosts", CLUSTER_ADMIN, blocking(Hosts::put)),
         Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)),
         Route.of(GET, TOOL, READ, blocking(Tools::get)),
         Route.of(PUT, TOOL, ADMIN, blocking(Tools::put)).withLargeBody(),

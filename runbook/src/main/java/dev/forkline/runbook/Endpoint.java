@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Where a tool's calls go, what they look like, and how its replies are read.
  *
  * @param path added to the path of {@code url}
+ * @param slashedArgs the arguments that may hold slashes, within one segment of the path
  * @param query gives an object
  * @param secrets the names of those that the templates read
  * @param args what the templates read of the arguments, or null if they read nothing
@@ -21,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 public record Endpoint(
     URI url,
     Tool.@Nullable Tls tls,
+    @Nullable Credentials credentials,
     @Nullable String mcpTool,
     String method,
     Template.@Nullable Text path,
+    Set<String> slashedArgs,
     @Nullable Template query,
     Map<String, Template> headers,
     Body body,
@@ -31,12 +35,23 @@ public record Endpoint(
     @Nullable Usage args,
     @Nullable OnReply output,
     @Nullable OnReply outcome,
-    boolean textReplies) {
+    boolean textReplies,
+    @Nullable Pages pages) {
+
+  /** Every origin that a call can reach, since no redirect or page leaves its own. */
+  public List<Destination> destinations() {
+    return credentials instanceof Credentials.OAuth oauth
+        ? List.of(Destination.of(url), Destination.of(oauth.tokenUrl()))
+        : List.of(Destination.of(url));
+  }
 
   /** What any of the tool's expressions reads of the arguments. */
   Usage argsUsed() {
     return Stream.concat(
-            Stream.of(args), Stream.of(output, outcome).filter(Objects::nonNull).map(OnReply::args))
+            Stream.of(args),
+            Stream.of(output, outcome, pages == null ? null : pages.next())
+                .filter(Objects::nonNull)
+                .map(OnReply::args))
         .filter(Objects::nonNull)
         .reduce(Usage.kind(), Usage::and);
   }
@@ -53,6 +68,13 @@ public record Endpoint(
 
     record AsForm(Template fields) implements Body {}
   }
+
+  /**
+   * How one read goes through a list's pages.
+   *
+   * @param next null to follow the {@code Link} header
+   */
+  public record Pages(int max, @Nullable OnReply next) {}
 
   /** An expression over a reply, and what it reads. */
   public record OnReply(

@@ -5,8 +5,6 @@ import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
-import java.net.URISyntaxException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,14 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of a tool that make up its {@link Endpoint}. */
 final class EndpointReader {
-  private static final URI NOWHERE = URI.create("http://invalid");
-  private static final int MAX_PORT = 65_535;
   private static final List<String> METHODS =
       List.of("GET", "HEAD", "POST", "PUT", "PATCH", "DELETE");
   private static final Set<String> METHODS_WITH_BODY = Set.of("POST", "PUT", "PATCH");
   private static final Set<String> METHODS_THAT_CHANGE = Set.of("PUT", "PATCH", "DELETE");
-  private static final Pattern PATH_TEXT =
-      Pattern.compile("(?:[\\w\\-.~!$&'()*+,;=:@/]|%\\p{XDigit}{2})*+");
   private static final Pattern HEADER_NAME = Pattern.compile("[\\w!#$%&'*+.^`|~-]+");
   private static final Pattern OUR_HEADERS =
       Pattern.compile(
@@ -54,14 +48,19 @@ final class EndpointReader {
   /** {@code effect} is null if the tool's own is missing or wrong. */
   static Endpoint read(Field tool, @Nullable ToolEffect effect) {
     var reader = new EndpointReader(tool, effect);
-    URI url = reader.url();
+    URI url =
+        AddressReader.url(
+            tool.required(
+                "url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs."));
     String method = reader.method(effect);
     return new Endpoint(
         url,
-        reader.tls(url),
+        AddressReader.tls(tool.get("tls"), url),
+        CredentialsReader.read(tool),
         reader.mcpTool(),
         method,
         reader.path(),
+        reader.slashedArgs(),
         tool.get("query").present() ? reader.templates.object(tool.get("query")) : null,
         reader.headers(),
         reader.body(method),
@@ -69,7 +68,8 @@ final class EndpointReader {
         reader.templates.usage(Variable.ARGS),
         onReply(tool.get("output")),
         onReply(tool.get("outcome")),
-        tool.get("replies").oneOf(List.of("text")) != null);
+        tool.get("replies").oneOf(List.of("text")) != null,
+        pages(tool.get("pages")));
   }
 
   private void checkSecret(Access access, Field field) {
@@ -80,45 +80,8 @@ final class EndpointReader {
     if (name == null || !Names.SECRET.matcher(name).matches()) {
       field.reject(
           "a secret must be named in full.", "Write secrets.NAME, with letters, digits and _.");
-    } else if (field.at().matchesProperty("path")) {
-      field.reject("a path cannot hold a secret.", "Move it to headers, query or body.");
     } else {
       secrets.add(name);
-    }
-  }
-
-  private URI url() {
-    Field field =
-        tool.required("url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs.");
-    String text = field.text();
-    if (text == null) {
-      return NOWHERE;
-    }
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
-      field.reject("\"url\" holds half of a character.", "Type it again.");
-      return NOWHERE;
-    }
-    try {
-      var url = new URI(text);
-      // These messages do not quote the URL, which may hold a password.
-      if (!"http".equals(url.getScheme()) && !"https".equals(url.getScheme())) {
-        field.reject("\"url\" is not an HTTP address.", "Start it with http:// or https://.");
-      } else if (url.getHost() == null || url.getPort() == 0 || url.getPort() > MAX_PORT) {
-        field.reject(
-            "\"url\" has no valid host and port.",
-            "A host has only letters, digits, dots and dashes.");
-      } else if (url.getRawUserInfo() != null) {
-        field.reject("\"url\" holds a user or password.", "Send them in a header, from a secret.");
-      } else if (url.getRawFragment() != null) {
-        field.reject(
-            "\"url\" has a #fragment, which is never sent.", "Remove it, or write # as %23.");
-      }
-      return URI.create(url.toASCIIString());
-    } catch (URISyntaxException e) {
-      field.reject(
-          "\"url\" is not a URL: " + e.getReason() + ".",
-          "Escape it. Expressions go in path or query.");
-      return NOWHERE;
     }
   }
 
@@ -133,38 +96,13 @@ final class EndpointReader {
     return method;
   }
 
-  private Tool.@Nullable Tls tls(URI url) {
-    Field field = tool.get("tls");
-    if (!field.object(List.of("ca", "cert", "key"))) {
-      return null;
-    }
-    if (!url.equals(NOWHERE) && "http".equals(url.getScheme())) {
-      field.reject("\"tls\" has no effect on an http:// url.", "Change the url to https://.");
-    }
-    if (field.get("cert").present() != field.get("key").present()) {
-      field.reject("a client certificate needs both \"cert\" and \"key\".", "Add the other.");
-    }
-    return new Tool.Tls(
-        secretName(field.get("ca")), secretName(field.get("cert")), secretName(field.get("key")));
-  }
-
-  /** Does not quote the value, in case someone has pasted the key itself. */
-  private static @Nullable String secretName(Field field) {
-    String name = field.text();
-    if (name != null && !Names.SECRET.matcher(name).matches()) {
-      field.reject(
-          field.label() + " must be the name of a secret.",
-          "Write a name such as KUBE_CA, not a path or PEM text.");
-    }
-    return name;
-  }
-
   private @Nullable String mcpTool() {
     Field field = tool.get("mcp");
     if (!field.object(List.of("tool"))) {
       return null;
     }
-    tool.forbid("does not apply to an MCP tool", "method", "path", "query", "body", "form");
+    tool.forbid(
+        "does not apply to an MCP tool", "method", "path", "query", "body", "form", "pages");
     return field.required("tool", "Give the tool's name on the MCP server.").text();
   }
 
@@ -177,11 +115,26 @@ final class EndpointReader {
     Template.Text path = templates.value(field) instanceof Template.Text parts ? parts : null;
     List<String> pieces = path == null ? List.of(text) : path.pieces();
     if (path != null || !text.contains("${{")) {
-      boolean escaped = pieces.stream().allMatch(piece -> PATH_TEXT.matcher(piece).matches());
+      boolean escaped = pieces.stream().allMatch(piece -> Names.PATH_TEXT.matcher(piece).matches());
       field.expect(
           escaped, "a path", "Percent-encode its special characters, and put parameters in query.");
     }
     return path == null ? new Template.Text(pieces, List.of()) : path;
+  }
+
+  private Set<String> slashedArgs() {
+    if (!tool.get("path").present()) {
+      tool.forbid("means nothing without \"path\"", "encode_slashes");
+    }
+    return tool.get("encode_slashes").setOf(Field::text);
+  }
+
+  private static Endpoint.@Nullable Pages pages(Field field) {
+    if (!field.object(List.of("max", "next"))) {
+      return null;
+    }
+    Field max = field.required("max", "Say how many pages one read may fetch.");
+    return new Endpoint.Pages(max.integer(1, Limits.MAX_PAGES, 1), onReply(field.get("next")));
   }
 
   private Map<String, Template> headers() {
@@ -242,7 +195,9 @@ final class EndpointReader {
               }
             });
     Template value =
-        field.at().matchesProperty("output") ? reader.expressionOrValue(field) : reader.bare(field);
+        field.at().matchesProperty("outcome")
+            ? reader.bare(field)
+            : reader.expressionOrValue(field);
     return new Endpoint.OnReply(
         value, reader.usage(Variable.BODY), reader.usage(Variable.ARGS), headers);
   }

@@ -13,5 +13,9 @@ public final class Names {
   /** Also the name of an environment variable or a file, so it holds no dot or slash. */
   public static final Pattern SECRET = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
 
+  /** What a URL's path may hold, once it is escaped. */
+  public static final Pattern PATH_TEXT =
+      Pattern.compile("(?:[\\w\\-.~!$&'()*+,;=:@/]|%\\p{XDigit}{2})*+");
+
   private Names() {}
 }

@@ -39,6 +39,10 @@ public final class Tool extends Definition {
           "output",
           "outcome",
           "replies",
+          "pages",
+          "encode_slashes",
+          "oauth",
+          "aws",
           "tls",
           "mcp");
   private static final int MAX_COUNT = 1_000_000_000;
@@ -120,7 +124,7 @@ public final class Tool extends Definition {
         ToolEffect.named(
             field.oneOf(Stream.of(ToolEffect.values()).map(ToolEffect::word).toList()));
     if (effect == ToolEffect.WRITE) {
-      tool.forbid("is for reads only", "fresh_for");
+      tool.forbid("is for reads only", "pages", "fresh_for");
     } else if (effect != null) {
       tool.forbid("is for writes only", "deduplicates", "not_applied", "affects");
     }

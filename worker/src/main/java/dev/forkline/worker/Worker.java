@@ -19,6 +19,7 @@ import dev.forkline.transport.Role;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.mcp.McpCarrier;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
@@ -48,7 +49,11 @@ public final class Worker implements AutoCloseable {
     network = new Network(self, config.token(), config.tls(), 1);
     loop = network.bootstrap().config().group().next();
     coordinators = new Coordinators(network, config.coordinators(), new Links());
-    caller = new Caller(new Http(network.bootstrap(), loop, this::now), secrets, new McpCarrier());
+    caller =
+        new Caller(
+            new Http(network.bootstrap(), new Proxies(System.getenv()), loop, this::now),
+            secrets,
+            new McpCarrier());
   }
 
   /** Starts a worker of this name, which dials the config's coordinators until it is closed. */

@@ -62,7 +62,8 @@ class HttpCallsTest extends Rig {
   })
   void eachStatusHasItsOutcomeAndNothingIsSentAgain(int status, String ofRead, String ofWrite)
       throws Exception {
-    server.script = request -> request.reply(status, "", "Location: " + server.url());
+    String elsewhere = server.url().replace("127.0.0.1", "localhost"); // Another origin.
+    server.script = request -> request.reply(status, "", "Location: " + elsewhere);
 
     assertThat(leader.read(tool("read"), "{}").getClass().getSimpleName()).isEqualTo(ofRead);
     assertThat(leader.write(tool("write"), "{}").getClass().getSimpleName()).isEqualTo(ofWrite);

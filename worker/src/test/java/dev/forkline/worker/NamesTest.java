@@ -8,6 +8,7 @@ import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.Proxies;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -45,6 +46,7 @@ class NamesTest {
   private final Http http =
       new Http(
           new Bootstrap().channel(NioSocketChannel.class).resolver(new Directory()),
+          new Proxies(Map.of()),
           loops.next(),
           clock::get);
   private final ScriptedTool first = new ScriptedTool();

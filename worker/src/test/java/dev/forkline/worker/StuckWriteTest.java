@@ -8,6 +8,7 @@ import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.Proxies;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -33,7 +34,11 @@ class StuckWriteTest {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Http http =
-      new Http(new Bootstrap().channel(NioSocketChannel.class), loops.next(), clock::get);
+      new Http(
+          new Bootstrap().channel(NioSocketChannel.class),
+          new Proxies(Map.of()),
+          loops.next(),
+          clock::get);
   private final ScriptedTool tool = new ScriptedTool();
 
   StuckWriteTest() throws IOException {

@@ -43,6 +43,10 @@ public final class Tools {
     String name = exchange.path("name");
     Namespace in = exchange.definitions();
     Json source = Sources.read(Document.Kind.TOOL, name, exchange.bodyBytes(), in);
+    String barred = in.hosts() == null ? null : in.hosts().objection(Tool.of(source));
+    if (barred != null) {
+      throw new ProblemException(403, "The " + barred + ".");
+    }
     if (!exchange.query().flag("allow_unused_args", false)) {
       checkArgs(in, Tool.of(source));
     }

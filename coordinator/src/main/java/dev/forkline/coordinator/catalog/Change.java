@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -37,6 +39,10 @@ public sealed interface Change {
 
   /** The first release's note that these workflows' alerts still fire. Shards now keep that. */
   record RememberAlerts(List<WorkflowKey> workflows) implements Change {}
+
+  /** A null limit allows every host. */
+  @Since(Formats.SECOND)
+  record LimitHosts(String namespace, @Nullable HostLimit limit) implements Change {}
 
   record CreateToken(String hash, String name, @Nullable String namespace, Role role)
       implements Change {}

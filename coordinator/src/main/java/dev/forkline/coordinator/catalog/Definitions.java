@@ -30,7 +30,7 @@ final class Definitions {
         new ToolEntry(
             next(old == null ? null : old.current(), put.source(), command), put.effect());
     return new Namespace(
-        Copies.with(in.tools(), put.name(), tool), in.runbooks(), in.alertRoutes());
+        Copies.with(in.tools(), put.name(), tool), in.runbooks(), in.alertRoutes(), in.hosts());
   }
 
   static Namespace deleteTool(Namespace in, String name) {
@@ -42,7 +42,8 @@ final class Definitions {
       throw Refusal.conflict(
           "Runbooks %s call tool %s. Change or delete them first.".formatted(callers, name));
     }
-    return new Namespace(Copies.with(in.tools(), name, null), in.runbooks(), in.alertRoutes());
+    return new Namespace(
+        Copies.with(in.tools(), name, null), in.runbooks(), in.alertRoutes(), in.hosts());
   }
 
   static Namespace putRunbook(Namespace in, Change.PutRunbook put, Command command) {
@@ -63,7 +64,7 @@ final class Definitions {
                 CatalogLimits.KEPT_VERSIONS),
             put.tools().keySet().stream().sorted().toList());
     return new Namespace(
-        in.tools(), Copies.with(in.runbooks(), put.name(), runbook), in.alertRoutes());
+        in.tools(), Copies.with(in.runbooks(), put.name(), runbook), in.alertRoutes(), in.hosts());
   }
 
   static Namespace deleteRunbook(Namespace in, String name) {
@@ -74,7 +75,8 @@ final class Definitions {
       throw Refusal.conflict(
           "An alert route starts runbook %s. Remove the route first.".formatted(name));
     }
-    return new Namespace(in.tools(), Copies.with(in.runbooks(), name, null), in.alertRoutes());
+    return new Namespace(
+        in.tools(), Copies.with(in.runbooks(), name, null), in.alertRoutes(), in.hosts());
   }
 
   static Namespace putAlertRoutes(Namespace in, List<AlertRoute> routes) {
@@ -84,7 +86,7 @@ final class Definitions {
             "There is no runbook %s. Define it before its route.".formatted(route.runbook()));
       }
     }
-    return new Namespace(in.tools(), in.runbooks(), routes);
+    return new Namespace(in.tools(), in.runbooks(), routes, in.hosts());
   }
 
   private static Definition next(@Nullable Definition old, Json source, Command command) {

@@ -84,6 +84,11 @@ final class Edit {
           delete(Level.runbook(in, name), Definitions.deleteRunbook(namespace(in), name));
       case Change.PutAlertRoutes(var in, var routes) ->
           define(in, Definitions.putAlertRoutes(namespace(in), routes), "set the alert routes");
+      case Change.LimitHosts(var in, var limit) ->
+          define(
+              in,
+              namespace(in).limitedTo(limit),
+              limit == null ? "allowed every host" : "allowed only the hosts " + limit.allow());
       case Change.RememberAlerts(var workflows) -> rememberAlerts(workflows);
       case Change.CreateToken create -> createToken(create);
       case Change.RevokeToken(var name, var in) -> revokeToken(name, in);

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntSupplier;
@@ -68,6 +69,28 @@ public final class LocalCatalog implements Catalog {
     return in == null ? null : in.tool(name);
   }
 
+  /** Why the namespace may not call the tool that has this source, or null if it may. */
+  public @Nullable String whyBarred(String namespace, Json tool) {
+    Index now = index;
+    HostLimit limit = now.state.namespaces().getOrDefault(namespace, Namespace.EMPTY).hosts();
+    return limit == null
+        ? null
+        : now.objections
+            .computeIfAbsent(
+                Map.entry(namespace, tool),
+                _ -> Optional.ofNullable(limit.objection(Tool.of(tool))))
+            .orElse(null);
+  }
+
+  /** Whether some namespace that has a tool of this name may not call this one. */
+  public boolean barsAnywhere(Json tool) {
+    Index now = index;
+    String name = now.limited.isEmpty() ? "" : Tool.of(tool).name();
+    return now.limited.entrySet().stream()
+        .anyMatch(
+            in -> in.getValue().tools().containsKey(name) && whyBarred(in.getKey(), tool) != null);
+  }
+
   @Override
   public boolean holds(String namespace, String runbook, String tool) {
     Set<Level> held = index.held;
@@ -115,9 +138,13 @@ public final class LocalCatalog implements Catalog {
     final Set<Level> held;
     final Map<Level, Guessing> guessing;
     final Map<Level, Program> programs = new ConcurrentHashMap<>();
+    final Map<String, Namespace> limited;
+    final Map<Map.Entry<String, Json>, Optional<String>> objections = new ConcurrentHashMap<>();
 
     Index(CatalogState state) {
       this.state = state;
+      limited = new HashMap<>(state.namespaces());
+      limited.values().removeIf(in -> in.hosts() == null);
       held = state.holds().stream().map(Hold::level).collect(Collectors.toSet());
       guessing =
           state.guessing().stream()

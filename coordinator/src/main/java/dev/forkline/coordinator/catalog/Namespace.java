@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.HashMap;
@@ -9,13 +11,18 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One tenant's definitions. */
+/**
+ * One tenant's definitions.
+ *
+ * @param hosts null if its tools may call any
+ */
 public record Namespace(
     Map<String, ToolEntry> tools,
     Map<String, RunbookEntry> runbooks,
-    List<AlertRoute> alertRoutes) {
+    List<AlertRoute> alertRoutes,
+    @Since(Formats.SECOND) @Nullable HostLimit hosts) {
   public static final String DEFAULT = "default";
-  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of());
+  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null);
 
   /** A tool's current definition. */
   public record ToolEntry(Definition current, ToolEffect effect) {}
@@ -35,6 +42,20 @@ public record Namespace(
   public @Nullable Tool tool(String name) {
     ToolEntry tool = tools.get(name);
     return tool == null ? null : Tool.of(tool.current().source());
+  }
+
+  /** Those that call a host which is not allowed. */
+  public List<Tool> barredTools() {
+    return hosts == null
+        ? List.of()
+        : tools.values().stream()
+            .map(tool -> Tool.of(tool.current().source()))
+            .filter(tool -> hosts.objection(tool) != null)
+            .toList();
+  }
+
+  Namespace limitedTo(@Nullable HostLimit limit) {
+    return new Namespace(tools, runbooks, alertRoutes, limit);
   }
 
   /** All that a runbook's validity depends on, beside its own text. */

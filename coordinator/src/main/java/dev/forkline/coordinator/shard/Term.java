@@ -273,7 +273,12 @@ final class Term {
           open.complete(reply);
         }
       }
-      case Effect.Send(var worker, var message) -> node.workers().send(worker, message);
+      case Effect.Send(var worker, var message) -> {
+        var order = HostBar.applied(message, node.metadata().catalog());
+        if (order != null) {
+          node.workers().send(worker, order);
+        }
+      }
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
       case Effect.Observe(var workflow, var what) -> observe(o -> o.observe(workflow, what));
       case Effect.NoticeLost(var notice, var reason) -> {

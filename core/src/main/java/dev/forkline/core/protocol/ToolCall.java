@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param speculative whether the call rests on an unconfirmed guess
  * @param idempotencyKey set for writes
  * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
+ * @param refusal if it is set, the worker sends nothing, and the call fails for this reason
  */
 public record ToolCall(
     CallId id,
@@ -24,7 +25,8 @@ public record ToolCall(
     boolean speculative,
     @Nullable String idempotencyKey,
     @Nullable String traceParent,
-    @Since(Formats.SECOND) @Nullable Long overdueMillis) {
+    @Since(Formats.SECOND) @Nullable Long overdueMillis,
+    @Since(Formats.SECOND) @Nullable String refusal) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -34,7 +36,21 @@ public record ToolCall(
       boolean speculative,
       @Nullable String idempotencyKey,
       @Nullable String traceParent) {
-    this(id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null);
+    this(id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null, null);
+  }
+
+  public ToolCall refused(String why) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        why);
   }
 
   @Override

@@ -111,7 +111,8 @@ final class Reads {
             attempt.guessed,
             null,
             submission.traceParent(),
-            attempt.call.overdueMillis());
+            attempt.call.overdueMillis(),
+            null);
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {
       context.send(attempt.worker, order);

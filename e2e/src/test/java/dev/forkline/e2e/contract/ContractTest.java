@@ -28,6 +28,18 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class ApiCalls extends ApiCallStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Credentials extends CredentialStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class HostLimits extends HostLimitStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Steps extends StepStories {}
 
   @Nested

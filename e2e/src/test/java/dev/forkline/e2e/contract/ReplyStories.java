@@ -153,9 +153,7 @@ abstract class ReplyStories extends Story {
   }
 
   private JsonNode run(RawServer server, String fields, String status) {
-    String tool = fresh("raw");
-    api.put("/tools/" + tool, json("{url: '%s', %s}", server.url(), fields)).isCreated();
-    return start(runbook("steps: [{id: 'only', tool: '%s'}]", tool)).stops(status);
+    return call(server, fields).stops(status);
   }
 
   private static String gzip(String text) throws IOException {

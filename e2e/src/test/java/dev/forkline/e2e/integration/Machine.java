@@ -40,6 +40,10 @@ final class Machine implements AutoCloseable {
   }
 
   final Path directory;
+
+  /** For the environment of every command. */
+  final Map<String, String> variables = new LinkedHashMap<>();
+
   private final Deque<AutoCloseable> started = new ArrayDeque<>();
   private final Map<Process, Path> servers = new LinkedHashMap<>();
 
@@ -62,6 +66,7 @@ final class Machine implements AutoCloseable {
   ProcessBuilder command(Object... words) {
     var command = new ProcessBuilder(Stream.of(words).map(Object::toString).toList());
     command.environment().keySet().removeIf(name -> name.startsWith("FORKLINE_"));
+    command.environment().putAll(variables);
     return command.directory(directory.toFile());
   }
 

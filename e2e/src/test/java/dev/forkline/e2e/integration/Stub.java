@@ -57,7 +57,11 @@ final class Stub implements AutoCloseable {
   private final HttpServer server;
 
   Stub(Handler handler) throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 1000);
+    this(new InetSocketAddress("127.0.0.1", 0), handler);
+  }
+
+  Stub(InetSocketAddress address, Handler handler) throws IOException {
+    server = HttpServer.create(address, 1000);
     server.setExecutor(Thread::startVirtualThread);
     server.createContext("/", exchange -> handle(exchange, handler));
     server.start();

@@ -46,6 +46,11 @@ public final class RawServer implements AutoCloseable {
     return List.copyOf(heads);
   }
 
+  /** The method and target of each request. */
+  public List<String> lines() {
+    return heads.stream().map(head -> head.substring(0, head.indexOf(" HTTP/"))).toList();
+  }
+
   @Override
   public void close() throws IOException {
     server.close();

@@ -5,6 +5,9 @@ import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -47,6 +50,21 @@ public abstract class Story {
     return tool;
   }
 
+  /** Defines a tool at this server, and returns its name. */
+  protected String tool(RawServer server, String fields) {
+    String name = fresh("raw");
+    api.put("/tools/" + name, json("{url: '%s', %s}", server.url(), fields)).isCreated();
+    return name;
+  }
+
+  /** Gives the workers a secret, and returns its name. */
+  protected String secret(String value) throws IOException {
+    String name = fresh("SECRET").replace('-', '_');
+    Path secrets = Files.createDirectories(cluster.directory().resolve("config/secrets/default"));
+    Files.writeString(secrets.resolve(name), value);
+    return name;
+  }
+
   /** Defines a runbook from its fields, and returns its name. */
   protected String runbook(String fields, Object... values) {
     String name = fresh("runbook");
@@ -69,6 +87,11 @@ public abstract class Story {
   /** Starts a workflow whose one step, "only", calls this tool. */
   protected Workflow call(Tool tool) {
     return start(runbook("steps: [{id: 'only', tool: '%s', args: {n: 1}}]", tool));
+  }
+
+  /** The same, with no arguments, for a new tool at this server. */
+  protected Workflow call(RawServer server, String fields) {
+    return start(runbook("steps: [{id: 'only', tool: '%s'}]", tool(server, fields)));
   }
 
   protected static void assertAt(JsonNode state, String pointer, String terse, Object... values) {

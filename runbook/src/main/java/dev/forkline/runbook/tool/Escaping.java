@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.Names;
+import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.JsonText;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -31,10 +36,10 @@ final class Escaping {
 
   private Escaping() {}
 
-  static String path(Template.Text template, Bindings bindings) {
+  static String path(Template.Text template, Set<String> slashedArgs, Bindings bindings) {
     var path = new StringBuilder(template.pieces().getFirst());
     for (int i = 0; i < template.expressions().size(); i++) {
-      path.append(inPath(template.expressions().get(i), bindings))
+      path.append(inPath(template.expressions().get(i), slashedArgs, bindings))
           .append(template.pieces().get(i + 1));
     }
     // Checked once the path is whole, since two harmless values can meet to make "..".
@@ -44,18 +49,45 @@ final class Escaping {
     return path.toString();
   }
 
-  private static String inPath(Expression expression, Bindings bindings) {
+  private static String inPath(Expression expression, Set<String> slashedArgs, Bindings bindings) {
     JsonNode value = expression.evaluate(bindings);
     if (!value.isValueNode() || value.isNull()) {
       throw new IllegalArgumentException(
           expression + " is " + Expression.kindOf(value) + ", which cannot go in a path");
     }
     String text = bounded("the path", JsonText.plain(value));
-    if (text.isEmpty() || SEPARATOR.matcher(text).find()) {
-      throw new IllegalArgumentException(
-          expression + " is empty, or has a slash or control character, so it cannot go in a path");
+    if (readsOnly(expression, access -> access.variable() == Variable.SECRETS)) {
+      // The secret part of a webhook's address, such as T0/B0/key, as it was handed out.
+      if (!Names.PATH_TEXT.matcher(text).matches()) {
+        throw new IllegalArgumentException(expression + " is not a part of a URL's path");
+      }
+      return text;
+    }
+    boolean slashed =
+        readsOnly(
+            expression,
+            access ->
+                access.variable() == Variable.ARGS
+                    && access.member() != null
+                    && slashedArgs.contains(access.member()));
+    // A proxy may decode the slashes, so what lies between them must not climb either.
+    for (String part : slashed ? text.split("/", -1) : new String[] {text}) {
+      if (part.isEmpty()
+          || SEPARATOR.matcher(part).find()
+          || (slashed && DOT_SEGMENT.matcher("/" + part).find())) {
+        throw new IllegalArgumentException(
+            expression
+                + (slashed
+                    ? " has an empty, . or .. part, or a backslash or control character"
+                    : " is empty, or has a slash or control character")
+                + ", so it cannot go in a path");
+      }
     }
     return percentEncoded(text);
+  }
+
+  private static boolean readsOnly(Expression expression, Predicate<Access> allowed) {
+    return !expression.accesses().isEmpty() && expression.accesses().stream().allMatch(allowed);
   }
 
   /** A null is left out, and a list repeats its name. */

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Endpoint.OnReply;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.JsonScan;
@@ -46,7 +49,7 @@ public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxVa
   }
 
   /** What one of the tool's expressions gives, with no secret in the value or the error. */
-  public Evaluated picked(String field, OnReply expression, ToolReply reply) {
+  private Evaluated picked(String field, OnReply expression, ToolReply reply) {
     try {
       return Evaluated.of(Json.of(evaluate(expression, reply, mask), Limits.MAX_OUTPUT_BYTES));
     } catch (ExpressionException e) {
@@ -67,7 +70,7 @@ public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxVa
       return null;
     }
     try {
-      JsonNode verdict = evaluate(outcome, reply, UnaryOperator.identity());
+      JsonNode verdict = unmasked("outcome", outcome, reply);
       return switch (verdict.asText()) {
         case "applied" -> Outcome.APPLIED;
         case "not_applied" -> Outcome.NOT_APPLIED;
@@ -78,9 +81,47 @@ public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxVa
       if (!reply.isSuccess()) {
         return null; // An error page from a proxy still has its status.
       }
+      throw e;
+    }
+  }
+
+  /**
+   * The next page's address, or the arguments to change for it, or null after the last page.
+   *
+   * @throws ExpressionException if the tool's {@code next} gives none of those
+   */
+  public @Nullable JsonNode nextPage(Endpoint.Pages pages, ToolReply reply) {
+    JsonNode next =
+        pages.next() == null
+            ? TextNode.valueOf(Objects.toString(Links.next(reply.headers().apply("Link")), ""))
+            : unmasked("next", pages.next(), reply);
+    if (next.isTextual()) {
+      return next.textValue().isEmpty() ? null : next;
+    }
+    if (next.isObject()) {
+      // APIs end with a cursor that is absent, null or empty.
+      return next.valueStream().allMatch(Replies::isBlank) ? null : next;
+    }
+    if (isBlank(next)) {
+      return null;
+    }
+    throw new ExpressionException(
+        "the tool's next is " + Expression.kindOf(next) + ", not an object, a URL or null");
+  }
+
+  private static boolean isBlank(JsonNode value) {
+    return value.isNull() || value.isMissingNode() || "".equals(value.textValue());
+  }
+
+  /** For a value that stays on the worker. */
+  private JsonNode unmasked(String field, OnReply expression, ToolReply reply) {
+    try {
+      return evaluate(expression, reply, UnaryOperator.identity());
+    } catch (ExpressionException e) {
       // This error may quote a part of a secret, so the cause is found again without them.
       throw new ExpressionException(
-          Objects.toString(picked("outcome", outcome, reply).error(), "the tool's outcome failed"));
+          Objects.toString(
+              picked(field, expression, reply).error(), "the tool's " + field + " failed"));
     }
   }
 

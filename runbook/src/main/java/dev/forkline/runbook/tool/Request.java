@@ -1,5 +1,6 @@
 package dev.forkline.runbook.tool;
 
+import java.net.URI;
 import java.util.Map;
 
 /**
@@ -10,6 +11,12 @@ import java.util.Map;
  * @param body empty if there is none
  */
 public record Request(String method, String target, Map<String, String> headers, byte[] body) {
+  /** A URL's path and query. */
+  public static String targetOf(URI url) {
+    return (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
+        + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
+  }
+
   /** Leaves out everything that can hold a secret. */
   @Override
   public String toString() {

@@ -85,7 +85,7 @@ public final class Requests {
     if (endpoint.path() != null) {
       path =
           (path.endsWith("/") ? path.substring(0, path.length() - 1) : path)
-              + Escaping.path(endpoint.path(), bindings);
+              + Escaping.path(endpoint.path(), endpoint.slashedArgs(), bindings);
     }
     String query =
         Stream.of(

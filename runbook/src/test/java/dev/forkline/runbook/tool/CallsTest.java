@@ -198,7 +198,12 @@ class CallsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "path: /${{ secrets.TOKEN }}",
+        "pages: {max: 2}",
+        "output: headers",
+        "encode_slashes: [x]",
+        "oauth: {token_url: 'http://127.0.0.1:1', client_id: a, client_secret: 'not a name!'}",
+        "oauth: {token_url: 'http://127.0.0.1:1', client_id: a, client_secret: S}\nheaders: {authorization: x}",
+        "aws: {region: r, service: s, access_key_id: A}",
         "path: ${{ args.x }}",
         "path: /a?b=1",
         "body: ${{ secrets[args.x] }}",

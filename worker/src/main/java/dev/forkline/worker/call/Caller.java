@@ -1,27 +1,33 @@
 package dev.forkline.worker.call;
 
+import static dev.forkline.worker.call.CallThreads.ASIDE;
+import static dev.forkline.worker.call.CallThreads.INLINE;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Credentials;
+import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
-import dev.forkline.worker.http.Codings;
-import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.auth.AccessTokens;
+import dev.forkline.worker.auth.AwsSigner;
+import dev.forkline.worker.auth.NoTokenException;
+import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
-import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,33 +38,25 @@ import org.slf4j.LoggerFactory;
  */
 public final class Caller {
   private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
-  private static final int MAX_INLINE_BYTES = 64 << 10;
   private static final int MAX_PLAIN_TOOLS = 4_096;
-  private static final Executor INLINE = Runnable::run;
-  private static final Executor ASIDE =
-      Executors.newFixedThreadPool(4, new DefaultThreadFactory("calls", true));
-
-  private static final int MAX_ASIDE_BYTES = 1 << 20;
-
-  /** For replies that are large, or may turn out to be: their values take many times their size. */
-  private static final Executor ONE_BY_ONE =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("large-replies", true));
 
   /** Turns a call into the HTTP requests that carry it. */
   public interface Carrier {
     /** Reports one outcome, and maybe a late success after it, from any thread. */
-    void carry(Http http, Order order, Verdicts verdicts, Consumer<Outcome> report);
+    void carry(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report);
   }
 
   private final Http http;
   private final Secrets secrets;
   private final Carrier mcp;
+  private final AccessTokens tokens;
   private final Set<Json> plainTools = ConcurrentHashMap.newKeySet();
 
   public Caller(Http http, Secrets secrets, Carrier mcp) {
     this.http = http;
     this.secrets = secrets;
     this.mcp = mcp;
+    this.tokens = new AccessTokens(http, ASIDE);
   }
 
   /** Reports one outcome, from any thread. */
@@ -80,7 +78,7 @@ public final class Caller {
                 Tool tool = compile(source);
                 // Certificates are a namespace's secrets, and no namespace is known yet.
                 if (tool.tls() == null) {
-                  http.warm(Origins.of(tool, secrets.keyring("")));
+                  http.warm(Origins.of(tool.url(), null, secrets.keyring("")));
                 }
               } catch (IOException | RuntimeException e) {
                 LOG.debug("Cannot warm a connection; the call itself will say why");
@@ -89,40 +87,77 @@ public final class Caller {
   }
 
   private void start(ToolCall call, boolean write, long deadline, Consumer<Outcome> report) {
+    if (call.refusal() != null) {
+      report.accept(new Outcome.Rejected(call.refusal(), false));
+      return;
+    }
     Keyring keyring = secrets.keyring(call.workflow().namespace());
+    HttpCall.Maker maker;
     Verdicts verdicts;
     Order order;
+    CompletableFuture<Signer> signing;
     try {
       Tool tool = compile(call.tool());
+      maker =
+          args -> withIds(Requests.build(tool, args, call.idempotencyKey(), keyring::get), call);
       verdicts = new Verdicts(tool, call.args(), write, keyring);
-      Request request = Requests.build(tool, call.args(), call.idempotencyKey(), keyring::get);
-      var origin = Origins.of(tool, keyring);
-      long timeoutAt = http.now() + tool.timeoutMillis();
-      order =
-          new Order(
-              origin,
-              withIds(request, call),
-              write,
-              deadline,
-              timeoutAt,
-              ReplyRoom.SHARED.portion(verdicts.maxReplyBytes()));
+      Request request = maker.requestFor(call.args());
+      var origin = Origins.of(tool.url(), tool.tls(), keyring);
+      order = new Order(origin, request, write, deadline, http.now() + tool.timeoutMillis());
+      signing = signer(call.workflow().namespace(), verdicts);
     } catch (RequestException | IOException | RuntimeException e) {
       report.accept(unsent(e, keyring));
       return;
     }
-    if (verdicts.tool().mcpTool() != null) {
-      mcp.carry(http, order, verdicts, report);
-    } else {
-      http.send(order, new Judge(order, verdicts, threadFor(call.tool()), report));
-    }
+    signing.whenComplete(
+        (signer, failure) -> {
+          if (failure != null) {
+            report.accept(unsent(requireNonNullElse(failure.getCause(), failure), keyring));
+            return;
+          }
+          Consumer<Outcome> told =
+              write ? report : outcome -> report.accept(ofRead(outcome, signer));
+          if (verdicts.tool().mcpTool() != null) {
+            mcp.carry(http, order, verdicts, signer, told);
+          } else {
+            new HttpCall(http, order, verdicts, signer, maker, threadFor(call.tool()), told)
+                .start();
+          }
+        });
   }
 
-  private static Outcome unsent(Exception cause, Keyring keyring) {
-    String why = keyring.scrub(String.valueOf(cause.getMessage()));
-    // Anything but bad arguments is this worker's trouble, which another may not have.
-    return cause instanceof RequestException bad && !bad.secretMissing()
-        ? new Outcome.Rejected(why, false)
-        : new Outcome.NotApplied(why, 0, false);
+  private CompletableFuture<Signer> signer(String namespace, Verdicts call) throws IOException {
+    Tool tool = call.tool();
+    return switch (tool.endpoint().credentials()) {
+      case null -> CompletableFuture.completedFuture(Signer.NONE);
+      case Credentials.Aws aws ->
+          CompletableFuture.completedFuture(
+              new AwsSigner(aws, Destination.of(tool.url()), call.keyring()));
+      case Credentials.OAuth client -> {
+        var origin = Origins.of(client.tokenUrl(), client.tls(), call.keyring());
+        // The other half of the time-out is the tool's.
+        yield tokens.signer(
+            namespace, client, origin, call.keyring(), call.write(), tool.timeoutMillis() / 2);
+      }
+    };
+  }
+
+  /** A read that met a revoked token is retried, and then has a new one. A write never is. */
+  private static Outcome ofRead(Outcome outcome, Signer signer) {
+    return outcome instanceof Outcome.Rejected rejected && signer.wasStale()
+        ? new Outcome.NotApplied(rejected.reason(), 0, false)
+        : outcome;
+  }
+
+  private static Outcome unsent(Throwable cause, Keyring keyring) {
+    String why = Verdicts.quote(String.valueOf(cause.getMessage()), keyring);
+    return switch (cause) {
+      case RequestException bad when !bad.secretMissing() -> new Outcome.Rejected(why, false);
+      case NoTokenException none when none.refused() -> new Outcome.Rejected(why, false);
+      case NoTokenException none -> new Outcome.NotApplied(why, none.retryAfterMillis(), false);
+      // This worker's trouble, which another may not have.
+      default -> new Outcome.NotApplied(why, 0, false);
+    };
   }
 
   private static Request withIds(Request request, ToolCall call) {
@@ -162,46 +197,9 @@ public final class Caller {
         && endpoint.mcpTool() == null
         && endpoint.secrets().isEmpty()
         && endpoint.args() == null
+        && endpoint.credentials() == null
+        && endpoint.pages() == null
         && endpoint.output() == null
         && endpoint.outcome() == null;
-  }
-
-  /** Judges the endings of one request, in their order. */
-  private static final class Judge implements Consumer<Ending> {
-    private final Order order;
-    private final Verdicts verdicts;
-    private final Executor thread;
-    private final Consumer<Outcome> report;
-    private boolean timedOut;
-
-    Judge(Order order, Verdicts verdicts, Executor thread, Consumer<Outcome> report) {
-      this.order = order;
-      this.verdicts = verdicts;
-      this.thread = thread;
-      this.report = report;
-    }
-
-    @Override
-    public void accept(Ending ending) {
-      boolean late = timedOut;
-      timedOut = ending instanceof Ending.TimedOut;
-      // Only a reply leaves this thread, so a late one cannot overtake its time-out.
-      Executor where =
-          !(ending instanceof Ending.Replied reply)
-              ? INLINE
-              : reply.body().length > MAX_ASIDE_BYTES || !Codings.of(reply.headers()).isEmpty()
-                  ? ONE_BY_ONE
-                  : reply.body().length > MAX_INLINE_BYTES ? ASIDE : thread;
-      where.execute(
-          () -> {
-            Outcome outcome = verdicts.of(ending);
-            if (ending instanceof Ending.Replied) {
-              order.portion().close();
-            }
-            if (!late || outcome instanceof Outcome.Succeeded) {
-              report.accept(outcome);
-            }
-          });
-    }
   }
 }

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,11 @@ public final class Origins {
   /**
    * @throws IOException if this worker lacks a certificate, or cannot use it
    */
-  public static Origin of(Tool tool, Keyring keyring) throws IOException {
-    if (!"https".equalsIgnoreCase(tool.url().getScheme())) {
-      return Origin.of(tool.url(), null);
+  public static Origin of(URI url, Tool.@Nullable Tls given, Keyring keyring) throws IOException {
+    if (!"https".equalsIgnoreCase(url.getScheme())) {
+      return Origin.of(url, null);
     }
-    Tool.Tls tls = tool.tls() != null ? tool.tls() : new Tool.Tls(null, null, null);
+    Tool.Tls tls = given != null ? given : new Tool.Tls(null, null, null);
     var pems = new Pems(pem(tls.ca(), keyring), pem(tls.cert(), keyring), pem(tls.key(), keyring));
     SslContext context = CONTEXTS.get(pems);
     if (context == null) {
@@ -40,15 +41,11 @@ public final class Origins {
       SslContext built = pems.context();
       context = CONTEXTS.computeIfAbsent(pems, _ -> built);
     }
-    return Origin.of(tool.url(), context);
+    return Origin.of(url, context);
   }
 
   private static @Nullable String pem(@Nullable String name, Keyring keyring) throws IOException {
-    String pem = name == null ? null : keyring.get(name);
-    if (name != null && pem == null) {
-      throw new IOException("the worker has no secret \"" + name + "\"");
-    }
-    return pem;
+    return name == null ? null : keyring.require(name);
   }
 
   private record Pems(@Nullable String ca, @Nullable String cert, @Nullable String key) {

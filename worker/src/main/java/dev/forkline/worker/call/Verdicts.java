@@ -22,7 +22,6 @@ import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.RetryAfter;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
-import java.util.function.Supplier;
 
 /** Says what an ending means for one call. No secret survives it. */
 public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
@@ -37,7 +36,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
       case Ending.Broken(var why) -> new Outcome.Unknown("the connection broke: " + quote(why), 0);
       case Ending.TimedOut() ->
           new Outcome.Unknown("no reply within " + tool.timeoutMillis() + " ms", 0);
-      case Ending.Replied reply -> guarded(() -> of(read(reply)));
+      case Ending.Replied reply -> of(read(reply));
     };
   }
 
@@ -84,13 +83,20 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
     return new Replies(tool, args, keyring::scrub, ReplyRoom.MOST_VALUES);
   }
 
-  /** Whether the tool's {@code outcome} expression has something to say about this error. */
-  public boolean isJudged(ToolReply error) {
-    return replies().outcome(error) != null;
+  /**
+   * Whether the tool's {@code outcome} expression has something to say about a reply that is no
+   * 2xx.
+   */
+  public boolean isJudged(ToolReply reply) {
+    return replies().outcome(reply) != null;
   }
 
   /** The start of a text from the tool, fit for an error. */
   public String quote(String text) {
+    return quote(text, keyring);
+  }
+
+  static String quote(String text, Keyring keyring) {
     String line = keyring.scrub(text).replaceAll("[\\p{Cc}\\s]+", " ").strip();
     return line.codePointCount(0, line.length()) <= MAX_QUOTED_CHARS
         ? line
@@ -98,12 +104,8 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
   }
 
   /** A call with no outcome would stay open for ever, so even our own failure must give one. */
-  static Outcome guarded(Supplier<Outcome> judge) {
-    try {
-      return judge.get();
-    } catch (RuntimeException | StackOverflowError e) {
-      return new Outcome.Unknown("the reply could not be read: " + e.getClass().getSimpleName(), 0);
-    }
+  static Outcome unreadable(Throwable bug) {
+    return new Outcome.Unknown("the reply could not be read: " + bug.getClass().getSimpleName(), 0);
   }
 
   private dev.forkline.runbook.tool.Outcome byStatus(int status) {
@@ -132,7 +134,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
     String said = quote(new String(keyring.scrub(reply.bytes()), UTF_8));
     return "HTTP "
         + status
-        + (status / 100 == 3 ? " (redirects are not followed)" : "")
+        + (status / 100 == 3 && write ? " (a write follows no redirect)" : "")
         + (said.isEmpty() ? "" : ": " + said);
   }
 }

@@ -2,10 +2,13 @@ package dev.forkline.worker.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -111,20 +114,36 @@ final class Connections {
   }
 
   private Connection open(Origin origin, List<InetSocketAddress> addresses) {
-    Future<Channel> connecting = AddressRace.run(loop, addresses, bootstrap::connect);
+    Future<Channel> connecting =
+        AddressRace.run(loop, addresses, address -> connect(origin, address));
     if (addresses.size() > 1) {
       connecting.addListener(
           _ -> {
             if (connecting.isSuccess()) {
-              resolutions.prefer(origin.address(), connecting.getNow().remoteAddress());
+              resolutions.prefer(origin.firstHop(), connecting.getNow().remoteAddress());
             }
           });
     }
     return new Connection(origin, addresses, connecting);
   }
 
+  /** TLS goes through a proxy in a tunnel. Plain HTTP is addressed to the proxy itself. */
+  private ChannelFuture connect(Origin origin, InetSocketAddress address) {
+    if (origin.proxy() == null || origin.tls() == null) {
+      return bootstrap.connect(address);
+    }
+    var headers = new DefaultHttpHeaders();
+    origin.proxy().authorize(headers);
+    return bootstrap
+        .clone()
+        .disableResolver()
+        .handler(new HttpProxyHandler(address, headers))
+        .connect(
+            InetSocketAddress.createUnresolved(origin.address().host(), origin.address().port()));
+  }
+
   private void openSpare(Origin origin) {
-    var found = resolutions.find(origin.address(), clock.getAsLong() + SWEEP_MILLIS);
+    var found = resolutions.find(origin.firstHop(), clock.getAsLong() + SWEEP_MILLIS);
     if (found.isSuccess()) {
       spares.computeIfAbsent(
           origin,

@@ -7,12 +7,27 @@ import org.jspecify.annotations.Nullable;
 
 /** How far a request got. A reason may quote the tool, so it may hold a secret. */
 public sealed interface Ending {
+  /** A few words for an error. */
+  default String summary() {
+    return switch (this) {
+      case Replied reply -> reply.tooLarge() ? "the reply is too large" : "HTTP " + reply.status();
+      case NoConnection(var reason) -> reason;
+      case Broken(var reason) -> reason;
+      case TimedOut _, TooLate _ -> "no answer in time";
+    };
+  }
+
   /**
    * @param body empty if it was too large
    */
   record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) implements Ending {
     public boolean isSuccess() {
       return status / 100 == 2;
+    }
+
+    /** Whether the same request may fare better later. */
+    public boolean isPassingTrouble() {
+      return status >= 500 || status == 408 || status == 429;
     }
 
     /** Null if it is absent. Different values of a repeated one are joined with commas. */

@@ -259,6 +259,10 @@ final class Exchange {
     headers.set("User-Agent", "forkline");
     headers.set("Accept-Encoding", "identity"); // Without it, a server may pick any coding.
     request.headers().forEach(headers::set);
+    if (origin.proxy() != null && origin.tls() == null) {
+      encoded.setUri("http://" + origin.authority() + request.target());
+      origin.proxy().authorize(headers);
+    }
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);
     }

@@ -2,6 +2,7 @@ package dev.forkline.worker.http;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's HTTP client. Any thread may call it; it works and answers on the worker's own. */
 public final class Http {
+  private final Proxies proxies;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Backlogs backlogs = new Backlogs();
@@ -17,7 +19,8 @@ public final class Http {
   private final Connections connections;
   private final Trickle dialling;
 
-  public Http(Bootstrap bootstrap, EventLoop loop, LongSupplier clock) {
+  public Http(Bootstrap bootstrap, Proxies proxies, EventLoop loop, LongSupplier clock) {
+    this.proxies = proxies;
     this.loop = loop;
     this.clock = clock;
     this.dialling = new Trickle(loop);
@@ -32,10 +35,18 @@ public final class Http {
 
   /** The same, but the tap may take a 2xx's body as it comes. The ending's is then empty. */
   public void send(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+    try {
+      sendRouted(order.to(proxies.route(order.origin())), tap, listener);
+    } catch (IOException e) {
+      listener.accept(new Ending.NoConnection(String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void sendRouted(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
     long halfTime = (now() + order.timeoutAt()) / 2;
     onLoop(
         () -> {
-          var found = resolutions.find(order.origin().address(), order.timeoutAt());
+          var found = resolutions.find(order.origin().firstHop(), order.timeoutAt());
           Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
           found.addListener(
               _ -> {
@@ -66,8 +77,9 @@ public final class Http {
   }
 
   /** Keeps an unused connection ready for the next few seconds. */
-  public void warm(Origin origin) {
-    onLoop(() -> connections.warm(origin));
+  public void warm(Origin origin) throws IOException {
+    Origin routed = proxies.route(origin);
+    onLoop(() -> connections.warm(routed));
   }
 
   /** The worker's monotonic clock, in milliseconds. */

@@ -27,4 +27,8 @@ public record Order(
         timeoutAt,
         ReplyRoom.SHARED.portion(Limits.MAX_OUTPUT_BYTES));
   }
+
+  Order to(Origin routed) {
+    return new Order(routed, request, write, sendBy, timeoutAt, portion);
+  }
 }

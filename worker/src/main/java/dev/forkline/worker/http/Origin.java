@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.runbook.Destination;
 import dev.forkline.transport.Address;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
@@ -10,12 +11,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authority the {@code Host} header
  * @param tls null for plain HTTP
+ * @param proxy null for none. The HTTP client fills it in.
  */
-public record Origin(Address address, String authority, @Nullable SslContext tls) {
+public record Origin(
+    Address address, String authority, @Nullable SslContext tls, Proxies.@Nullable Proxy proxy) {
   public static Origin of(URI url, @Nullable SslContext tls) {
-    int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
-    String host = url.getHost();
-    String bare = host.startsWith("[") ? host.substring(1, host.length() - 1) : host;
-    return new Origin(new Address(bare, port), url.getPort() < 0 ? host : host + ":" + port, tls);
+    Destination to = Destination.of(url);
+    return new Origin(
+        new Address(to.host(), to.port()),
+        url.getRawAuthority().replaceFirst("^.*@|:$", ""),
+        tls,
+        null);
+  }
+
+  /** What is looked up and dialled. */
+  Address firstHop() {
+    return proxy == null ? address : proxy.address();
   }
 }

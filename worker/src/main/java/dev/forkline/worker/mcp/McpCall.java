@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
@@ -38,10 +39,11 @@ final class McpCall {
   private final Session session;
   private boolean reported;
 
-  McpCall(Http http, Order order, Verdicts verdicts, Consumer<Outcome> report) {
+  McpCall(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report) {
     this.verdicts = verdicts;
     this.report = report;
-    this.session = new Session(http, order, () -> report(verdicts.of(new Ending.TimedOut())));
+    this.session =
+        new Session(http, order, signer, () -> report(verdicts.of(new Ending.TimedOut())));
   }
 
   void make() {
@@ -142,7 +144,7 @@ final class McpCall {
       case Ending.Replied reply -> {
         int status = reply.status();
         String why = "the MCP server answers its handshake with HTTP " + status;
-        yield status >= 500 || status == 408 || status == 429 || isLost(reply)
+        yield reply.isPassingTrouble() || isLost(reply)
             ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);
       }

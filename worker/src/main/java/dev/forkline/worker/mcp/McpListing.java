@@ -1,11 +1,14 @@
 package dev.forkline.worker.mcp;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.http.Proxies;
 import io.modelcontextprotocol.spec.McpError;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.netty.bootstrap.Bootstrap;
@@ -51,15 +54,17 @@ public final class McpListing {
   private static List<McpSchema.Tool> fetch(URI url, Map<String, String> headers, @Nullable Path ca)
       throws IOException {
     Origin origin = origin(url, ca);
-    String target =
-        (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
-            + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
     var threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     var bootstrap = new Bootstrap().channel(NioSocketChannel.class);
-    var http = new Http(bootstrap, threads.next(), () -> System.nanoTime() / 1_000_000);
-    var request = new Request("POST", target, headers, new byte[0]);
+    var http =
+        new Http(
+            bootstrap,
+            new Proxies(System.getenv()),
+            threads.next(),
+            () -> System.nanoTime() / 1_000_000);
+    var request = new Request("POST", Request.targetOf(url), headers, new byte[0]);
     var order = new Order(origin, request, false, Long.MAX_VALUE, http.now() + TIMEOUT_MILLIS);
-    var session = new Session(http, order, () -> {});
+    var session = new Session(http, order, Signer.NONE, () -> {});
     try (var client = session.client()) {
       client.initialize();
       return client.listTools().tools();
@@ -72,10 +77,10 @@ public final class McpListing {
   }
 
   private static Origin origin(URI url, @Nullable Path ca) throws IOException {
-    if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
+    if (Destination.find(url) == null) {
       throw new IOException(url + " is not an http:// or https:// address");
     }
-    if (url.getScheme().equals("http")) {
+    if (!Destination.of(url).tls()) {
       return Origin.of(url, null);
     }
     var tls = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
@@ -87,14 +92,10 @@ public final class McpListing {
   }
 
   private static String why(Session session, RuntimeException cause) {
-    return switch (session.failure()) {
-      case null -> String.valueOf(McpError.findRootCause(cause).getMessage());
-      case Ending.Replied reply ->
-          reply.tooLarge() ? "the list is too large" : "HTTP " + reply.status();
-      case Ending.NoConnection(var reason) -> reason;
-      case Ending.Broken(var reason) -> reason;
-      case Ending.TimedOut _, Ending.TooLate _ -> "no answer in time";
-    };
+    Ending failure = session.failure();
+    return failure != null
+        ? failure.summary()
+        : String.valueOf(McpError.findRootCause(cause).getMessage());
   }
 
   private static String definition(McpSchema.Tool tool, String name, URI url) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
@@ -53,6 +54,7 @@ final class Session implements McpClientTransport {
 
   private final Http http;
   private final Order order;
+  private final Signer signer;
   private final Runnable onWriteTimedOut;
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
@@ -63,7 +65,8 @@ final class Session implements McpClientTransport {
   private volatile @Nullable Ending failure;
 
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
-  Session(Http http, Order order, Runnable onWriteTimedOut) {
+  Session(Http http, Order order, Signer signer, Runnable onWriteTimedOut) {
+    this.signer = signer;
     this.http = http;
     this.order = order;
     this.onWriteTimedOut = onWriteTimedOut;
@@ -267,6 +270,7 @@ final class Session implements McpClientTransport {
 
   private IOException failed(Ending ending) {
     failure = ending;
+    signer.heard(ending);
     // The SDK may log this, so it says nothing of the reply.
     return new IOException("the MCP server gave no answer");
   }
@@ -307,7 +311,7 @@ final class Session implements McpClientTransport {
       // A server that deduplicates would replay this request's reply in place of the call's.
       headers.remove("Idempotency-Key");
     }
-    return new Request(method, order.request().target(), headers, body);
+    return signer.sign(new Request(method, order.request().target(), headers, body));
   }
 
   /** Null for what is no message, such as the empty event that opens a stream. */

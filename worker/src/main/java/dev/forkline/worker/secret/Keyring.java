@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.json.Masks;
+import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.Base64;
@@ -35,6 +36,17 @@ public final class Keyring {
     String value = source.apply(name);
     if (value != null) {
       remember(value);
+    }
+    return value;
+  }
+
+  /**
+   * @throws IOException if this worker has none
+   */
+  public String require(String name) throws IOException {
+    String value = get(name);
+    if (value == null) {
+      throw new IOException("the worker has no secret \"" + name + "\"");
     }
     return value;
   }

@@ -1,0 +1,50 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+# The certificate's user must be allowed to list and delete pods, and to get pods/log.
+kind: tool
+name: failed-pods
+description: Lists a namespace's pods that have failed and have an owner to replace them. Takes namespace. Gives [{name, uid}].
+# A list that is about to be acted on should not be an early one.
+effect: live-read
+url: https://kubernetes.example:6443
+method: GET
+path: /api/v1/namespaces/${{ args.namespace }}/pods
+query: {limit: 500, continue: "${{ args.?cursor }}"}
+tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+pages:
+  max: 20
+  next: {cursor: "${{ body.metadata.?continue }}"}
+output: >
+  body.items
+    .filter(pod, pod.status.phase == 'Failed' && has(pod.metadata.ownerReferences))
+    .map(pod, {'name': pod.metadata.name, 'uid': pod.metadata.uid})
+retry_for: 2m
+---
+kind: tool
+name: last-log-line
+description: Reads the last line that a pod logged. Takes namespace and name. Gives {name, line}.
+effect: read
+url: https://kubernetes.example:6443
+method: GET
+path: /api/v1/namespaces/${{ args.namespace }}/pods/${{ args.name }}/log
+query: {tailLines: 1}
+tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+# A line that happens to be JSON is still a line.
+replies: text
+# A pod that is gone, or whose container never started, has no log.
+outcome: "status in [400, 404] ? 'applied' : null"
+output: {name: "${{ args.name }}", line: "${{ status == 200 ? body.trim() : '' }}"}
+max_concurrency: 10
+---
+kind: tool
+name: delete-pod
+description: Deletes a pod, unless it has been replaced by another of its name. Takes namespace, name and uid. Gives {deleted}.
+effect: write
+url: https://kubernetes.example:6443
+method: DELETE
+path: /api/v1/namespaces/${{ args.namespace }}/pods/${{ args.name }}
+body: {preconditions: {uid: "${{ args.uid }}"}}
+tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
+# With either status the pod that was meant is gone, which is all that was wanted.
+outcome: "status in [404, 409] ? 'applied' : null"
+output: {deleted: "${{ status < 300 }}"}
+retry_for: 2m

@@ -1,0 +1,163 @@
+package dev.forkline.worker.auth;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.runbook.Credentials;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.auth.Grant.AccessToken;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.Origin;
+import dev.forkline.worker.secret.Keyring;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's OAuth tokens. The calls of one client share a token, and one request for the next. */
+public final class AccessTokens {
+  private static final int MAX_CLIENTS = 4_096;
+
+  /** A write that meets a revoked token fails, and is not sent again. So it takes a new one. */
+  private static final long MAX_AGE_FOR_WRITE_MILLIS = 60_000;
+
+  private final Http http;
+  private final Executor thread;
+
+  // The secret is part of the key, so that a rotated one takes effect at once.
+  private final Map<Grant, Holder> holders = new ConcurrentHashMap<>();
+
+  /** Answers are parsed on {@code thread}. */
+  public AccessTokens(Http http, Executor thread) {
+    this.http = http;
+    this.thread = thread;
+  }
+
+  /**
+   * Gives one call's signer within {@code patienceMillis}, or fails with a {@link
+   * NoTokenException}. The keyring learns the token, and masks it like any secret.
+   *
+   * @throws IOException if this worker lacks the client's secret
+   */
+  public CompletableFuture<Signer> signer(
+      String namespace,
+      Credentials.OAuth client,
+      Origin tokenOrigin,
+      Keyring keyring,
+      boolean write,
+      long patienceMillis)
+      throws IOException {
+    if (holders.size() >= MAX_CLIENTS) {
+      holders.clear();
+    }
+    var grant = new Grant(namespace, client, keyring.require(client.clientSecret()));
+    Holder holder = holders.computeIfAbsent(grant, Holder::new);
+    AccessToken kept = holder.token;
+    long renewAt = kept == null ? 0 : kept.lifeMillis() * 3 / 4;
+    if (kept != null
+        && isYoungerThan(kept, write ? Math.min(renewAt, MAX_AGE_FOR_WRITE_MILLIS) : renewAt)) {
+      return CompletableFuture.completedFuture(new Bearer(holder, kept, true, keyring));
+    }
+    return holder
+        .fetch(tokenOrigin, patienceMillis)
+        .copy()
+        .orTimeout(patienceMillis, MILLISECONDS)
+        .handleAsync(
+            (token, failure) -> {
+              if (failure == null) {
+                return new Bearer(holder, token, false, keyring);
+              }
+              // The token server's bad day need not be the tool's.
+              AccessToken old = holder.token;
+              if (old != null && isYoungerThan(old, old.lifeMillis())) {
+                return new Bearer(holder, old, true, keyring);
+              }
+              throw failure instanceof CompletionException
+                      && failure.getCause() instanceof NoTokenException why
+                  ? why
+                  : new NoTokenException("no usable answer in time", false, 0);
+            },
+            thread);
+  }
+
+  private boolean isYoungerThan(AccessToken token, long millis) {
+    return http.now() - token.askedAt() < millis;
+  }
+
+  private final class Holder {
+    private final Grant grant;
+    private volatile @Nullable AccessToken token;
+    private @Nullable CompletableFuture<AccessToken> fetching;
+
+    Holder(Grant grant) {
+      this.grant = grant;
+    }
+
+    synchronized CompletableFuture<AccessToken> fetch(Origin origin, long timeoutMillis) {
+      if (fetching == null || fetching.isDone()) {
+        long now = http.now();
+        var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);
+        var ending = new CompletableFuture<Ending>();
+        http.send(order, ending::complete);
+        fetching =
+            ending.thenApplyAsync(
+                ended -> {
+                  order.portion().close();
+                  return keep(grant.tokenIn(ended, now));
+                },
+                thread);
+      }
+      return fetching;
+    }
+
+    private synchronized AccessToken keep(AccessToken fetched) {
+      token = fetched;
+      return fetched;
+    }
+
+    synchronized void drop(AccessToken refused) {
+      if (refused.equals(token)) {
+        token = null;
+      }
+    }
+  }
+
+  private static final class Bearer implements Signer {
+    private final Holder holder;
+    private final AccessToken token;
+    private final boolean kept;
+    private volatile boolean refused;
+
+    Bearer(Holder holder, AccessToken token, boolean kept, Keyring keyring) {
+      this.holder = holder;
+      this.token = token;
+      this.kept = kept;
+      keyring.remember(token.value());
+    }
+
+    @Override
+    public Request sign(Request request) {
+      var headers = new LinkedHashMap<>(request.headers());
+      headers.put("Authorization", "Bearer " + token.value());
+      return new Request(request.method(), request.target(), headers, request.body());
+    }
+
+    @Override
+    public void heard(Ending ending) {
+      if (ending instanceof Ending.Replied reply && reply.status() == 401) {
+        refused = true;
+        holder.drop(token);
+      }
+    }
+
+    @Override
+    public boolean wasStale() {
+      return kept && refused;
+    }
+  }
+}

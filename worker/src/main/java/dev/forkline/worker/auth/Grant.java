@@ -1,0 +1,84 @@
+package dev.forkline.worker.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.oauth2.sdk.ClientCredentialsGrant;
+import com.nimbusds.oauth2.sdk.ParseException;
+import com.nimbusds.oauth2.sdk.TokenRequest;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
+import com.nimbusds.oauth2.sdk.auth.Secret;
+import com.nimbusds.oauth2.sdk.id.ClientID;
+import com.nimbusds.oauth2.sdk.token.BearerAccessToken;
+import com.nimbusds.oauth2.sdk.util.JSONObjectUtils;
+import dev.forkline.runbook.Credentials;
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.http.Codings;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.RetryAfter;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+
+/** One client's request for a token, and what the answer means. */
+record Grant(String namespace, Credentials.OAuth client, String secret) {
+  private static final long DEFAULT_LIFE_MILLIS = 300_000;
+
+  /** Times are on the worker's clock. */
+  record AccessToken(String value, long askedAt, long lifeMillis) {
+    @Override
+    public String toString() {
+      return "a token";
+    }
+  }
+
+  Request request() {
+    var id = new ClientID(client.clientId());
+    var builder =
+        new TokenRequest.Builder(
+            client.tokenUrl(),
+            client.inForm()
+                ? new ClientSecretPost(id, new Secret(secret))
+                : new ClientSecretBasic(id, new Secret(secret)),
+            new ClientCredentialsGrant());
+    client.parameters().forEach(builder::customParameter);
+    var post = builder.build().toHTTPRequest();
+    var headers = new LinkedHashMap<String, String>();
+    headers.put("Accept", "application/json");
+    post.getHeaderMap().forEach((name, values) -> headers.put(name, values.getFirst()));
+    return new Request(
+        "POST", Request.targetOf(client.tokenUrl()), headers, post.getBody().getBytes(UTF_8));
+  }
+
+  /**
+   * @throws NoTokenException if the ending brings none
+   */
+  AccessToken tokenIn(Ending ending, long askedAt) {
+    if (!(ending instanceof Ending.Replied reply)) {
+      throw new NoTokenException(ending.summary(), false, 0);
+    }
+    try {
+      String body = new String(Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES), UTF_8);
+      if (!reply.isSuccess()) {
+        throw new NoTokenException(
+            reply.summary() + ": " + body,
+            !reply.isPassingTrouble(),
+            RetryAfter.millis(reply::header));
+      }
+      var fields = JSONObjectUtils.parse(body);
+      fields.putIfAbsent("token_type", "Bearer"); // Required, but some servers leave it out.
+      BearerAccessToken token = BearerAccessToken.parse(fields);
+      long life = Math.min(token.getLifetime(), Limits.MAX_DURATION_MILLIS / 1000) * 1000;
+      return new AccessToken(token.getValue(), askedAt, life > 0 ? life : DEFAULT_LIFE_MILLIS);
+    } catch (IOException | ParseException e) {
+      // The parser's message is left out, since it may quote the token.
+      throw new NoTokenException(
+          reply.summary() + ", with no bearer token", !reply.isPassingTrouble(), 0);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "a grant for " + client.clientId();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.forkline.worker.auth;
+
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.http.Ending;
+
+/** Puts one call's credentials on each of its requests. */
+public interface Signer {
+  Signer NONE = request -> request;
+
+  Request sign(Request request);
+
+  /** Hears how a signed request ended. */
+  default void heard(Ending ending) {}
+
+  /** Whether the tool has refused credentials that were kept from an earlier call. */
+  default boolean wasStale() {
+    return false;
+  }
+}

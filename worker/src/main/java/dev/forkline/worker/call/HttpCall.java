@@ -1,0 +1,193 @@
+package dev.forkline.worker.call;
+
+import static dev.forkline.worker.call.CallThreads.INLINE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.Endpoint;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.tool.Links;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.worker.auth.Signer;
+import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.ReplyRoom;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at an HTTP tool. A write is one request. A read goes on through its redirects and
+ * pages, one request after another, within the one time-out.
+ */
+final class HttpCall {
+  private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+  private static final int MAX_REDIRECTS = 5;
+  private static final long MIN_PAUSE_MILLIS = 500;
+
+  /** Makes the call's request for other arguments. */
+  interface Maker {
+    Request requestFor(Json args) throws RequestException;
+  }
+
+  private final Http http;
+  private final Order first;
+  private final Signer signer;
+  private final Maker maker;
+  private final Executor thread;
+  private final Consumer<Outcome> report;
+  private final PagedList list = new PagedList();
+  private Verdicts verdicts;
+  private int redirects;
+  private boolean timedOut;
+
+  HttpCall(
+      Http http,
+      Order first,
+      Verdicts verdicts,
+      Signer signer,
+      Maker maker,
+      Executor thread,
+      Consumer<Outcome> report) {
+    this.http = http;
+    this.first = first;
+    this.verdicts = verdicts;
+    this.signer = signer;
+    this.maker = maker;
+    this.thread = thread;
+    this.report = report;
+  }
+
+  void start() {
+    try {
+      send(first.request(), first.sendBy(), INLINE);
+    } catch (RuntimeException e) {
+      // The HTTP client throws nothing once it has the request.
+      report.accept(failure("the request cannot be signed: " + e.getMessage()));
+    }
+  }
+
+  private void send(Request request, long sendBy, Executor when) {
+    var portion = ReplyRoom.SHARED.portion(verdicts.maxReplyBytes());
+    var order =
+        new Order(
+            first.origin(),
+            signer.sign(request),
+            first.write(),
+            sendBy,
+            first.timeoutAt(),
+            portion);
+    when.execute(() -> http.send(order, ending -> ended(request, ending, portion)));
+  }
+
+  private void ended(Request request, Ending ending, ReplyRoom.Portion portion) {
+    boolean late = timedOut;
+    timedOut = ending instanceof Ending.TimedOut;
+    signer.heard(ending);
+    // Only a reply leaves this thread, so a late one cannot overtake its time-out.
+    if (!(ending instanceof Ending.Replied reply)) {
+      report.accept(verdicts.of(ending));
+      return;
+    }
+    CallThreads.forReply(reply, thread)
+        .execute(
+            () -> {
+              Outcome outcome;
+              try (portion) {
+                outcome = next(request, verdicts.read(reply));
+              } catch (RuntimeException | StackOverflowError e) {
+                outcome = Verdicts.unreadable(e);
+              }
+              if (outcome != null && (!late || outcome instanceof Outcome.Succeeded)) {
+                report.accept(outcome);
+              }
+            });
+  }
+
+  /** The call's outcome, or null if another request has been sent. */
+  private @Nullable Outcome next(Request request, ToolReply reply) {
+    String location = REDIRECTS.contains(reply.status()) ? reply.headers().apply("Location") : null;
+    if (location != null && !first.write() && !verdicts.isJudged(reply)) {
+      return redirect(request, reply.status(), location);
+    }
+    redirects = 0;
+    Outcome outcome = verdicts.of(reply);
+    Endpoint.Pages pages = verdicts.tool().endpoint().pages();
+    if (pages != null && outcome instanceof Outcome.Succeeded page) {
+      return turnPage(request, reply, page.output(), pages);
+    }
+    if (list.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
+      // To start again from the first page would meet the same limit at the same page.
+      long pause = Math.max(wait.retryAfterMillis(), MIN_PAUSE_MILLIS);
+      if (http.now() + pause < first.timeoutAt()) {
+        send(
+            request,
+            Long.MAX_VALUE,
+            CompletableFuture.delayedExecutor(pause, MILLISECONDS, INLINE));
+        return null;
+      }
+    }
+    return outcome;
+  }
+
+  private @Nullable Outcome redirect(Request request, int status, String location) {
+    if (++redirects > MAX_REDIRECTS) {
+      return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
+    }
+    try {
+      Request there = Links.follow(request, location, home());
+      // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
+      if (status == 303 && there.method().equals("POST")) {
+        there = new Request("GET", there.target(), there.headers(), new byte[0]);
+      }
+      send(there, Long.MAX_VALUE, INLINE);
+      return null;
+    } catch (IllegalArgumentException e) {
+      return failure("HTTP " + status + " is not followed: " + e.getMessage());
+    }
+  }
+
+  private @Nullable Outcome turnPage(
+      Request request, ToolReply reply, Json output, Endpoint.Pages pages) {
+    try {
+      list.add(output);
+      JsonNode next = verdicts.replies().nextPage(pages, reply);
+      if (next == null) {
+        return new Outcome.Succeeded(list.whole(), null);
+      }
+      if (list.pages() == pages.max()) {
+        // A part of a list would pass for all of it.
+        return failure("there are more than " + pages.max() + " pages");
+      }
+      Request following;
+      if (next instanceof ObjectNode changes) {
+        Json args = Json.of(((ObjectNode) verdicts.args().tree()).setAll(changes));
+        verdicts = new Verdicts(verdicts.tool(), args, false, verdicts.keyring());
+        following = maker.requestFor(args);
+      } else {
+        following = Links.follow(request, next.textValue(), home());
+      }
+      send(following, Long.MAX_VALUE, INLINE);
+      return null;
+    } catch (ExpressionException | IllegalArgumentException | RequestException e) {
+      return failure("after page " + list.pages() + ": " + e.getMessage());
+    }
+  }
+
+  private Destination home() {
+    return Destination.of(verdicts.tool().url());
+  }
+
+  private Outcome failure(String why) {
+    return new Outcome.Rejected(verdicts.quote(why), false);
+  }
+}
