@@ -62,7 +62,9 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
 
   /** The largest reply that this call can use. */
   int maxReplyBytes() {
-    return tool.endpoint().output() == null ? Limits.MAX_OUTPUT_BYTES : ReplyRoom.LARGEST_BYTES;
+    return tool.endpoint().output() == null || tool.mcpTool() != null
+        ? Limits.MAX_OUTPUT_BYTES
+        : ReplyRoom.LARGEST_BYTES;
   }
 
   ToolReply read(Ending.Replied reply) {
@@ -104,7 +106,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
   }
 
   /** A call with no outcome would stay open for ever, so even our own failure must give one. */
-  static Outcome unreadable(Throwable bug) {
+  public static Outcome unreadable(Throwable bug) {
     return new Outcome.Unknown("the reply could not be read: " + bug.getClass().getSimpleName(), 0);
   }
 

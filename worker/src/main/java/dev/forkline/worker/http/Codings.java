@@ -24,6 +24,9 @@ public final class Codings {
 
   /** Those that the headers declare, in the order in which they were put on. */
   public static List<String> of(HttpHeaders headers) {
+    if (!headers.contains("Content-Encoding") && !headers.contains("Transfer-Encoding")) {
+      return List.of();
+    }
     return Stream.of("Content-Encoding", "Transfer-Encoding")
         .flatMap(name -> headers.getAll(name).stream())
         .flatMap(value -> Stream.of(value.split(",")))

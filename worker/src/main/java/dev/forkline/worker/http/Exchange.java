@@ -164,7 +164,7 @@ final class Exchange {
     }
     // A write that waited for room could time out, and be in doubt for nothing.
     boolean mayWait = !write || bodyBytes > Limits.MAX_OUTPUT_BYTES;
-    if (!portion.growTo(bodyBytes, () -> loop.execute(this::readOn)) && mayWait) {
+    if (!portion.growTo(bodyBytes, origin.address(), () -> loop.execute(this::readOn)) && mayWait) {
       connection.setReading(false);
     }
   }

@@ -17,9 +17,10 @@ public record Origin(
     Address address, String authority, @Nullable SslContext tls, Proxies.@Nullable Proxy proxy) {
   public static Origin of(URI url, @Nullable SslContext tls) {
     Destination to = Destination.of(url);
+    String authority = url.getRawAuthority();
     return new Origin(
         new Address(to.host(), to.port()),
-        url.getRawAuthority().replaceFirst("^.*@|:$", ""),
+        authority.substring(authority.indexOf('@') + 1),
         tls,
         null);
   }

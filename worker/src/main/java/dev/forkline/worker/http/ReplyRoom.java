@@ -1,15 +1,17 @@
 package dev.forkline.worker.http;
 
 import dev.forkline.runbook.Limits;
+import dev.forkline.transport.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the bodies of replies may fill, from their first byte until they have been read.
- * When it is full, large replies wait in their sockets. One of them may always go on, or they could
- * all wait for each other. Thread-safe.
+ * When it is full, large replies wait in their sockets. One in each lane may always go on, or they
+ * could all wait for each other, or for a tool that has stalled. Thread-safe.
  */
 public final class ReplyRoom {
   private static final long MIB = 1 << 20;
@@ -28,9 +30,14 @@ public final class ReplyRoom {
   /** So much of each reply is not counted, so that ordinary ones never wait or take the lock. */
   static final int FREE_BYTES = 64 << 10;
 
-  private final Map<Portion, Runnable> waiting = new LinkedHashMap<>();
+  /** The lane of all replies over 4 MiB. Until then, a reply's lane is its tool's address. */
+  private static final Object LARGE = new Object();
+
+  private record Waiter(Object lane, Runnable readOn) {}
+
+  private final Map<Portion, Waiter> waiting = new LinkedHashMap<>();
+  private final Map<Object, Portion> overdrawing = new HashMap<>();
   private long leftBytes;
-  private @Nullable Portion overdrawing;
 
   ReplyRoom(long bytes) {
     leftBytes = bytes;
@@ -56,7 +63,7 @@ public final class ReplyRoom {
     }
 
     /** Returns false if no more should be read until {@code readOn} has run. */
-    boolean growTo(int bytes, Runnable readOn) {
+    boolean growTo(int bytes, Address from, Runnable readOn) {
       if (bytes <= FREE_BYTES) {
         return true;
       }
@@ -69,13 +76,11 @@ public final class ReplyRoom {
           return true;
         }
         leftBytes -= bytes - before;
-        if (leftBytes < 0 && overdrawing == null) {
-          overdrawing = this;
-        }
-        if (leftBytes >= 0 || equals(overdrawing)) {
+        Object lane = bytes > Limits.MAX_OUTPUT_BYTES ? LARGE : from;
+        if (leftBytes >= 0 || takeLane(lane)) {
           return true;
         }
-        waiting.put(this, readOn);
+        waiting.put(this, new Waiter(lane, readOn));
         return false;
       }
     }
@@ -94,20 +99,21 @@ public final class ReplyRoom {
         leftBytes += heldBytes;
         heldBytes = 0;
         waiting.remove(this);
-        if (equals(overdrawing)) {
-          overdrawing = null;
+        overdrawing.values().removeIf(this::equals);
+        var woken = new ArrayList<Runnable>();
+        for (var each = waiting.entrySet().iterator(); each.hasNext(); ) {
+          var next = each.next();
+          if (leftBytes > 0 || next.getKey().takeLane(next.getValue().lane())) {
+            woken.add(next.getValue().readOn());
+            each.remove();
+          }
         }
-        if (leftBytes > 0) {
-          List<Runnable> all = List.copyOf(waiting.values());
-          waiting.clear();
-          return all;
-        }
-        if (overdrawing == null && !waiting.isEmpty()) {
-          overdrawing = waiting.keySet().iterator().next();
-          return List.of(waiting.remove(overdrawing));
-        }
-        return List.of();
+        return woken;
       }
+    }
+
+    private boolean takeLane(Object lane) {
+      return equals(overdrawing.computeIfAbsent(lane, _ -> this));
     }
   }
 }

@@ -48,7 +48,12 @@ final class McpCall {
 
   void make() {
     try (var client = session.client()) {
-      Outcome outcome = call(client);
+      Outcome outcome;
+      try {
+        outcome = call(client);
+      } catch (RuntimeException | StackOverflowError e) {
+        outcome = Verdicts.unreadable(e);
+      }
       if (verdicts.write() && outcome instanceof Outcome.Unknown) {
         session.abandon();
       }
