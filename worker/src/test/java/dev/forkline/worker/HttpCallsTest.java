@@ -1,5 +1,6 @@
 package dev.forkline.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -130,6 +131,21 @@ class HttpCallsTest extends Rig {
         worker.close();
 
         assertThatThrownBy(in::readAllBytes).isInstanceOf(SocketException.class);
+      }
+    }
+  }
+
+  @Test
+  void aSuccessBeforeTheRequestIsAllSentIsUnknown() throws Exception {
+    try (var hasty = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Json tool = StandInLeader.tool("write", "http://127.0.0.1:" + hasty.getLocalPort());
+      CallId call =
+          leader.release(tool, "{\"text\":\"" + "x".repeat(1 << 20) + "\"}", Long.MAX_VALUE);
+      try (Socket socket = hasty.accept()) {
+        assertThat(socket.getInputStream().read()).isEqualTo('P');
+        socket.getOutputStream().write("HTTP/1.1 204 Done\r\n\r\n".getBytes(UTF_8));
+
+        assertThat(leader.outcomeOf(call)).isInstanceOf(Outcome.Unknown.class);
       }
     }
   }

@@ -53,7 +53,8 @@ class DeskTest {
   @Test
   void anOverdueReadIsReportedUntilItIsForgottenAndStaysOpen() {
     var overdue = new Tell("c0", new FromWorker.ReadOverdue(CALL));
-    var call = new ToolCall(CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L);
+    var call =
+        new ToolCall(CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null);
     from("c0", new ToWorker.Read(call, VERSION), 0);
     assertThat(desk.nextWakeAt()).isEqualTo(200);
     assertThat(tick(199)).isEmpty();
