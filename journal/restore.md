@@ -4,7 +4,7 @@
 
 A restored cluster held every write, and told the operator to cancel what the old cluster had finished and then lift the hold.
 A check from outside followed that procedure. The list that it names showed one namespace, so it was empty while 199 workflows
-waited, and `release cluster` sent all of their writes again. One of them had read a new culprit. It sent its old
+waited, and the next command, `release cluster`, frees them all. In another check, a restored workflow read a new culprit. It sent its old
 `Idempotency-Key` with a new body, the tool answered about the old culprit, and the workflow paged about a service that nobody had scaled.
 
 So there were three faults: one switch decided for every workflow, a key did not name its bytes, and the list hid the work.
