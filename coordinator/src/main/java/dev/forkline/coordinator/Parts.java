@@ -226,6 +226,7 @@ final class Parts {
         allegiance::clusterId,
         tls == null ? null : new HostConfig.Tls(tls.cert(), tls.key(), tls.ca()),
         witnesses,
+        format::get,
         HostConfig.Tuning.DEFAULT);
   }
 

@@ -2,6 +2,7 @@ package dev.forkline.replication;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     the same id connect, so the disks of two clusters never meet, whatever their tokens.
  * @param tls null for plain TCP
  * @param witnesses asked before a replica runs as its group's only member
+ * @param format gives the highest format that every node is known to read, from 1. No message of a
+ *     later one is sent.
  */
 public record HostConfig(
     String nodeId,
@@ -24,6 +27,7 @@ public record HostConfig(
     Supplier<@Nullable String> cluster,
     @Nullable Tls tls,
     Witnesses witnesses,
+    IntSupplier format,
     Tuning tuning) {
 
   /** PEM files for mutual TLS. */
@@ -52,7 +56,11 @@ public record HostConfig(
       String token,
       Supplier<@Nullable String> cluster,
       @Nullable Tls tls) {
-    this(nodeId, bind, dataDir, token, cluster, tls, Witnesses.NONE, Tuning.DEFAULT);
+    this(nodeId, bind, dataDir, token, cluster, tls, Witnesses.NONE, () -> 1, Tuning.DEFAULT);
+  }
+
+  public boolean speaksSecondFormat() {
+    return format.getAsInt() >= 2;
   }
 
   @Override

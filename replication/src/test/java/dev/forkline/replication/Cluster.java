@@ -42,6 +42,8 @@ final class Cluster implements AutoCloseable {
   final History history = new History();
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
   final List<String> replaced = new CopyOnWriteArrayList<>();
+  final Map<String, Path> disks = new ConcurrentHashMap<>();
+  volatile int format = 2;
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
   volatile String[] witnesses = {};
@@ -80,6 +82,7 @@ final class Cluster implements AutoCloseable {
               () -> "test",
               null,
               witnessesOf(node),
+              () -> format,
               new HostConfig.Tuning(electionMillis, snapshotEvery, snapshotEvery * 100));
       hosts.put(
           node, new LocalHost(config, log -> ledgerFor(node, log), net -> wires.around(node, net)));
@@ -101,7 +104,7 @@ final class Cluster implements AutoCloseable {
   }
 
   private Ledger ledgerFor(String node, Log log) {
-    var ledger = new Ledger(node, log, history);
+    var ledger = new Ledger(node, log, history, dir(node).resolve("bulk"));
     ledgers.put(node, ledger);
     return ledger;
   }
@@ -143,7 +146,7 @@ final class Cluster implements AutoCloseable {
   }
 
   Path dir(String node) {
-    return root.resolve(node);
+    return disks.getOrDefault(node, root).resolve(node);
   }
 
   /** The files of a node's replica whose paths match. */

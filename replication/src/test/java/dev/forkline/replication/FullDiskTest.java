@@ -4,20 +4,123 @@ import static dev.forkline.replication.Cluster.succeeds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Fills a real file system: {@code -DsmallDisk=DIR} names an empty one of about 64 MB. */
 @EnabledIfSystemProperty(named = "smallDisk", matches = ".+")
 class FullDiskTest {
+  @TempDir Path roomy;
+  private Path disk;
+
+  @BeforeEach
+  void useTheSmallDisk() throws IOException {
+    disk = Files.createTempDirectory(Path.of(System.getProperty("smallDisk")), "test");
+  }
+
+  @AfterEach
+  void emptyIt() throws IOException {
+    FileUtils.deleteFully(disk);
+  }
+
+  /** Only c is on the small disk, which has room for one store and not for two. */
+  private void foundWithALargeStore(Cluster cluster) throws Exception {
+    cluster.disks.put("c", disk);
+    cluster.snapshotEvery = 10;
+    cluster.found("a", "b", "c");
+    cluster.commit(Ledger.BULK);
+    cluster.commitMany("before", 30);
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  /** The log is then too long to keep. */
+  private void missMuch(Cluster cluster, String node) throws Exception {
+    var away = cluster.wires.isolate(node);
+    cluster.commitMany("x".repeat(300), 150);
+    cluster.wires.remove(away);
+  }
+
+  @Test
+  void aSnapshotThatDoesNotFitBesideTheOldStoreTakesItsPlace() throws Exception {
+    try (var cluster = new Cluster(roomy)) {
+      foundWithALargeStore(cluster);
+      int restored = cluster.ledger("c").snapshotsRestored.get();
+
+      missMuch(cluster, "c");
+
+      cluster.assertNothingLost("a", "b", "c");
+      assertThat(cluster.ledger("c").snapshotsRestored).hasValueGreaterThan(restored);
+    }
+  }
+
+  @Test
+  void aReplicaThatHasDroppedItsStoreIsNotWholeUntilItIsRefilled() throws Exception {
+    try (var cluster = new Cluster(roomy)) {
+      foundWithALargeStore(cluster);
+      cluster.wires.drop(call -> call.request() instanceof Message.Chunk);
+
+      missMuch(cluster, "c");
+
+      cluster.await("c to drop its store", () -> cluster.ledger("c").entries().isEmpty());
+      cluster.await("c to run", () -> cluster.status("c").role() != Role.STOPPED);
+      assertThat(cluster.status("c").role()).isEqualTo(Role.RECOVERING);
+    }
+  }
+
+  @Test
+  void aSnapshotThatCannotFitIsNotBegunUntilItCan() throws Exception {
+    try (var cluster = new Cluster(roomy)) {
+      foundWithALargeStore(cluster);
+      Path ballast = Files.write(disk.resolve("ballast"), new byte[12 << 20]);
+
+      missMuch(cluster, "c");
+
+      cluster.awaitWaiting("c", "room on the disk for a snapshot of 27 MiB");
+      assertThat(cluster.ledger("c").entries()).contains("before0");
+      Files.delete(ballast);
+      cluster.assertNothingLost("a", "b", "c");
+    }
+  }
+
+  @Test
+  void aFullDiskClearsItselfOfWhatCanBeFetchedAgain() throws Exception {
+    try (var cluster = new Cluster(roomy)) {
+      foundWithALargeStore(cluster);
+      cluster.kill("c");
+      Path damaged = Files.createDirectories(cluster.dir("c").resolve("group-0/damaged"));
+      assertThatThrownBy(() -> fill(damaged.resolve("old"))).hasMessageContaining("No space");
+
+      cluster.start("c");
+
+      cluster.assertNothingLost("a", "b", "c");
+    }
+  }
+
+  @Test
+  void aLogThatIsKeptForAnAbsentReplicaLeavesTheReserveFree() throws Exception {
+    try (var cluster = new Cluster(roomy)) {
+      foundWithALargeStore(cluster);
+      cluster.kill("b");
+
+      cluster.commitMany("x".repeat(20_000), 60);
+
+      cluster.await("c to purge", () -> cluster.logBytes("c") < 200_000);
+      assertThat(cluster.logBytes("a")).isGreaterThan(1_000_000);
+    }
+  }
 
   @Test
   void aFullDiskStopsAcknowledgementsUntilThereIsRoom() throws Exception {
-    Path disk = Files.createTempDirectory(Path.of(System.getProperty("smallDisk")), "test");
     try (var cluster = new Cluster(disk)) {
       cluster.found("a", "b", "c");
       cluster.commit("before");

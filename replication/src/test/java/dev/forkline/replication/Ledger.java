@@ -16,6 +16,11 @@ final class Ledger implements Machine {
     void run() throws IOException;
   }
 
+  /** This entry adds a large file to the state, which snapshots link to as a store's do. */
+  static final String BULK = "bulk";
+
+  static final int BULK_BYTES = 26 << 20;
+
   final Log log;
   final AtomicInteger snapshotsRestored = new AtomicInteger();
   volatile long term = -1;
@@ -24,9 +29,11 @@ final class Ledger implements Machine {
 
   private final String node;
   private final History history;
+  private final Path bulk;
   private final List<String> entries = new ArrayList<>();
 
-  Ledger(String node, Log log, History history) {
+  Ledger(String node, Log log, History history, Path bulk) {
+    this.bulk = bulk;
     this.node = node;
     this.log = log;
     this.history = history;
@@ -39,7 +46,9 @@ final class Ledger implements Machine {
   @Override
   public synchronized void restore(@Nullable Path snapshot) throws IOException {
     entries.clear();
+    Files.deleteIfExists(bulk);
     if (snapshot != null) {
+      link(snapshot.resolve("bulk"), bulk);
       var lines = Files.readAllLines(snapshot.resolve("entries"), ISO_8859_1);
       if (!lines.getFirst().equals("ledger")) {
         throw new CorruptSnapshotException("not a ledger", null);
@@ -52,7 +61,17 @@ final class Ledger implements Machine {
   @Override
   public void apply(long index, byte[] entry) throws IOException {
     beforeApply.run();
-    add(new String(entry, ISO_8859_1));
+    String text = new String(entry, ISO_8859_1);
+    if (text.equals(BULK) && !Files.exists(bulk)) {
+      Files.write(bulk, new byte[BULK_BYTES]);
+    }
+    add(text);
+  }
+
+  private static void link(Path file, Path link) throws IOException {
+    if (Files.exists(file)) {
+      Files.createLink(link, file);
+    }
   }
 
   private synchronized void add(String entry) {
@@ -64,6 +83,7 @@ final class Ledger implements Machine {
   public void snapshot(Path directory) throws IOException {
     Files.createDirectory(directory);
     Files.createFile(directory.resolve("empty"));
+    link(bulk, directory.resolve("bulk"));
     duringSnapshot.run();
     var lines = new ArrayList<>(entries());
     lines.addFirst("ledger");

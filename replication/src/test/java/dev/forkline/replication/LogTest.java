@@ -53,27 +53,6 @@ class LogTest extends ClusterStory {
   }
 
   @Test
-  void aFollowerThatMissedLessThanTheHistoryNeedsNoSnapshot() throws Exception {
-    cluster.electionMillis = 5_000; // Only the leader keeps the log, so it must stay the leader.
-    cluster.snapshotEvery = 1_000; // Or 100 KB.
-    cluster.found("a", "b", "c");
-    cluster.commit("history".repeat(1_000_000));
-    String entry = "x".repeat(50_000);
-    cluster.await(
-        "the history to leave the log",
-        () -> {
-          cluster.commit(entry);
-          return cluster.logBytes("a") < 2_000_000;
-        });
-    cluster.assertNothingLost("a", "b", "c");
-    cluster.kill("c");
-    cluster.commitMany(entry, 30);
-    cluster.wires.drop(call -> call.request() instanceof Message.Chunk);
-    cluster.start("c");
-    cluster.assertNothingLost("a", "b", "c");
-  }
-
-  @Test
   void aLargeEntryArrivesWhole() throws Exception {
     cluster.found("a", "b", "c");
     cluster.commit("0123456789ab".repeat(200_000));

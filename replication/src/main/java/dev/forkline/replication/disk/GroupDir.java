@@ -48,13 +48,21 @@ public final class GroupDir {
   private final int group;
   private final Path dir;
   private final Path tombstone;
+  private final Room room;
   private final Incoming incoming;
+  private volatile boolean dropState;
 
+  /** For a group that does not run. */
   public GroupDir(Path dataDir, int group) {
+    this(dataDir, group, Room.of(dataDir));
+  }
+
+  public GroupDir(Path dataDir, int group, Room room) {
+    this.room = room;
     this.group = group;
     dir = dataDir.toAbsolutePath().normalize().resolve(PREFIX + group);
     tombstone = dir.resolveSibling("left-" + group);
-    incoming = new Incoming(dir.resolve("incoming"));
+    incoming = new Incoming(group, dir.resolve("incoming"), room);
   }
 
   /** The groups that a node holds. Finishes any removal that a crash cut short. */
@@ -87,8 +95,8 @@ public final class GroupDir {
     return dir.resolve("log");
   }
 
-  public long freeBytes() {
-    return dir.toFile().getUsableSpace();
+  public Room room() {
+    return room;
   }
 
   public Incoming incoming() {
@@ -145,6 +153,13 @@ public final class GroupDir {
       Disk.sync(dir);
     }
     Disk.delete(dir.resolve("incoming"));
+    if (dropState) {
+      // At each point, what a crash would leave is an older state of this replica.
+      log.clear();
+      Disk.rename(dir.resolve("snapshots"), dir.resolve("incoming"));
+      Disk.delete(dir.resolve("incoming"));
+      dropState = false;
+    }
     var snapshots = new Snapshots(dir.resolve("snapshots"));
 
     Roster roster = Disk.read(dir.resolve("members"), Roster.class).orElse(Roster.UNKNOWN);
@@ -154,6 +169,21 @@ public final class GroupDir {
   /** The incoming snapshot replaces the log and all other snapshots at the next {@link #open}. */
   public void receive(long transfer, Manifest manifest) throws IOException {
     incoming.finish(transfer, manifest, dir.resolve("received"));
+  }
+
+  /** The next {@link #open} finds the files of a replica that has just joined, and its vote. */
+  public void dropStateAtNextOpen(Standing own) throws IOException {
+    join(own);
+    dropState = true;
+  }
+
+  /** Deletes what has been abandoned, and, if room is short, what can be done without. */
+  public void tidy() throws IOException {
+    incoming.discardIfAbandoned();
+    // Until a member has introduced the group again, what was set aside may be its last copy.
+    if (!room.hasSpare() && Files.exists(dir.resolve("members"))) {
+      Disk.delete(dir.resolve("damaged"));
+    }
   }
 
   /**
@@ -176,6 +206,7 @@ public final class GroupDir {
   }
 
   public void remove(Tombstone left) throws IOException {
+    incoming.discard();
     Disk.write(tombstone, left);
     Disk.delete(dir);
   }

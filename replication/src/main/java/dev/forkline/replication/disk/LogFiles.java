@@ -84,10 +84,6 @@ public final class LogFiles {
     return Disk.list(dir).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
-  public long freeBytes() {
-    return dir.toFile().getUsableSpace();
-  }
-
   /**
    * Leaves the longest sound run of entries that follows the snapshot, all synced. A write torn by
    * a power cut looks just like rot, and may strike every replica at once, so the entries before

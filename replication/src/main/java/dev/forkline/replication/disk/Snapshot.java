@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 
 /** A directory with the machine's files, and a manifest that is written once they are synced. */
 public record Snapshot(Path dir, Manifest manifest) {
-  private static final int CHUNK_BYTES = 512 << 10;
+  static final int CHUNK_BYTES = 512 << 10;
 
   /** Takes a file piece by piece. An empty file is one empty piece. */
   public interface Sink {

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshots {
   private final Path dir;
   private final List<Snapshot> pinned = new ArrayList<>();
+  private final Object dropping = new Object();
   private volatile @Nullable Snapshot latest;
+  private volatile long previousIndex;
 
   Snapshots(Path dir) throws IOException {
     this.dir = dir;
@@ -23,6 +25,7 @@ public final class Snapshots {
     Disk.delete(draft());
     var newest = Disk.list(dir).stream().max(Comparator.naturalOrder());
     latest = newest.isPresent() ? Snapshot.open(newest.get()) : null;
+    previousIndex = latest == null ? -1 : latest.position().index();
     dropOld();
   }
 
@@ -32,6 +35,17 @@ public final class Snapshots {
 
   public @Nullable Snapshot latest() {
     return latest;
+  }
+
+  /** Where the snapshot before the latest was taken, or the latest if none was since the start. */
+  public long previousIndex() {
+    return previousIndex;
+  }
+
+  /** The size of the latest. */
+  public long bytes() {
+    Snapshot snapshot = latest;
+    return snapshot == null ? 0 : snapshot.manifest().totalBytes();
   }
 
   /** Where the machine is to put its next snapshot. One is made at a time. */
@@ -47,6 +61,7 @@ public final class Snapshots {
     Path place = place(dir, position);
     Disk.rename(draft(), place);
     synchronized (this) {
+      previousIndex = latest == null ? -1 : latest.position().index();
       latest = new Snapshot(place, manifest);
     }
     dropOld();
@@ -94,16 +109,18 @@ public final class Snapshots {
     return items;
   }
 
-  private void dropOld() throws IOException {
-    var old = new ArrayList<>(Disk.list(dir));
-    synchronized (this) {
-      pinned.forEach(snapshot -> old.remove(snapshot.dir()));
-      if (latest != null) {
-        old.remove(latest.dir());
+  /** Deletes the snapshots before the latest that no follower needs. */
+  public void dropOld() throws IOException {
+    synchronized (dropping) {
+      var old = new ArrayList<>(Disk.list(dir));
+      synchronized (this) {
+        Snapshot newest = latest;
+        pinned.forEach(snapshot -> old.remove(snapshot.dir()));
+        old.removeIf(path -> newest == null || path.compareTo(newest.dir()) >= 0);
       }
-    }
-    for (Path path : old) {
-      Disk.delete(path);
+      for (Path path : old) {
+        Disk.delete(path);
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package dev.forkline.replication.host;
 import dev.forkline.replication.GroupStatus.Role;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
+import dev.forkline.replication.disk.Incoming;
+import dev.forkline.replication.disk.Room;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Protos;
 import dev.forkline.replication.recovery.Position;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stands between an engine and its peers, and lets through only what its {@link Trust} allows. */
 final class Gate {
+  private static final long MAX_UNAPPLIED_WITHOUT_ROOM = 100;
+
   private final String self;
   private final Engine engine;
   private final Recovery recovery;
@@ -25,6 +29,7 @@ final class Gate {
   private final GroupDir dir;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
   private volatile boolean stale;
+  private volatile boolean dropsState;
   private @Nullable RequestVoteRequestProto newcomersVote;
 
   Gate(String self, Engine engine, Recovery recovery, Peers peers, GroupDir dir) {
@@ -50,6 +55,11 @@ final class Gate {
   /** Whether the files have changed under the engine, which must start again to take them up. */
   boolean stale() {
     return stale;
+  }
+
+  /** Whether the engine will start again without its log and snapshot. */
+  boolean dropsState() {
+    return dropsState;
   }
 
   Standing standing() {
@@ -85,7 +95,43 @@ final class Gate {
 
   synchronized Message.Reply onAppend(AppendEntriesRequestProto request) throws IOException {
     Message.Reply refusal = refusal(request.getLeaderTerm());
-    return refusal != null ? refusal : engine.onAppend(request);
+    if (refusal != null) {
+      return refusal;
+    }
+    // Entries can arrive faster than they are applied, and only applied ones can be purged.
+    boolean glutted = engine.unapplied() > MAX_UNAPPLIED_WITHOUT_ROOM && dir.room().isScarce();
+    return glutted && request.getEntriesCount() > 0 ? new Message.Busy() : engine.onAppend(request);
+  }
+
+  /**
+   * A replica that lacks the snapshot's last entry was not in the majority that committed it. That
+   * majority holds all that it may have promised, so it can delete its own files to make room.
+   */
+  synchronized Message.Reply onOffer(Message.Offer offer) throws IOException {
+    Message.Reply refusal = refusal(offer.term());
+    if (refusal != null) {
+      return refusal;
+    }
+    long ownBytes = engine.holds(offer.position()) ? 0 : engine.bytes();
+    Room.Verdict verdict = dir.incoming().offer(offer.transfer(), offer.bytes(), ownBytes);
+    if (verdict == Room.Verdict.DROP_OWN) {
+      dir.dropStateAtNextOpen(standing());
+      dropsState = true;
+      stale = true;
+    }
+    return verdict == Room.Verdict.TAKE ? new Message.Done() : new Message.Busy();
+  }
+
+  /** A leader of the first format makes no offer. Its store is about as large as ours. */
+  Message.Reply onChunk(Message.Chunk chunk) throws IOException {
+    Incoming incoming = dir.incoming();
+    if (!incoming.isTaking(chunk.transfer())
+        && (chunk.offset() > 0
+            || incoming.offer(chunk.transfer(), engine.bytes(), 0) != Room.Verdict.TAKE)) {
+      return new Message.Busy();
+    }
+    incoming.write(chunk.transfer(), chunk.file(), chunk.offset(), chunk.data());
+    return new Message.Done();
   }
 
   /** A log that lacks the snapshot's last entry holds nothing after it that could be committed. */
@@ -94,7 +140,9 @@ final class Gate {
     if (refusal != null) {
       return refusal;
     }
-    if (!engine.holds(install.manifest().position())) {
+    if (engine.holds(install.manifest().position())) {
+      dir.incoming().discard();
+    } else {
       dir.receive(install.transfer(), install.manifest());
       stale = true;
     }

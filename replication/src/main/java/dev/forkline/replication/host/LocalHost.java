@@ -11,6 +11,7 @@ import dev.forkline.replication.Machine;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.GroupDir.Tombstone;
+import dev.forkline.replication.disk.Room;
 import dev.forkline.replication.disk.SyncTimer;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.wire.Dialer;
@@ -43,6 +44,7 @@ public final class LocalHost implements Host {
   private final Dialer dialer;
   private final Network network;
   private final SyncTimer syncs;
+  private final Room room;
   private boolean closed;
 
   /**
@@ -67,6 +69,7 @@ public final class LocalHost implements Host {
       throw e;
     }
     dialer = new Dialer(config);
+    room = Room.of(config.dataDir());
     syncs = SyncTimer.start(config.dataDir().resolve("sync-timer"));
     network =
         interference.apply(
@@ -77,7 +80,7 @@ public final class LocalHost implements Host {
   }
 
   private GroupDir dirOf(int group) {
-    return new GroupDir(config.dataDir(), group);
+    return new GroupDir(config.dataDir(), group, room);
   }
 
   private void open(GroupDir dir) {

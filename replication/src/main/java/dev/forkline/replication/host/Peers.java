@@ -44,7 +44,7 @@ record Peers(Network network, int group, long electionMillis) {
     return switch (request) {
       case Message.Append append ->
           append.raft().getSerializedSize() < BULK_BYTES ? QUICK_MILLIS : BULK_MILLIS;
-      case Message.Chunk _, Message.Install _, Message.Reassign _ -> SLOW_MILLIS;
+      case Message.Offer _, Message.Chunk _, Message.Install _, Message.Reassign _ -> SLOW_MILLIS;
       case Message.Vote vote -> vote.raft().getPreVote() ? QUICK_MILLIS : SLOW_MILLIS;
       case Message.TakeOver _, Message.Probe _, Message.Resume _ -> QUICK_MILLIS;
     };

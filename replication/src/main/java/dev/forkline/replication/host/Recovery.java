@@ -64,6 +64,10 @@ final class Recovery {
     trust.updateAndGet(now -> now.votedIn(term));
   }
 
+  void owe(Position last) {
+    trust.updateAndGet(now -> now.owing(last));
+  }
+
   /** These nodes are worth asking. Which of them count is for the most complete log to say. */
   void hearOf(Collection<Member> members) {
     members.forEach(member -> heardOf.put(member.id(), member));

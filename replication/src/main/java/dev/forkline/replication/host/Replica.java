@@ -174,6 +174,8 @@ final class Replica implements Log {
     Engine engine = gate.engine();
     boolean whole = gate.trust() instanceof Trust.Whole;
     String waitingFor = whole ? catchingUp(engine) : gate.recovery().waitingFor();
+    String snapshot = dir.incoming().waitingFor();
+    waitingFor = snapshot == null ? waitingFor : snapshot;
     return new GroupStatus(
         group(),
         whole ? engine.role() : Role.RECOVERING,
@@ -333,8 +335,12 @@ final class Replica implements Log {
       case Message.Install install -> {
         return prompt(gate.onInstall(install));
       }
-      case Message.Chunk(long transfer, String file, long offset, byte[] data) ->
-          dir.incoming().write(transfer, file, offset, data);
+      case Message.Offer offer -> {
+        return prompt(gate.onOffer(offer));
+      }
+      case Message.Chunk chunk -> {
+        return gate.onChunk(chunk);
+      }
       case Message.Resume order -> gate.recovery().resume(order);
       case Message.Reassign(List<Member> members) -> inBackground(() -> succeed(members)).join();
     }

@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class Supervisor implements Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
 
-  /** The replica stops below this much room, before a write fails, and starts at twice as much. */
-  private static final long MIN_FREE_BYTES = 16 << 20;
-
   private static final long POLL_MILLIS = 50;
   private static final long IDLE_MILLIS = 500;
   private static final long MAX_BACKOFF_MILLIS = 10_000;
@@ -156,9 +153,11 @@ final class Supervisor implements Owner {
     }
     Snapshot snapshot = files.snapshots().latest();
     driver.restore(snapshot == null ? null : snapshot.files());
+    dir.incoming().discard(); // Only now has the machine let go of the store that was replaced.
     recovery.hearOf(files.firstRoster().all());
+    Gate current;
     try (var engine = new Engine(config, dir, files, this, alone)) {
-      var current = new Gate(config.nodeId(), engine, recovery, peers, dir);
+      current = new Gate(config.nodeId(), engine, recovery, peers, dir);
       gate = current;
       installing = false;
       try {
@@ -179,6 +178,9 @@ final class Supervisor implements Owner {
         driver.look(null);
       }
     }
+    if (current.dropsState()) {
+      recovery.owe(lastHeld);
+    }
   }
 
   private void awaitWitnesses(Tip tip) throws IOException, InterruptedException {
@@ -194,7 +196,9 @@ final class Supervisor implements Owner {
     if (!current.engine().alive()) {
       throw new ClosedException();
     }
-    if (dir.freeBytes() < MIN_FREE_BYTES) {
+    dir.tidy();
+    current.engine().trimLog();
+    if (dir.room().isFull()) {
       throw new IOException("the disk is full");
     }
     if (!driver.tryLook(current.engine())) {
@@ -226,14 +230,28 @@ final class Supervisor implements Owner {
         LOG.error("Group {} cannot set its files aside", dir.group(), e);
       }
     }
+    makeRoom();
     backoffMillis = Math.clamp(2 * backoffMillis, POLL_MILLIS, MAX_BACKOFF_MILLIS);
     long due = System.nanoTime() + MILLISECONDS.toNanos(backoffMillis);
     while (!closed && due - System.nanoTime() > 0) {
       awaitNews(POLL_MILLIS);
     }
-    while (!closed && dir.freeBytes() < 2 * MIN_FREE_BYTES) {
+    while (!closed && !dir.room().allowsAStart()) {
       stoppedFor = "room on the disk";
       awaitNews(IDLE_MILLIS);
+    }
+  }
+
+  /** Opening the files drops old snapshots, and the log before the latest. */
+  private void makeRoom() {
+    try {
+      dir.incoming().discard();
+      dir.tidy();
+      if (!dir.room().allowsAStart()) {
+        dir.open();
+      }
+    } catch (IOException e) {
+      LOG.debug("Group {} cannot make room", dir.group(), e);
     }
   }
 
@@ -269,6 +287,16 @@ final class Supervisor implements Owner {
   @Override
   public long syncMillis() {
     return syncs.millis();
+  }
+
+  @Override
+  public boolean isRoomScarce() {
+    return dir.room().isScarce();
+  }
+
+  @Override
+  public boolean speaksSecondFormat() {
+    return config.speaksSecondFormat();
   }
 
   @Override

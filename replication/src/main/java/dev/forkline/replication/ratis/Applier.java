@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -17,7 +16,6 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -33,7 +31,6 @@ final class Applier extends BaseStateMachine {
   private final Owner owner;
   private final GroupDir.Opened files;
   private final Tuning tuning;
-  private final LongSupplier heldByAll;
   private final Parts parts = new Parts();
   private byte[] configuration = {};
   private long configurationTerm;
@@ -43,8 +40,7 @@ final class Applier extends BaseStateMachine {
   private volatile long readyTerm = -1;
   private volatile boolean halted;
 
-  Applier(Owner owner, GroupDir.Opened files, Tuning tuning, LongSupplier heldByAll) {
-    this.heldByAll = heldByAll;
+  Applier(Owner owner, GroupDir.Opened files, Tuning tuning) {
     this.owner = owner;
     this.files = files;
     this.tuning = tuning;
@@ -124,29 +120,11 @@ final class Applier extends BaseStateMachine {
 
   private void publish(Position position, byte[] members) {
     try {
-      Snapshot before = files.snapshots().latest();
       files.snapshots().publish(position, members);
-      if (before != null && !halted) {
-        purge(before);
-      }
+      owner.changed();
     } catch (IOException | RuntimeException e) {
       owner.failed(e);
     }
-  }
-
-  /**
-   * Every replica keeps its log back to the snapshot before the latest, since it may be the next to
-   * lead. A leader also keeps what a follower lacks, if that is worth its room.
-   */
-  private void purge(Snapshot before) throws IOException {
-    RaftLog log = division().getRaftLog();
-    var backlog = new Backlog(log.getNextIndex() - log.getStartIndex(), files.log().bytes());
-    long through = before.position().index();
-    if (backlog.isWorthKeeping(before.manifest().totalBytes(), files.log().freeBytes(), tuning)) {
-      through = Math.min(through, heldByAll.getAsLong());
-    }
-    // A request names the entry before its first, so the last that a follower holds must stay.
-    log.purge(files.snapshots().purgeable(through) - 1);
   }
 
   void awaitSnapshot() {

@@ -35,6 +35,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -51,6 +52,7 @@ public final class Engine implements AutoCloseable {
   private final RaftGroupId group;
   private final Snapshots snapshots;
   private final LogFiles log;
+  private final Backlog backlog;
   private final Transport transport;
   private final Applier applier;
   private final RaftServer server;
@@ -65,8 +67,9 @@ public final class Engine implements AutoCloseable {
     group = RaftGroupId.valueOf(dir.uuid());
     snapshots = files.snapshots();
     log = files.log();
-    transport = new Transport(owner, snapshots);
-    applier = new Applier(owner, files, config.tuning(), transport::heldByAll);
+    backlog = new Backlog(files, dir.room(), config.tuning());
+    transport = new Transport(owner, snapshots, backlog);
+    applier = new Applier(owner, files, config.tuning());
     // With no members, Ratis waits for a leader to name them.
     Roster first = files.firstRoster();
     List<Member> members = first.includes(config.nodeId()) ? first.all() : List.of();
@@ -87,6 +90,7 @@ public final class Engine implements AutoCloseable {
       throw e;
     }
     info = division.getInfo();
+    backlog.heldByAll(division.getRaftLog().getStartIndex());
     intake = new Intake(division, owner);
     rosters = new Rosters(division);
     Insides.useTimeouts(division, new ElectionTimeouts(division, owner::syncMillis));
@@ -183,7 +187,34 @@ public final class Engine implements AutoCloseable {
   }
 
   public Message.Reply onAppend(AppendEntriesRequestProto request) throws IOException {
-    return intake.append(request);
+    Message.Reply reply = intake.append(request);
+    if (reply instanceof Message.Appended) {
+      backlog.heldByAll(Sender.heldByAll(request));
+    }
+    return reply;
+  }
+
+  /** Purges the entries that are in a snapshot, and that no absent replica is to be sent. */
+  public void trimLog() throws IOException {
+    RaftLog entries = division.getRaftLog();
+    if (readyTerm() >= 0) {
+      backlog.heldByAll(
+          transport.senders().stream()
+              .mapToLong(Sender::held)
+              .filter(held -> held >= entries.getStartIndex() || entries.getStartIndex() == 0)
+              .reduce(entries.getLastCommittedIndex(), Math::min));
+    }
+    backlog.trim(entries);
+  }
+
+  /** The size of this replica's log and snapshot. */
+  public long bytes() throws IOException {
+    return log.bytes() + snapshots.bytes();
+  }
+
+  /** How many committed entries are in this replica's log, and not yet applied. */
+  public long unapplied() {
+    return division.getRaftLog().getLastCommittedIndex() - appliedIndex();
   }
 
   public RequestVoteReplyProto onVote(RequestVoteRequestProto request) throws IOException {

@@ -19,6 +19,12 @@ public interface Owner {
   /** How long a sync takes on this node. Must not block. */
   long syncMillis();
 
+  /** Whether catching up must take no more room on this node's disk. */
+  boolean isRoomScarce();
+
+  /** Whether every node reads the messages of the second format. */
+  boolean speaksSecondFormat();
+
   /** The role or the leader may be different now. Must not block. */
   void changed();
 

@@ -34,11 +34,13 @@ final class Sender extends LogAppenderBase {
 
   private final Owner owner;
   private final Snapshots snapshots;
+  private final Backlog backlog;
   private final long term;
   private final long heartbeatNanos;
   private final RaftRpcRequestProto header;
   private volatile @Nullable Thread thread;
   private volatile boolean answering;
+  private volatile long held;
   private boolean complained;
   private @Nullable Snapshot pinned;
 
@@ -47,10 +49,13 @@ final class Sender extends LogAppenderBase {
       LeaderState leader,
       FollowerInfo follower,
       Owner owner,
-      Snapshots snapshots) {
+      Snapshots snapshots,
+      Backlog backlog) {
     super(server, leader, follower);
     this.owner = owner;
     this.snapshots = snapshots;
+    this.backlog = backlog;
+    held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
     heartbeatNanos = MILLISECONDS.toNanos(server.properties().minRpcTimeoutMs()) / 3;
     header =
@@ -68,6 +73,16 @@ final class Sender extends LogAppenderBase {
 
   boolean answering() {
     return answering;
+  }
+
+  /** How far the follower's log probably goes. Until it answers, the last leader's word stands. */
+  long held() {
+    return held;
+  }
+
+  /** It travels as the call's id, which Ratis only echoes. An older leader sends 0. */
+  static long heldByAll(AppendEntriesRequestProto request) {
+    return request.getServerRequest().getCallId();
   }
 
   long lag() {
@@ -102,8 +117,7 @@ final class Sender extends LogAppenderBase {
         return lostTouch(); // A snapshot that was pinned for the dead would outstay its successor.
       }
       if (request == null) {
-        sendSnapshot();
-        return true;
+        return sendSnapshot();
       }
       return onReply(request, call(new Message.Append(request)));
     } catch (RaftLogIOException | CorruptSnapshotException ours) {
@@ -123,6 +137,7 @@ final class Sender extends LogAppenderBase {
     switch (reply) {
       case Message.Appended(long synced) -> {
         follower.setNextIndex(follower.getNextIndex() + request.getEntriesCount());
+        held = synced;
         if (pinned != null && synced >= request.getLeaderCommit()) {
           unpin();
         }
@@ -134,6 +149,7 @@ final class Sender extends LogAppenderBase {
         return true;
       }
       case Message.Mismatch(long next) -> {
+        held = Math.min(held, next - 1);
         if (next <= follower.getMatchIndex()) {
           voidAcknowledgements();
         }
@@ -175,7 +191,7 @@ final class Sender extends LogAppenderBase {
     long next = getFollower().getNextIndex();
     var request =
         AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(header)
+            .setServerRequest(header.toBuilder().setCallId(Math.max(0, backlog.heldByAll())))
             .setLeaderTerm(term)
             .setLeaderCommit(getRaftLog().getLastCommittedIndex())
             .setInitializing(getServer().getRaftConf().getPeer(getFollowerId()) == null);
@@ -209,26 +225,43 @@ final class Sender extends LogAppenderBase {
     }
   }
 
-  private void sendSnapshot() throws IOException {
+  /** Returns false if the follower cannot take it yet. */
+  private boolean sendSnapshot() throws IOException {
     unpin();
     Snapshot snapshot = snapshots.pin();
     if (snapshot == null) {
       throw new IOException("there is no snapshot to send");
     }
     pinned = snapshot;
-    LOGGER.info("{} sends snapshot {}", getFollower().getName(), snapshot.position().index());
     long transfer = ThreadLocalRandom.current().nextLong();
+    var offer =
+        new Message.Offer(term, transfer, snapshot.position(), snapshot.manifest().totalBytes());
+    if (owner.speaksSecondFormat() && !accepts(offer)) {
+      unpin();
+      return false;
+    }
+    LOGGER.info("{} sends snapshot {}", getFollower().getName(), snapshot.position().index());
     for (Manifest.Item file : snapshot.manifest().files()) {
       snapshot.read(
           file, (offset, data) -> deliver(new Message.Chunk(transfer, file.name(), offset, data)));
     }
     deliver(new Message.Install(term, transfer, snapshot.manifest()));
     getFollower().setNextIndex(snapshot.position().index() + 1);
+    return true;
+  }
+
+  private boolean accepts(Message.Offer offer) throws IOException {
+    Message.Reply reply = call(offer);
+    if (!(reply instanceof Message.Done || reply instanceof Message.Busy)) {
+      throw new IOException("it has restarted, or knows a later term");
+    }
+    heard();
+    return reply instanceof Message.Done;
   }
 
   private void deliver(Message.Request piece) throws IOException {
     if (!(call(piece) instanceof Message.Done)) {
-      throw new IOException("it restarted while the snapshot was sent");
+      throw new IOException("it has restarted, or has no room for the snapshot");
     }
     heard();
   }
@@ -237,6 +270,10 @@ final class Sender extends LogAppenderBase {
     // The request was read from a log that a later leader may have rewritten meanwhile.
     if (!isRunning() || getServer().getInfo().getCurrentTerm() != term) {
       throw new IOException("term " + term + " is over");
+    }
+    // A slow follower must not fill this disk with an old snapshot and all the log since.
+    if (pinned != null && !pinned.equals(snapshots.latest()) && owner.isRoomScarce()) {
+      throw new IOException("it catches up too slowly for the room that is left here");
     }
     return owner.call(Protos.member(getFollower().getPeer()), request);
   }

@@ -50,10 +50,12 @@ public final class Transport implements ServerFactory, RaftServerRpc {
 
   private final Owner owner;
   private final Snapshots snapshots;
+  private final Backlog backlog;
   private final Map<String, Member> peers = new ConcurrentHashMap<>();
   private final Map<String, Sender> senders = new ConcurrentHashMap<>();
 
-  Transport(Owner owner, Snapshots snapshots) {
+  Transport(Owner owner, Snapshots snapshots, Backlog backlog) {
+    this.backlog = backlog;
     this.owner = owner;
     this.snapshots = snapshots;
   }
@@ -68,17 +70,10 @@ public final class Transport implements ServerFactory, RaftServerRpc {
     return senders.values().stream().filter(Sender::isRunning).toList();
   }
 
-  /** The last index that every follower has acknowledged; the largest long if it leads none. */
-  long heldByAll() {
-    return senders().stream()
-        .mapToLong(sender -> sender.getFollower().getMatchIndex())
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    var sender = new Sender(server, leader, follower, owner, snapshots);
+    var sender = new Sender(server, leader, follower, owner, snapshots, backlog);
     senders.put(follower.getId().toString(), sender);
     return sender;
   }

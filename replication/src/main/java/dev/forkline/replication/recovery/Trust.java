@@ -70,6 +70,15 @@ public sealed interface Trust {
     };
   }
 
+  /** Once it has deleted its own log, which ended there, it must still vote as if it held it. */
+  default Trust owing(Position last) {
+    return switch (this) {
+      case Suspect _ -> this;
+      case Bound bound when bound.owed().reaches(last) -> bound;
+      case Bound _, Whole _ -> new Bound(floor(), last);
+    };
+  }
+
   /** The term must be on the disk too, or the next restart would forget it a second time. */
   default Trust holding(long term, Position last) {
     return this instanceof Bound bound && term >= bound.term() && last.reaches(bound.owed())

@@ -40,7 +40,8 @@ final class Codec {
           Message.Done.class,
           Message.Recovering.class,
           Message.Absent.class,
-          Message.Failed.class);
+          Message.Failed.class,
+          Message.Offer.class);
 
   private Codec() {}
 

@@ -2,6 +2,7 @@ package dev.forkline.replication.wire;
 
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.Manifest;
+import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import java.util.List;
@@ -31,6 +32,9 @@ public sealed interface Message {
 
   /** The operator's order to go on without the silent replicas. */
   record Resume(long incarnation, Trust.Bound bound) implements Request {}
+
+  /** Comes before a snapshot's chunks, so that the replica can count its room. Second format. */
+  record Offer(long term, long transfer, Position position, long bytes) implements Request {}
 
   record Chunk(long transfer, String file, long offset, byte[] data) implements Request {}
 

@@ -8,22 +8,14 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final long GIB = 1L << 30;
 
-  private final Backlog backlog = new Backlog(50_000, GIB);
-
   @Test
   void aLogIsKeptUntilTheSnapshotIsTheShorterWay() {
-    assertThat(backlog.isWorthKeeping(2 * GIB, 100 * GIB, Tuning.DEFAULT)).isTrue();
-    assertThat(backlog.isWorthKeeping(GIB / 2, 100 * GIB, Tuning.DEFAULT)).isFalse();
-  }
-
-  @Test
-  void itDoesNotFillTheDisk() {
-    assertThat(backlog.isWorthKeeping(2 * GIB, 10 * GIB, Tuning.DEFAULT)).isFalse();
+    assertThat(Backlog.isShorter(50_000, GIB, 2 * GIB, Tuning.DEFAULT)).isTrue();
+    assertThat(Backlog.isShorter(50_000, GIB, GIB / 2, Tuning.DEFAULT)).isFalse();
   }
 
   @Test
   void manySmallEntriesDoNotFillTheHeap() {
-    assertThat(new Backlog(200_000, GIB).isWorthKeeping(2 * GIB, 100 * GIB, Tuning.DEFAULT))
-        .isFalse();
+    assertThat(Backlog.isShorter(200_000, GIB, 2 * GIB, Tuning.DEFAULT)).isFalse();
   }
 }
