@@ -1,18 +1,41 @@
 /*
- * Three Raft replicas with recovery.Trust and recovery.Poll. Any may restart at any time, and one
- * at a time may come back without its last entries, terms or vote, or without all of them.
+ * Raft replicas with recovery.Trust, recovery.Poll and, with FAREWELL, recovery.Farewell. A replica
+ * may restart at any time. At most half at a time may come back without their last entries, terms or
+ * vote, or without all of them.
  *
  * A leader sends its whole log. A vote or an acknowledgement is given in one step and counted in a
- * later one, so its sender can restart in between. A poll asks one replica a step. Among three,
- * both of Poll's conditions need every answer. Changes of members are not modelled.
+ * later one, so its sender can restart in between. A farewell may arrive at any later time. Changes
+ * of members are not modelled, but N may be 2 or 4, as when a dead member has been dropped.
+ *
+ * Up to three replicas, nothing is bounded but terms and entries. With more, two replicas stand for
+ * election, and there are RESTARTS restarts in all; with FAREWELL, they are all the leaver's.
+ * In the smallest searches, a poll asks one replica a step. Otherwise it hears them all at one
+ * moment, which is what Poll.steadySince is for.
  */
+#if defined(BUG_COUNT_A_FORGOTTEN_VOTE) || defined(BUG_POLL_WITHOUT_THE_LEADER) || defined(BUG_SUSPECT_AS_WITNESS) || defined(BUG_FAREWELL_TO_TOO_FEW)
+#define N 5
+#endif
+#if defined(BUG_FAREWELL_SERVES_TWICE) || defined(BUG_FAREWELL_ARRIVES_LATE) || defined(BUG_FAREWELL_FROM_ONE_KEEPER) || defined(BUG_FAREWELL_TRUSTS_THE_DISK) || defined(BUG_FAREWELL_OF_A_SUSPECT) || defined(BUG_FAREWELL_TO_TOO_FEW)
+#define FAREWELL
+#endif
+
+#ifndef N
 #define N 3
+#endif
+#if N <= 3 && !defined(FAREWELL)
+#define POLL_IN_STEPS
+#endif
 #define TERMS 2
 #ifndef ENTRIES
 #define ENTRIES 1 /* or 2, for a longer search */
 #endif
-#define NOBODY N
+#ifndef RESTARTS
+#define RESTARTS 2
+#endif
 #define BIT(n) (1 << (n))
+#define ALL (BIT(N) - 1)
+#define SIZE(s) (((s) & 1) + ((s) >> 1 & 1) + ((s) >> 2 & 1) + ((s) >> 3 & 1) + ((s) >> 4 & 1))
+#define MAJORITY(s) (2 * SIZE(s) > N)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 /* A log is its entries' terms, as digits in base 4 from the lowest up; 0 is no entry. */
@@ -28,11 +51,33 @@ mtype:trust trust[N] = WHOLE;
 byte floor[N], owed[N], asked[N];
 mtype:role = { FOLLOWER, CANDIDATE, ELECTED, LEADER };
 mtype:role role[N] = FOLLOWER;
-byte acked[N]; /* the log that a follower has acknowledged to this leader */
+byte backers[N]; /* who has voted for this candidate, or acknowledged this leader's whole log */
+byte unconfirmed[N]; /* the voters that host.Campaign has yet to ask again */
 
-byte short_of_data = NOBODY;
-byte told; /* a term in a message */
+/* The farewell of LEAVER. Each of its keepers is in one of the three sets, or has no copy. */
+#define LEAVER (N - 1)
+byte farewellTerm, farewellLast, keepers, onTheWay, kept, claimed;
+
+byte short_of_data;
 byte committed, committedIn, ledTerms;
+byte told, other, heard; /* within one step only */
+bit led;
+
+#if N > 3
+byte restarts;
+#ifdef FAREWELL
+#define MAY_RESTART (restarts < RESTARTS && me == LEAVER)
+#else
+#define MAY_RESTART (restarts < RESTARTS && me != 2) /* It is like replica 3. */
+#endif
+#define COUNT_RESTART restarts++
+#define MAY_STAND(r) ((r) < 2)
+#else
+#define MAY_RESTART true
+#define COUNT_RESTART skip
+#define MAY_STAND(r) true
+#endif
+#define MAY_LOSE(r) (SIZE(short_of_data | BIT(r)) <= N / 2)
 
 #ifdef BUG_FORGET_TERMS
 #define FLOOR(r) 0
@@ -53,9 +98,8 @@ byte committed, committedIn, ledTerms;
 #ifdef BUG_POLL_A_MAJORITY
 #define ENOUGH(r) (asked[r] != 0)
 #else
-#define ENOUGH(r) ((asked[r] | BIT(r)) == BIT(N) - 1)
+#define ENOUGH(r) ((asked[r] | BIT(r)) == ALL)
 #endif
-
 #ifdef BUG_WHOLE_BEFORE_TERM
 #define TERM_KEPT(r) true
 #define KEPT_FLOOR(r) floor[r]
@@ -63,12 +107,41 @@ byte committed, committedIn, ledTerms;
 #define TERM_KEPT(r) (disk[r].term >= floor[r])
 #define KEPT_FLOOR(r) 0
 #endif
+#ifdef BUG_SUSPECT_AS_WITNESS
+#define WITNESS(r) true
+#else
+#define WITNESS(r) (trust[r] == WHOLE)
+#endif
+#ifdef BUG_POLL_WITHOUT_THE_LEADER
+#define LED true
+#else
+#define LED led
+#endif
 
-inline see(r, t) {
+#ifdef BUG_FAREWELL_OF_A_SUSPECT
+#define MAY_LEAVE true
+#else
+#define MAY_LEAVE (trust[LEAVER] == WHOLE)
+#endif
+#ifdef BUG_FAREWELL_TO_TOO_FEW
+#define KEEPERS_SUFFICE(s) ((s) != 0)
+#else
+#define KEEPERS_SUFFICE(s) MAJORITY((s) | BIT(LEAVER))
+#endif
+#ifdef BUG_FAREWELL_FROM_ONE_KEEPER
+#define FAREWELL_SERVES (claimed != 0)
+#else
+#define FAREWELL_SERVES (claimed != 0 && claimed == keepers)
+#endif
+
+inline stand_down(r) { role[r] = FOLLOWER; backers[r] = 0; unconfirmed[r] = 0 }
+
+inline see_told(r) {
   if
-  :: t > disk[r].term -> disk[r].term = t; disk[r].voted = false; role[r] = FOLLOWER; acked[r] = 0
+  :: told > disk[r].term -> disk[r].term = told; disk[r].voted = false; stand_down(r)
   :: else
-  fi
+  fi;
+  told = 0
 }
 
 inline holding(r) {
@@ -76,56 +149,161 @@ inline holding(r) {
   :: trust[r] == BOUND && LAST(disk[r].log) >= owed[r] && TERM_KEPT(r) ->
      /* From here on, the floor only rules out a vote in that term: fewer states say the same. */
      disk[r].voted = disk[r].voted || disk[r].term == FLOOR(r); floor[r] = KEPT_FLOOR(r);
-     trust[r] = WHOLE; owed[r] = 0;
-     short_of_data = (short_of_data == r -> NOBODY : short_of_data)
+     trust[r] = WHOLE; owed[r] = 0; short_of_data = short_of_data & ~BIT(r)
   :: else
   fi
 }
 
+/* What no copy is left of need not be remembered. */
+inline tidy() {
+  if
+  :: (onTheWay | kept | claimed) == 0 -> farewellTerm = 0; farewellLast = 0; keepers = 0
+  :: else
+  fi
+}
+
+inline bind(r) {
+  trust[r] = BOUND; asked[r] = 0; claimed = (r == LEAVER -> 0 : claimed); tidy(); holding(r)
+}
+
+/* Any question from the leaver takes the keeper's copy, and voids one that is still on its way. */
+inline ask(from, to) {
+  asked[from] = asked[from] | BIT(to);
+  floor[from] = MAX(floor[from], MAX(disk[to].term, (trust[to] == SUSPECT -> 0 : floor[to])));
+  owed[from] = MAX(owed[from], LAST(disk[to].log));
+  if
+  :: from == LEAVER ->
+     claimed = claimed | (kept & BIT(to));
+#ifndef BUG_FAREWELL_SERVES_TWICE
+     kept = kept & ~BIT(to);
+#endif
+#ifndef BUG_FAREWELL_ARRIVES_LATE
+     onTheWay = onTheWay & ~BIT(to);
+#endif
+     tidy()
+  :: else
+  fi
+}
+
+inline forget_answers(r) { asked[r] = 0; floor[r] = disk[r].term; owed[r] = LAST(disk[r].log) }
+
 inline restart(r) {
-  role[r] = FOLLOWER; acked[r] = 0; asked[r] = 0;
+  COUNT_RESTART; stand_down(r);
+  claimed = (r == LEAVER -> 0 : claimed); kept = kept & ~BIT(r); onTheWay = onTheWay & ~BIT(r); tidy();
+#ifndef BUG_COUNT_A_FORGOTTEN_VOTE
+  for (other : 0 .. N - 1) {
+    if
+    :: unconfirmed[other] & BIT(r) -> stand_down(other)
+    :: else
+    fi
+  }
+  other = 0;
+#endif
 #ifdef BUG_TRUST_THE_DISK
-  trust[r] = WHOLE; floor[r] = 0; owed[r] = 0
+  trust[r] = WHOLE
 #else
-  disk[r].voted = false; trust[r] = SUSPECT; floor[r] = disk[r].term; owed[r] = LAST(disk[r].log)
+  disk[r].voted = false; trust[r] = SUSPECT; forget_answers(r)
 #endif
 }
 
-#define MAY_LOSE(r) (short_of_data == NOBODY || short_of_data == r)
+/* The disk changes while the replica is down, which is to say before it has asked anyone. */
+inline lose(r) { short_of_data = short_of_data | BIT(r); disk[r].voted = false }
+#define UNSTARTED(r) (trust[r] == SUSPECT && asked[r] == 0 && (r != LEAVER || claimed == 0))
+
+/* A poll with two members missing proves nothing, but it may take one keeper's copy. */
+#define BUT(n) (ALL & ~BIT(me) & ~BIT(n))
+inline choose_askees(r) {
+  if
+  :: set = BUT(0) :: set = BUT(1) :: set = BUT(2) :: set = BUT(3) :: set = BUT(4)
+  :: r == LEAVER && keepers & 1 -> set = 1
+  :: r == LEAVER && keepers & 2 -> set = 2
+  :: r == LEAVER && keepers & 4 -> set = 4
+  :: r == LEAVER && keepers & 8 -> set = 8
+  fi
+}
+
+/* Replicas 0 and 1 are alike, and so are 2 and 3. */
+inline choose_keepers() {
+  if
+  :: set = 1 :: set = 3
+  :: N > 3 -> set = 4 :: N > 3 -> set = 5 :: N > 3 -> set = 12
+  fi
+}
 
 proctype replica(byte me) {
+  byte set;
 end:
   do
-  :: d_step { role[me] != LEADER && disk[me].term < TERMS &&
+  :: d_step { MAY_STAND(me) && role[me] != LEADER && disk[me].term < TERMS &&
               VOTES(me, disk[me].term + 1, disk[me].log) ->
-       disk[me].term++; disk[me].voted = true; role[me] = CANDIDATE; holding(me) }
+       stand_down(me); disk[me].term++; disk[me].voted = true; role[me] = CANDIDATE; holding(me) }
   :: d_step { role[me] == FOLLOWER && trust[me] != SUSPECT && disk[me].term < floor[me] ->
-       told = floor[me]; see(me, told); told = 0; holding(me) }
-  :: d_step { role[me] == ELECTED ->
+       told = floor[me]; see_told(me); holding(me) }
+  :: d_step { role[me] == ELECTED && unconfirmed[me] == 0 ->
        assert(!(ledTerms & BIT(disk[me].term)));
        assert(disk[me].term < committedIn || STARTS(disk[me].log, committed));
        ledTerms = ledTerms | BIT(disk[me].term); role[me] = LEADER }
   :: d_step { role[me] == LEADER && LENGTH(disk[me].log) < ENTRIES ->
-       disk[me].log = disk[me].log + disk[me].term * (disk[me].log == 0 -> 1 : 4) }
-  :: d_step { role[me] == LEADER && LAST(acked[me]) / 4 == disk[me].term ->
-       assert(STARTS(acked[me], committed) || STARTS(committed, acked[me]));
+       disk[me].log = disk[me].log + disk[me].term * (disk[me].log == 0 -> 1 : 4); backers[me] = 0 }
+  :: d_step { role[me] == LEADER && backers[me] == ALL && LAST(disk[me].log) / 4 == disk[me].term ->
+       assert(STARTS(disk[me].log, committed) || STARTS(committed, disk[me].log));
        if
-       :: LENGTH(acked[me]) > LENGTH(committed) ->
-          committed = acked[me]; committedIn = disk[me].term
+       :: LENGTH(disk[me].log) > LENGTH(committed) ->
+          committed = disk[me].log; committedIn = disk[me].term
+       :: else
+       fi }
+
+  :: d_step { MAY_RESTART -> restart(me) }
+#ifdef BUG_TRUST_THE_DISK
+  :: d_step { MAY_LOSE(me) -> lose(me); disk[me].log = 0; restart(me) }
+#endif
+  :: d_step { UNSTARTED(me) && MAY_LOSE(me) && disk[me].log != 0 ->
+       lose(me); disk[me].log = (disk[me].log < 4 -> 0 : disk[me].log % 4); forget_answers(me) }
+  :: d_step { UNSTARTED(me) && MAY_LOSE(me) && disk[me].term > LAST(disk[me].log) / 4 ->
+       lose(me); disk[me].term--; forget_answers(me) }
+
+#ifdef POLL_IN_STEPS
+  :: d_step { trust[me] == SUSPECT && ENOUGH(me) -> bind(me) }
+#else
+  :: atomic { trust[me] == SUSPECT -> choose_askees(me); d_step {
+       for (other : 0 .. N - 1) {
+         if
+         :: set & BIT(other) -> ask(me, other); heard = heard | (WITNESS(other) -> BIT(other) : 0)
+         :: else
+         fi
+       }
+       for (other : 0 .. N - 1) {
+         led = led || ((heard & BIT(other)) && role[other] == LEADER && disk[other].term == floor[me])
+       }
+       if
+       :: ENOUGH(me) || (!MAJORITY(ALL & ~heard) && LED) -> bind(me)
+       :: else -> forget_answers(me)
+       fi;
+       set = 0; other = 0; heard = 0; led = false } }
+#endif
+
+#ifdef FAREWELL
+  :: atomic { me == LEAVER && MAY_LEAVE && MAY_RESTART && role[me] == FOLLOWER && keepers == 0 ->
+       choose_keepers(); d_step {
+       if
+       :: KEEPERS_SUFFICE(set) ->
+          restart(me);
+          farewellTerm = disk[me].term; farewellLast = LAST(disk[me].log); keepers = set; onTheWay = set
        :: else
        fi;
-       acked[me] = 0 }
-  :: d_step { trust[me] == SUSPECT && ENOUGH(me) -> trust[me] = BOUND; asked[me] = 0; holding(me) }
-  :: d_step { restart(me) }
-  :: d_step { MAY_LOSE(me) && disk[me].log != 0 ->
-       short_of_data = me; disk[me].log = (disk[me].log < 4 -> 0 : disk[me].log % 4); restart(me) }
-  :: d_step { MAY_LOSE(me) && disk[me].term > LAST(disk[me].log) / 4 ->
-       short_of_data = me; disk[me].term--; disk[me].voted = false; restart(me) }
-  :: d_step { MAY_LOSE(me) -> short_of_data = me; disk[me].voted = false; restart(me) }
+       set = 0 } }
+  :: d_step { onTheWay & BIT(me) -> onTheWay = onTheWay & ~BIT(me); kept = kept | BIT(me) }
+  :: d_step { me == LEAVER && trust[me] == SUSPECT && FAREWELL_SERVES ->
+       forget_answers(me); floor[me] = MAX(floor[me], farewellTerm);
+#ifndef BUG_FAREWELL_TRUSTS_THE_DISK
+       owed[me] = farewellLast;
+#endif
+       bind(me) }
+#endif
   od
 }
 
-/* What one replica asks of another. */
+/* What one replica asks of another. Once a majority backs it, who they were no longer matters. */
 proctype link(byte from, to) {
 end:
   do
@@ -133,23 +311,41 @@ end:
               LAST(disk[from].log) >= LAST(disk[to].log) &&
               (disk[from].term > disk[to].term ||
                   (disk[from].term == disk[to].term && disk[to].voted == false)) ->
-       told = disk[from].term; see(to, told); told = 0; disk[to].voted = true; role[from] = ELECTED; holding(to) }
+       told = disk[from].term; see_told(to); disk[to].voted = true; backers[from] = backers[from] | BIT(to);
+       unconfirmed[from] = (N > 3 -> backers[from] : 0);
+       if
+       :: MAJORITY(backers[from] | BIT(from)) -> role[from] = ELECTED; backers[from] = 0
+       :: else
+       fi;
+       holding(to) }
+  :: d_step { role[from] == ELECTED && (unconfirmed[from] & BIT(to)) ->
+       unconfirmed[from] = unconfirmed[from] & ~BIT(to) }
   :: d_step { role[from] == LEADER && disk[from].log != 0 &&
               disk[from].term >= disk[to].term && FOLLOWS(to, disk[from].term) ->
-       told = disk[from].term; see(to, told); told = 0; role[to] = FOLLOWER;
+       told = disk[from].term; see_told(to); stand_down(to);
        disk[to].log = (STARTS(disk[to].log, disk[from].log) -> disk[to].log : disk[from].log);
-       acked[from] = disk[from].log; holding(to) }
-  :: d_step { disk[to].term > disk[from].term -> told = disk[to].term; see(from, told); told = 0; holding(from) }
-  :: d_step { trust[from] == SUSPECT && !(asked[from] & BIT(to)) ->
-       asked[from] = asked[from] | BIT(to);
-       floor[from] = MAX(floor[from], MAX(disk[to].term, (trust[to] == SUSPECT -> 0 : floor[to])));
-       owed[from] = MAX(owed[from], LAST(disk[to].log)) }
+       backers[from] = backers[from] | BIT(to);
+       backers[from] = (MAJORITY(backers[from] | BIT(from)) -> ALL : backers[from]); holding(to) }
+#if N <= 3
+  :: d_step { disk[to].term > disk[from].term -> told = disk[to].term; see_told(from); holding(from) }
+#endif
+#ifdef POLL_IN_STEPS
+  :: d_step { trust[from] == SUSPECT && !(asked[from] & BIT(to)) -> ask(from, to) }
+#endif
   od
 }
 
 init {
+  byte from, to;
   atomic {
-    run replica(0); run replica(1); run replica(2);
-    run link(0, 1); run link(0, 2); run link(1, 0); run link(1, 2); run link(2, 0); run link(2, 1)
+    for (from : 0 .. N - 1) {
+      run replica(from);
+      for (to : 0 .. N - 1) {
+        if
+        :: from != to && (N <= 3 || MAY_STAND(from)) -> run link(from, to)
+        :: else
+        fi
+      }
+    }
   }
 }

@@ -44,7 +44,7 @@ public interface Host extends AutoCloseable {
   /** Hands each group that this node leads to another replica, waiting a few seconds at most. */
   void handOff();
 
-  /** Hands off, then stops. */
+  /** Hands off, leaves its last promises with other nodes for its next start, and stops. */
   @Override
   void close();
 }

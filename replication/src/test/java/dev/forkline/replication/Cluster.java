@@ -118,6 +118,12 @@ final class Cluster implements AutoCloseable {
     }
   }
 
+  /** As on SIGTERM. */
+  void stop(String node) {
+    requireNonNull(hosts.remove(node)).close();
+    ledgers.remove(node);
+  }
+
   void restart(String... nodes) throws IOException {
     kill(nodes);
     start(nodes);
@@ -139,6 +145,16 @@ final class Cluster implements AutoCloseable {
   boolean isReady(String node) {
     Ledger ledger = ledgers.get(node);
     return ledger != null && ledger.log.status().ready();
+  }
+
+  /** Whether a replica knows what it may have forgotten. */
+  boolean isPastSuspicion(String node) throws Exception {
+    GroupStatus status = status(node);
+    return switch (status.role()) {
+      case LEADER, FOLLOWER, CANDIDATE -> true;
+      case RECOVERING -> String.valueOf(status.waitingFor()).startsWith("entries");
+      case STOPPED -> false;
+    };
   }
 
   GroupStatus status(String node) throws Exception {

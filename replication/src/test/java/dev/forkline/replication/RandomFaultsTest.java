@@ -28,6 +28,7 @@ class RandomFaultsTest extends ClusterStory {
   private static final List<String> NODES = List.of("a", "b", "c", "d", "e");
 
   private final Random random = new Random();
+  private final Random manner = new Random();
   private final Set<String> running = new HashSet<>();
   private final Set<String> shortOfData = new HashSet<>();
   private final Map<String, Path> copies = new HashMap<>();
@@ -65,6 +66,7 @@ class RandomFaultsTest extends ClusterStory {
 
   private void run(long seed, int faults, Fault fault) throws Exception {
     random.setSeed(seed);
+    manner.setSeed(~seed);
     members = NODES.subList(0, seed % 2 == 0 ? 5 : 3);
     cluster.snapshotEvery = 20;
     cluster.found(members.toArray(String[]::new));
@@ -195,7 +197,11 @@ class RandomFaultsTest extends ClusterStory {
 
   private void stop(String node) {
     if (running.remove(node)) {
-      cluster.kill(node);
+      if (manner.nextBoolean()) {
+        cluster.stop(node);
+      } else {
+        cluster.kill(node);
+      }
     }
   }
 

@@ -7,12 +7,16 @@ import dev.forkline.replication.disk.Incoming;
 import dev.forkline.replication.disk.Room;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.ratis.Protos;
+import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -29,6 +33,7 @@ final class Gate {
   private final GroupDir dir;
   private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
   private volatile boolean stale;
+  private volatile boolean shut;
   private volatile boolean dropsState;
   private @Nullable RequestVoteRequestProto newcomersVote;
 
@@ -49,7 +54,14 @@ final class Gate {
   }
 
   Trust trust() {
-    return recovery.trust(engine);
+    return shut ? new Trust.Suspect() : recovery.trust(engine);
+  }
+
+  /** From now on the replica promises nothing more. Returns whether it had forgotten nothing. */
+  synchronized boolean shut() {
+    boolean whole = !stale && trust() instanceof Trust.Whole;
+    shut = true;
+    return whole;
   }
 
   /** Whether the files have changed under the engine, which must start again to take them up. */
@@ -71,7 +83,7 @@ final class Gate {
         recovery.incarnation(),
         trust instanceof Trust.Whole,
         engine.leads(term),
-        Math.max(term, Math.max(last.term(), trust.floor())),
+        Math.max(term, Math.max(last.term(), recovery.floor())),
         last,
         engine.provenRoster());
   }
@@ -83,7 +95,28 @@ final class Gate {
     if (!engine.roster().known() && asker.introduces(self)) {
       learnMembers(asker);
     }
-    return new Message.Report(standing());
+    Optional<Farewell> farewell = recovery.farewells().askedBy(asker, reign());
+    return farewell.isPresent()
+        ? new Message.ReportWithFarewell(standing(), farewell.get())
+        : new Message.Report(standing());
+  }
+
+  /** The reign is read first, so that any change after the standing that is sent will show. */
+  Message.Reply onLeaving(Standing leaver) {
+    long ticket = ThreadLocalRandom.current().nextLong();
+    recovery.farewells().promise(leaver, ticket, reign());
+    return new Message.Ticket(standing(), ticket);
+  }
+
+  void onLeave(Message.Leave leave) {
+    Long ticket = leave.tickets().get(self);
+    if (ticket != null) {
+      recovery.farewells().keep(leave.leaver(), ticket, leave.farewell());
+    }
+  }
+
+  private KeptFarewells.Reign reign() {
+    return new KeptFarewells.Reign(engine.term(), engine.membersIndex());
   }
 
   private synchronized void learnMembers(Standing asker) throws IOException {
@@ -201,8 +234,9 @@ final class Gate {
       return refusedVote();
     }
     var reply = engine.onVote(request);
+    // A vote that was being given as the gate shut may be missing from the farewell.
     return new Message.Ballot(
-        reply.getServerReply().getSuccess(), reply.getTerm(), recovery.incarnation());
+        reply.getServerReply().getSuccess() && !shut, reply.getTerm(), recovery.incarnation());
   }
 
   Message.Reply onTakeOver(Message.TakeOver order) throws IOException {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.util.IOUtils;
@@ -174,14 +175,18 @@ public final class LocalHost implements Host {
   @Override
   public void close() {
     handOff();
-    halt();
+    stop(Supervisor::depart);
   }
 
-  /** Stops with no hand-off. */
-  public synchronized void halt() {
+  /** Stops as a crash would, with no hand-off and no farewell. */
+  public void halt() {
+    stop(Supervisor::stop);
+  }
+
+  private synchronized void stop(Consumer<Supervisor> how) {
     closed = true;
     listener.close();
-    replicas.values().forEach(replica -> replica.supervisor().stop());
+    replicas.values().forEach(replica -> how.accept(replica.supervisor()));
     replicas.values().forEach(replica -> replica.close(false));
     replicas.clear();
     dialer.close();

@@ -46,7 +46,12 @@ record Peers(Network network, int group, long electionMillis) {
           append.raft().getSerializedSize() < BULK_BYTES ? QUICK_MILLIS : BULK_MILLIS;
       case Message.Offer _, Message.Chunk _, Message.Install _, Message.Reassign _ -> SLOW_MILLIS;
       case Message.Vote vote -> vote.raft().getPreVote() ? QUICK_MILLIS : SLOW_MILLIS;
-      case Message.TakeOver _, Message.Probe _, Message.Resume _ -> QUICK_MILLIS;
+      case Message.Leaving _,
+          Message.Leave _,
+          Message.TakeOver _,
+          Message.Probe _,
+          Message.Resume _ ->
+          QUICK_MILLIS;
     };
   }
 }

@@ -3,6 +3,8 @@ package dev.forkline.replication.host;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Poll;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
@@ -11,6 +13,7 @@ import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +26,7 @@ final class Recovery {
   private final long incarnation = ThreadLocalRandom.current().nextLong();
   private final AtomicReference<Trust> trust = new AtomicReference<>(Trust.atStart());
   private final Map<String, Member> heardOf = new ConcurrentHashMap<>();
+  private final KeptFarewells farewells = new KeptFarewells();
   private final Peers peers;
   private final Witnesses witnesses;
 
@@ -49,6 +53,15 @@ final class Recovery {
       }
     }
     return now;
+  }
+
+  long floor() {
+    return trust.get().floor();
+  }
+
+  /** Those of other replicas. Like everything else in memory, they go when this one fails. */
+  KeptFarewells farewells() {
+    return farewells;
   }
 
   boolean suspect() {
@@ -126,19 +139,31 @@ final class Recovery {
     own.roster().all().forEach(member -> heardOf.putIfAbsent(member.id(), member));
     var others = heardOf.values().stream().filter(m -> !m.id().equals(own.id())).toList();
     var answers = new ArrayList<>(List.of(own));
+    var copies = new HashMap<String, Farewell>();
     for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
-      if (reply instanceof Message.Report(Standing standing)) {
-        if (witnesses.hasLeft(peers.group(), standing.id())) {
-          hearOf(standing.roster().all());
-        } else {
-          answers.add(standing);
+      switch (reply) {
+        case Message.Report(Standing standing) -> count(standing, answers);
+        case Message.ReportWithFarewell(Standing standing, Farewell farewell) -> {
+          count(standing, answers);
+          copies.put(standing.id(), farewell);
         }
-      } else if (reply instanceof Message.Absent(List<Member> members)) {
-        hearOf(members);
+        case Message.Absent(List<Member> members) -> hearOf(members);
+        default -> {}
       }
     }
+    // Once the replica has taken part again, its farewell is out of date.
+    Farewell.bound(copies, own)
+        .ifPresent(bound -> trust.updateAndGet(now -> now instanceof Trust.Suspect ? bound : now));
     var poll = new Poll(answers);
     hearOf(poll.roster().all());
     return poll;
+  }
+
+  private void count(Standing answer, List<Standing> answers) {
+    if (witnesses.hasLeft(peers.group(), answer.id())) {
+      hearOf(answer.roster().all());
+    } else {
+      answers.add(answer);
+    }
   }
 }

@@ -341,6 +341,10 @@ final class Replica implements Log {
       case Message.Chunk chunk -> {
         return gate.onChunk(chunk);
       }
+      case Message.Leaving(Standing leaver) -> {
+        return gate.onLeaving(leaver);
+      }
+      case Message.Leave leave -> gate.onLeave(leave);
       case Message.Resume order -> gate.recovery().resume(order);
       case Message.Reassign(List<Member> members) -> inBackground(() -> succeed(members)).join();
     }

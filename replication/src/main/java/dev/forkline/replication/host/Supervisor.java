@@ -66,6 +66,7 @@ final class Supervisor implements Owner {
   private volatile boolean installing;
   private volatile boolean alone;
   private volatile boolean closed;
+  private volatile boolean departing;
   private volatile Position lastHeld = Position.EMPTY;
   private long backoffMillis;
 
@@ -108,6 +109,12 @@ final class Supervisor implements Owner {
   void stop() {
     closed = true;
     changed();
+  }
+
+  /** Stops, and leaves a farewell if it can. */
+  void depart() {
+    departing = config.speaksSecondFormat();
+    stop();
   }
 
   void awaitStopped() {
@@ -166,6 +173,9 @@ final class Supervisor implements Owner {
           tend(current);
         }
         lastHeld = engine.last();
+        if (departing && failure.get() == null) {
+          Departure.leave(current, peers);
+        }
       } catch (IllegalStateException | IllegalArgumentException e) {
         if (engine.alive()) {
           throw e;

@@ -159,6 +159,11 @@ public final class Engine implements AutoCloseable {
     return rosters.proven();
   }
 
+  /** The place of the last entry that names the members. */
+  public long membersIndex() {
+    return division.getRaftConf().getLogEntryIndex();
+  }
+
   public boolean membersCommitted() {
     return rosters.committed();
   }

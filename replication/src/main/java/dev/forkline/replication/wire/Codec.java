@@ -41,7 +41,11 @@ final class Codec {
           Message.Recovering.class,
           Message.Absent.class,
           Message.Failed.class,
-          Message.Offer.class);
+          Message.Offer.class,
+          Message.Leaving.class,
+          Message.Ticket.class,
+          Message.Leave.class,
+          Message.ReportWithFarewell.class);
 
   private Codec() {}
 

@@ -2,10 +2,12 @@ package dev.forkline.replication.wire;
 
 import dev.forkline.replication.Member;
 import dev.forkline.replication.disk.Manifest;
+import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.Position;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import java.util.List;
+import java.util.Map;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -44,6 +46,12 @@ public sealed interface Message {
   /** From a leader that is to leave the group, to its successor: finish this change. */
   record Reassign(List<Member> members) implements Request {}
 
+  /** From a replica that is stopping: will you keep my farewell? Second format. */
+  record Leaving(Standing leaver) implements Request {}
+
+  /** The farewell itself, with each keeper's ticket. Second format. */
+  record Leave(String leaver, Farewell farewell, Map<String, Long> tickets) implements Request {}
+
   sealed interface Reply extends Message {}
 
   /** The log matches the leader's through the request's end, and is synced through this index. */
@@ -61,6 +69,12 @@ public sealed interface Message {
   record Ballot(boolean granted, long term, long incarnation) implements Reply {}
 
   record Report(Standing standing) implements Reply {}
+
+  /** A report to a replica that left this farewell here, and so reads the second format. */
+  record ReportWithFarewell(Standing standing, Farewell farewell) implements Reply {}
+
+  /** The answer to {@link Leaving}. */
+  record Ticket(Standing keeper, long number) implements Reply {}
 
   record Done() implements Reply {}
 

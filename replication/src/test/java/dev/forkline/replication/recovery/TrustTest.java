@@ -38,4 +38,15 @@ class TrustTest {
     assertThat(BOUND.polled(new Trust.Bound(6, new Position(6, 20)))).isEqualTo(BOUND);
     assertThat(BOUND.polled(new Trust.Bound(4, LESS))).isEqualTo(new Trust.Bound(5, LESS));
   }
+
+  @Test
+  void aReplicaThatDeletesItsLogVotesForNoShorterOne() {
+    var held = new Position(3, 40);
+
+    Trust emptied = new Trust.Whole(2).owing(held);
+
+    assertThat(emptied.votes(4, new Position(3, 39))).isFalse();
+    assertThat(emptied.votes(4, held)).isTrue();
+    assertThat(emptied.owing(Position.EMPTY)).isEqualTo(emptied);
+  }
 }

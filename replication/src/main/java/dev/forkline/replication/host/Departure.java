@@ -1,0 +1,63 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Leaves a {@link Farewell} with other replicas as this one stops. If that fails, it just stops.
+ */
+final class Departure {
+  private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
+  private static final long STEP_DOWN_NANOS = SECONDS.toNanos(1);
+
+  private Departure() {}
+
+  static void leave(Gate gate, Peers peers) throws IOException, InterruptedException {
+    if (!gate.shut() || !becomesFollower(gate.engine())) {
+      return;
+    }
+    Standing own = gate.standing();
+    var others = new ArrayList<>(own.roster().all());
+    others.removeIf(member -> member.id().equals(own.id()));
+    var tickets = new HashMap<String, Long>();
+    var willing = new ArrayList<Standing>();
+    for (Message.Reply reply : peers.callAll(others, new Message.Leaving(own))) {
+      if (reply instanceof Message.Ticket(Standing keeper, long number)) {
+        tickets.put(keeper.id(), number);
+        willing.add(keeper);
+      }
+    }
+    List<String> keepers = Farewell.keepers(own, willing);
+    var farewell = new Farewell(own.incarnation(), own.term(), own.last(), keepers);
+    others.removeIf(member -> !keepers.contains(member.id()));
+    peers.callAll(others, new Message.Leave(own.id(), farewell, tickets));
+    LOG.debug("Group {} leaves its farewell with {}", peers.group(), keepers);
+  }
+
+  /** A leader's log can still grow, and a candidate may yet become one. */
+  private static boolean becomesFollower(Engine engine) throws IOException, InterruptedException {
+    long due = System.nanoTime() + STEP_DOWN_NANOS;
+    while (engine.role() != Role.FOLLOWER) {
+      if (due - System.nanoTime() < 0) {
+        return false;
+      }
+      if (engine.role() == Role.LEADER) {
+        var _ = engine.handOver(null);
+      }
+      MILLISECONDS.sleep(10);
+    }
+    return true;
+  }
+}
