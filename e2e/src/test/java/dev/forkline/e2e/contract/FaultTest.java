@@ -163,6 +163,36 @@ class FaultTest extends Story {
 
   @Test
   @Tag("long")
+  void whileOneCoordinatorIsDeadAnotherMayBeRestartedCleanlyEvenOnAnOlderCopy() {
+    Node restarted = cluster.coordinators().getFirst();
+    Path copy = cluster.directory().resolve("copy-before-farewell");
+    restarted.kill();
+    Command.run("cp", "-a", restarted.data(), copy).exits(0);
+    restarted.start();
+    cluster.awaitReady();
+    var underway = new Underway();
+    cluster.coordinators().getLast().kill();
+    Api survivor = cluster.api(cluster.coordinators().get(1));
+    await("the other two lead every shard")
+        .until(
+            () ->
+                survivor.once("/readyz", HttpRequest.Builder::GET).status() == 200
+                    && cluster
+                        .forkline("status")
+                        .printed()
+                        .matches("(?s).* (\\d+) of \\1 shards have a leader.*"));
+
+    restarted.signal("TERM");
+    await("it has stopped").until(() -> !restarted.isRunning());
+    Command.run("rm", "-rf", restarted.data()).exits(0);
+    Command.run("mv", copy, restarted.data()).exits(0);
+    restarted.start();
+
+    underway.finish();
+  }
+
+  @Test
+  @Tag("long")
   void aCoordinatorMayComeBackWithAnOlderCopyOfItsData() {
     Node old = cluster.coordinators().getFirst();
     Path copy = cluster.directory().resolve("copy");
