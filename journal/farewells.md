@@ -40,7 +40,18 @@ The format needs no check at a start. Only a node that left a farewell is ever s
 
 ## The model
 
-MODEL
+Five replicas do not fit the model's old grain, so it is coarser where it must be. `bin/check-model` runs each row, and fifteen planted bugs.
+
+| Replicas | Farewell | What is bounded, besides two terms and one entry | Million states |
+| --- | --- | --- | --- |
+| 3 | No | Nothing. A poll asks one replica a step. | 2.9 |
+| 3 | Yes | A poll hears its replicas at one moment. One replica leaves farewells. | 2 |
+| 5 | No | The same polls, two candidates, and two restarts in all | 2 |
+| 5 | Yes | The same, and both restarts are the leaver's | 4.8 |
+
+With polls in steps, three replicas with farewells had not ended after 14 million states. Five with farewells and any two restarts had not after 23 million.
+Two and four replicas are checked too, since a group now passes through those sizes. The model found no fault in the design. It is also the first check of the
+rules for five: asking voters twice, and needing the leader and whole witnesses.
 
 `forkline recover --accept-loss` is a way back that asks no keeper. Its instructions say to stop the silent node first, which ends that node's memory. If that is
 not done, a disk that is ahead of the farewell still refuses it.

@@ -19,7 +19,8 @@ exactly that. So after a power cut it can vote for the most complete log without
 
 **What we could not win back.** With one of three dead, a restart of another makes the shard wait. The
 survivor cannot rule out that the two others elected a leader and committed, even if it still leads. A
-clean-shutdown marker does not help, because a copy of the disk has the marker too.
+clean-shutdown marker does not help, because a copy of the disk has the marker too. A clean restart has since been won back by
+[a farewell in a peer's memory](farewells.md); a crash has not.
 
 ## What went wrong on the way
 
@@ -39,7 +40,7 @@ Ten bugs were planted by patch, from trusting the disk to skipping a sync. Nine 
 tenth, a leader that keeps a wiped follower's acknowledgements, got a test of its own.
 
 The model has 3.1 million states. With two entries it had not finished after a minute and 10 million
-states, before a reduction that was not tried on it. It leaves out five replicas and changes of members.
+states, before a reduction that was not tried on it. It leaves out changes of members. Five replicas [came later](farewells.md#the-model).
 
 ## A replica that seems to be alone
 

@@ -12,14 +12,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Leaves a {@link Farewell} with other replicas as this one stops. If that fails, it just stops.
  */
 final class Departure {
-  private static final Logger LOG = LoggerFactory.getLogger(Departure.class);
+  private static final int MAX_TRIES = 4;
+  private static final long PAUSE_MILLIS = 100;
   private static final long STEP_DOWN_NANOS = SECONDS.toNanos(1);
 
   private Departure() {}
@@ -29,6 +28,13 @@ final class Departure {
       return;
     }
     Standing own = gate.standing();
+    // On a busy machine, the keeper may be slow to answer, or still be taking over the lead.
+    for (int tries = 0; tries < MAX_TRIES && !leave(own, peers); tries++) {
+      MILLISECONDS.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  private static boolean leave(Standing own, Peers peers) throws InterruptedException {
     var others = new ArrayList<>(own.roster().all());
     others.removeIf(member -> member.id().equals(own.id()));
     var tickets = new HashMap<String, Long>();
@@ -40,10 +46,13 @@ final class Departure {
       }
     }
     List<String> keepers = Farewell.keepers(own, willing);
+    if (keepers.isEmpty()) {
+      return others.isEmpty();
+    }
     var farewell = new Farewell(own.incarnation(), own.term(), own.last(), keepers);
     others.removeIf(member -> !keepers.contains(member.id()));
     peers.callAll(others, new Message.Leave(own.id(), farewell, tickets));
-    LOG.debug("Group {} leaves its farewell with {}", peers.group(), keepers);
+    return true; // Even if no answer came: a second farewell, with other keepers, would be unsafe.
   }
 
   /** A leader's log can still grow, and a candidate may yet become one. */

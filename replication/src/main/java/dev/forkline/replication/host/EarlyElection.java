@@ -45,7 +45,7 @@ final class EarlyElection {
 
   private static boolean wouldVote(Member voter, Gate gate) {
     try {
-      return gate.askForVote(voter, gate.engine().preVote(voter.id())).granted();
+      return gate.voting().askForVote(voter, gate.engine().preVote(voter.id())).granted();
     } catch (IOException unreachable) {
       return false;
     }

@@ -6,7 +6,6 @@ import dev.forkline.replication.disk.GroupDir;
 import dev.forkline.replication.disk.Incoming;
 import dev.forkline.replication.disk.Room;
 import dev.forkline.replication.ratis.Engine;
-import dev.forkline.replication.ratis.Protos;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Position;
@@ -14,12 +13,9 @@ import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.jspecify.annotations.Nullable;
 
 /** Stands between an engine and its peers, and lets through only what its {@link Trust} allows. */
@@ -31,11 +27,10 @@ final class Gate {
   private final Recovery recovery;
   private final Peers peers;
   private final GroupDir dir;
-  private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
+  private final Voting voting;
   private volatile boolean stale;
   private volatile boolean shut;
   private volatile boolean dropsState;
-  private @Nullable RequestVoteRequestProto newcomersVote;
 
   Gate(String self, Engine engine, Recovery recovery, Peers peers, GroupDir dir) {
     this.self = self;
@@ -43,6 +38,11 @@ final class Gate {
     this.recovery = recovery;
     this.peers = peers;
     this.dir = dir;
+    voting = new Voting(self, this, engine, recovery);
+  }
+
+  Voting voting() {
+    return voting;
   }
 
   Engine engine() {
@@ -62,6 +62,10 @@ final class Gate {
     boolean whole = !stale && trust() instanceof Trust.Whole;
     shut = true;
     return whole;
+  }
+
+  boolean isShut() {
+    return shut;
   }
 
   /** Whether the files have changed under the engine, which must start again to take them up. */
@@ -91,7 +95,6 @@ final class Gate {
   /** A replica that has set its files aside cannot vote until it knows the members again. */
   Message.Reply onProbe(Standing asker) throws IOException {
     recovery.hearOf(asker.roster().all());
-
     if (!engine.roster().known() && asker.introduces(self)) {
       learnMembers(asker);
     }
@@ -195,102 +198,10 @@ final class Gate {
         : new Message.Outdated(Math.max(trust.floor(), engine.term()));
   }
 
-  Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
-    if (trust() instanceof Trust.Suspect) {
-      return new Message.Recovering();
-    }
-    return engine.isNewcomer() ? voteAsNewcomer(request) : voteAsMember(request);
-  }
-
-  /**
-   * The others count a newcomer as soon as their logs name it. If its leader fails before it has
-   * that entry itself, they may be unable to elect another without its vote.
-   */
-  private synchronized Message.Ballot voteAsNewcomer(RequestVoteRequestProto request)
-      throws IOException {
-    if (!engine.isNewcomer()) {
-      return voteAsMember(request);
-    }
-    if (!request.equals(newcomersVote)) {
-      if (stale
-          || !mayVote(request)
-          || termOf(request) <= engine.term()
-          || !Protos.position(request.getCandidateLastEntry()).reaches(engine.last())) {
-        return new Message.Ballot(
-            false, Math.max(engine.term(), trust().floor()), recovery.incarnation());
-      }
-      if (!request.getPreVote()) {
-        recovery.votedIn(termOf(request));
-        engine.saveVote(
-            termOf(request), request.getServerRequest().getRequestorId().toStringUtf8());
-        newcomersVote = request;
-      }
-    }
-    return new Message.Ballot(true, request.getCandidateTerm(), recovery.incarnation());
-  }
-
-  private Message.Ballot voteAsMember(RequestVoteRequestProto request) throws IOException {
-    if (!mayVote(request)) {
-      return refusedVote();
-    }
-    var reply = engine.onVote(request);
-    // A vote that was being given as the gate shut may be missing from the farewell.
-    return new Message.Ballot(
-        reply.getServerReply().getSuccess() && !shut, reply.getTerm(), recovery.incarnation());
-  }
-
   Message.Reply onTakeOver(Message.TakeOver order) throws IOException {
     return trust() instanceof Trust.Whole && engine.onTakeOver(order.raft())
         ? new Message.Done()
         : new Message.Recovering();
-  }
-
-  /** A candidate votes for itself, so the same rule holds it back. */
-  Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException {
-    if (!mayVote(request)) {
-      return refusedVote();
-    }
-    Message.Ballot ballot = ballot(voter, request);
-    if (request.getPreVote() || !ballot.granted()) {
-      return ballot;
-    }
-    int majority = joinCampaign(voter, request.getCandidateTerm());
-    // In a majority of two, the candidate itself is the witness that the voter's poll will meet.
-    if (majority == 2 || (majority > 2 && ballot(voter, request).equals(ballot))) {
-      return ballot;
-    }
-    throw new IOException(voter.id() + "'s vote came late, or was forgotten");
-  }
-
-  private int joinCampaign(Member voter, long term) throws InterruptedIOException {
-    var fresh = new Campaign(term, engine.roster(), self);
-    Campaign current = campaign.updateAndGet(c -> c == null || c.term() < term ? fresh : c);
-    try {
-      return current != null && current.term() == term ? current.join(voter.id()) : 0;
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the election is over");
-    }
-  }
-
-  private Message.Ballot ballot(Member voter, RequestVoteRequestProto request) throws IOException {
-    return call(voter, new Message.Vote(request)) instanceof Message.Ballot ballot
-        ? ballot
-        : refusedVote();
-  }
-
-  private boolean mayVote(RequestVoteRequestProto request) {
-    return trust().votes(termOf(request), Protos.position(request.getCandidateLastEntry()));
-  }
-
-  /** Ratis's pre-vote carries the term before the one that it is about. */
-  private static long termOf(RequestVoteRequestProto request) {
-    return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
-  }
-
-  /** Its term lifts the candidate past those in which this replica may have voted. */
-  private Message.Ballot refusedVote() {
-    return new Message.Ballot(false, trust().floor(), recovery.incarnation());
   }
 
   /** A peer that has lost its data may not know whom to poll, so this one introduces the group. */

@@ -324,7 +324,7 @@ final class Replica implements Log {
         return gate.onAppend(append.raft());
       }
       case Message.Vote vote -> {
-        return gate.onVote(vote.raft());
+        return gate.voting().onVote(vote.raft());
       }
       case Message.TakeOver order -> {
         return gate.onTakeOver(order);

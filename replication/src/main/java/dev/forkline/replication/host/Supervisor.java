@@ -328,6 +328,6 @@ final class Supervisor implements Owner {
   @Override
   public Message.Ballot askForVote(Member voter, RequestVoteRequestProto request)
       throws IOException {
-    return running().askForVote(voter, request);
+    return running().voting().askForVote(voter, request);
   }
 }

@@ -1,0 +1,126 @@
+package dev.forkline.replication.host;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.ratis.Protos;
+import dev.forkline.replication.recovery.Trust;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.jspecify.annotations.Nullable;
+
+/** Gives and asks for votes, as far as the replica's {@link Trust} allows. */
+final class Voting {
+  private final String self;
+  private final Gate gate;
+  private final Engine engine;
+  private final Recovery recovery;
+  private final AtomicReference<@Nullable Campaign> campaign = new AtomicReference<>();
+  private @Nullable RequestVoteRequestProto newcomersVote;
+
+  Voting(String self, Gate gate, Engine engine, Recovery recovery) {
+    this.self = self;
+    this.gate = gate;
+    this.engine = engine;
+    this.recovery = recovery;
+  }
+
+  Message.Reply onVote(RequestVoteRequestProto request) throws IOException {
+    if (gate.trust() instanceof Trust.Suspect) {
+      return new Message.Recovering();
+    }
+    if (engine.isNewcomer()) {
+      synchronized (gate) { // Entries arrive under this lock, and may make it a member.
+        if (engine.isNewcomer()) {
+          return voteAsNewcomer(request);
+        }
+      }
+    }
+    return voteAsMember(request);
+  }
+
+  /**
+   * The others count a newcomer as soon as their logs name it. If its leader fails before it has
+   * that entry itself, they may be unable to elect another without its vote.
+   */
+  private Message.Ballot voteAsNewcomer(RequestVoteRequestProto request) throws IOException {
+    if (!request.equals(newcomersVote)) {
+      if (gate.stale()
+          || !mayVote(request)
+          || termOf(request) <= engine.term()
+          || !Protos.position(request.getCandidateLastEntry()).reaches(engine.last())) {
+        return new Message.Ballot(
+            false, Math.max(engine.term(), gate.trust().floor()), recovery.incarnation());
+      }
+      if (!request.getPreVote()) {
+        recovery.votedIn(termOf(request));
+        engine.saveVote(
+            termOf(request), request.getServerRequest().getRequestorId().toStringUtf8());
+        newcomersVote = request;
+      }
+    }
+    return new Message.Ballot(true, request.getCandidateTerm(), recovery.incarnation());
+  }
+
+  private Message.Ballot voteAsMember(RequestVoteRequestProto request) throws IOException {
+    if (!mayVote(request)) {
+      return refusedVote();
+    }
+    var reply = engine.onVote(request);
+    // A vote that was being given as the gate shut may be missing from the farewell.
+    return new Message.Ballot(
+        reply.getServerReply().getSuccess() && !gate.isShut(),
+        reply.getTerm(),
+        recovery.incarnation());
+  }
+
+  /** A candidate votes for itself, so the same rule holds it back. */
+  Message.Ballot askForVote(Member voter, RequestVoteRequestProto request) throws IOException {
+    if (!mayVote(request)) {
+      return refusedVote();
+    }
+    Message.Ballot ballot = ballot(voter, request);
+    if (request.getPreVote() || !ballot.granted()) {
+      return ballot;
+    }
+    int majority = joinCampaign(voter, request.getCandidateTerm());
+    // In a majority of two, the candidate itself is the witness that the voter's poll will meet.
+    if (majority == 2 || (majority > 2 && ballot(voter, request).equals(ballot))) {
+      return ballot;
+    }
+    throw new IOException(voter.id() + "'s vote came late, or was forgotten");
+  }
+
+  private int joinCampaign(Member voter, long term) throws InterruptedIOException {
+    var fresh = new Campaign(term, engine.roster(), self);
+    Campaign current = campaign.updateAndGet(c -> c == null || c.term() < term ? fresh : c);
+    try {
+      return current != null && current.term() == term ? current.join(voter.id()) : 0;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the election is over");
+    }
+  }
+
+  private Message.Ballot ballot(Member voter, RequestVoteRequestProto request) throws IOException {
+    return gate.call(voter, new Message.Vote(request)) instanceof Message.Ballot ballot
+        ? ballot
+        : refusedVote();
+  }
+
+  private boolean mayVote(RequestVoteRequestProto request) {
+    return gate.trust().votes(termOf(request), Protos.position(request.getCandidateLastEntry()));
+  }
+
+  /** Ratis's pre-vote carries the term before the one that it is about. */
+  private static long termOf(RequestVoteRequestProto request) {
+    return request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
+  }
+
+  /** Its term lifts the candidate past those in which this replica may have voted. */
+  private Message.Ballot refusedVote() {
+    return new Message.Ballot(false, gate.trust().floor(), recovery.incarnation());
+  }
+}
