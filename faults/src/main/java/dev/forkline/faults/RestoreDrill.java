@@ -9,6 +9,7 @@ import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.tools.ToolServer;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +57,10 @@ final class RestoreDrill {
     api.insist("DELETE", "/v1/cluster/hold", NullNode.instance);
     new Admin(api, namespace, recorder).releaseAll();
     for (JsonNode failed : list(api, "failed&limit=20")) {
-      api.send(api.anyNode(), "POST", pathOf(failed) + "/resume", Json.object());
+      // The record knows only of first resumes.
+      if (!WorkflowIds.isResumed(failed.path("id").asText())) {
+        api.send(api.anyNode(), "POST", pathOf(failed) + "/resume", Json.object());
+      }
     }
     for (JsonNode waiting : list(api, "waiting&limit=1000")) {
       var step = Json.object().set("step", waiting.at("/waiting/step"));
