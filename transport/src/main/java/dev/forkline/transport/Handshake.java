@@ -40,7 +40,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private final Frames frames = new Frames(MAX_FRAME_BYTES);
   private final Side side;
   private final Peer self;
-  private final String token;
+  private final ClusterTokens tokens;
   private final IntSupplier neededFormat;
   private final Link.Handler handler;
   private byte[] ownHello = {};
@@ -48,10 +48,10 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private @Nullable Peer claimed;
 
   private Handshake(
-      Side side, Peer self, String token, IntSupplier neededFormat, Link.Handler handler) {
+      Side side, Peer self, ClusterTokens tokens, IntSupplier neededFormat, Link.Handler handler) {
     this.side = side;
     this.self = self;
-    this.token = token;
+    this.tokens = tokens;
     this.neededFormat = neededFormat;
     this.handler = handler;
   }
@@ -60,10 +60,10 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
       Channel channel,
       Side side,
       Peer self,
-      String token,
+      ClusterTokens tokens,
       IntSupplier neededFormat,
       Link.Handler handler) {
-    var handshake = new Handshake(side, self, token, neededFormat, handler);
+    var handshake = new Handshake(side, self, tokens, neededFormat, handler);
     channel.attr(TROUBLE).set("it closed the connection; check \"tls\" at both ends");
     channel.pipeline().addLast(handshake.frames, handshake);
   }
@@ -90,10 +90,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
       peerHello = frame;
       context.channel().attr(TROUBLE).set("it did not accept this node's token or certificate");
       if (side == Side.DIALER) {
-        send(context, proof(Side.DIALER));
+        send(context, proof(Side.DIALER, tokens.presented()));
       }
-    } else if (MessageDigest.isEqual(
-        frame, proof(side == Side.DIALER ? Side.LISTENER : Side.DIALER))) {
+    } else if (isPeersProof(frame)) {
       open(context, claimed);
     } else {
       refuse(context, "it has another cluster token");
@@ -113,7 +112,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
       return;
     }
     if (side == Side.LISTENER) {
-      send(context, proof(Side.LISTENER));
+      send(context, proof(Side.LISTENER, tokens.presented()));
     }
     context.channel().attr(TROUBLE).set(null);
     frames.allow(Link.MAX_MESSAGE_BYTES);
@@ -121,7 +120,17 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     OpenLink.begin(context.channel(), peer, handler);
   }
 
-  private byte[] proof(Side from) throws GeneralSecurityException {
+  private boolean isPeersProof(byte[] frame) throws GeneralSecurityException {
+    Side peer = side == Side.DIALER ? Side.LISTENER : Side.DIALER;
+    for (String token : tokens.accepted()) {
+      if (MessageDigest.isEqual(frame, proof(peer, token))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private byte[] proof(Side from, String token) throws GeneralSecurityException {
     var mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(token.getBytes(UTF_8), "HmacSHA256"));
     mac.update(from.name().getBytes(UTF_8));

@@ -32,7 +32,7 @@ public final class Network implements AutoCloseable {
   private static final int CONNECT_MILLIS = 2_000;
 
   private final Peer self;
-  private final String token;
+  private final ClusterTokens tokens;
   private final @Nullable SslContext dialling;
   private final @Nullable SslContext listening;
   private final EventLoopGroup threads;
@@ -42,11 +42,8 @@ public final class Network implements AutoCloseable {
 
   /** With null for {@code tls}, it keeps to loopback. */
   public Network(Peer self, String token, @Nullable TlsFiles tls, int threadCount) {
-    if (token.isBlank()) {
-      throw new IllegalArgumentException("the cluster token is empty");
-    }
     this.self = self;
-    this.token = token;
+    this.tokens = new ClusterTokens(token);
     this.dialling = tls == null ? null : context(tls, false);
     this.listening = tls == null ? null : context(tls, true);
     this.threads =
@@ -129,7 +126,7 @@ public final class Network implements AutoCloseable {
     if (listening != null) {
       channel.pipeline().addLast(listening.newHandler(channel.alloc()));
     }
-    Handshake.begin(channel, Handshake.Side.LISTENER, self, token, () -> neededFormat, handler);
+    Handshake.begin(channel, Handshake.Side.LISTENER, self, tokens, () -> neededFormat, handler);
   }
 
   private void greet(Channel channel, Address address, Link.Handler handler) {
@@ -138,7 +135,7 @@ public final class Network implements AutoCloseable {
           .pipeline()
           .addLast(dialling.newHandler(channel.alloc(), address.host(), address.port()));
     }
-    Handshake.begin(channel, Handshake.Side.DIALER, self, token, () -> neededFormat, handler);
+    Handshake.begin(channel, Handshake.Side.DIALER, self, tokens, () -> neededFormat, handler);
   }
 
   private void requireSafe(Address address) {

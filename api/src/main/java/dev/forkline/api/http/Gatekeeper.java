@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.transport.ClusterTokens;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a request's token may use a route. */
@@ -16,11 +18,11 @@ public final class Gatekeeper {
   private static final Token ROOT = new Token(Token.ROOT, null, Role.ADMIN, "", 0);
 
   private final Coordinator coordinator;
-  private final String rootHash;
+  private final List<String> rootHashes;
 
   public Gatekeeper(Coordinator coordinator, String clusterToken) {
     this.coordinator = coordinator;
-    rootHash = Token.hash(clusterToken);
+    rootHashes = new ClusterTokens(clusterToken).accepted().stream().map(Token::hash).toList();
   }
 
   /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
@@ -55,7 +57,7 @@ public final class Gatekeeper {
     String secret = authorization.substring(SCHEME.length()).strip();
     // Only hashes are compared, so the time that a comparison takes tells nothing of a secret.
     String hash = Token.hash(secret);
-    if (hash.equals(rootHash)) {
+    if (rootHashes.contains(hash)) {
       return ROOT;
     }
     // A copy that is behind could hold a revoked token, or lack a new one.

@@ -8,6 +8,7 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import dev.forkline.transport.Address;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.config.LogFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -62,7 +63,7 @@ final class Startup {
     }
     List<URI> apis =
         nodes.stream().map(LocalNode::api).filter(Objects::nonNull).map(URI::create).toList();
-    String token = nodes.getFirst().config().token();
+    String token = new ClusterTokens(nodes.getFirst().config().token()).presented();
     List<Cluster> views =
         apis.stream().map(api -> new Cluster(List.of(api), token, Duration.ZERO, null)).toList();
     try {

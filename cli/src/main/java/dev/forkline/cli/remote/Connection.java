@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.cli.local.ClusterFile;
 import dev.forkline.client.Cluster;
+import dev.forkline.transport.ClusterTokens;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -97,7 +98,7 @@ public final class Connection {
       return token;
     }
     if (tokenFile != null) {
-      return Files.readString(tokenFile).replace("\uFEFF", "").strip();
+      return new ClusterTokens(Files.readString(tokenFile)).presented();
     }
     return Optional.ofNullable(clusterFile.path("token").textValue())
         .or(() -> variable("FORKLINE_TOKEN"))

@@ -10,6 +10,7 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.Restore;
+import dev.forkline.transport.ClusterTokens;
 import java.time.Instant;
 
 /**
@@ -26,12 +27,14 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
   private static final int ID_CHARS = 12;
 
   static Manifest of(long takenAt, int files, String token, Metadata metadata) {
-    return new Manifest(takenAt, files, hash(token, metadata), metadata);
+    return new Manifest(
+        takenAt, files, hash(new ClusterTokens(token).presented(), metadata), metadata);
   }
 
   /** Whether the cluster had this token. */
   public boolean cameFrom(String token) {
-    return tokenHash.equals(hash(token, metadata));
+    return new ClusterTokens(token)
+        .accepted().stream().anyMatch(one -> tokenHash.equals(hash(one, metadata)));
   }
 
   private static String hash(String token, Metadata metadata) {

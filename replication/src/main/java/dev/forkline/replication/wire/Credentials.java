@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -25,12 +26,20 @@ final class Credentials {
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final HashFunction mac;
+  /** One for each token. This node signs with the first. */
+  private final List<HashFunction> macs;
+
   private final Supplier<@Nullable String> cluster;
   private final @Nullable SSLContext tls;
 
   Credentials(HostConfig config) throws IOException {
-    mac = Hashing.hmacSha256(config.token().getBytes(UTF_8));
+    macs =
+        config
+            .token()
+            .lines()
+            .filter(line -> !line.isBlank())
+            .map(token -> Hashing.hmacSha256(token.strip().getBytes(UTF_8)))
+            .toList();
     cluster = config.cluster();
     tls = config.tls() == null ? null : load(config.tls());
   }
@@ -72,22 +81,25 @@ final class Credentials {
       throw new IOException("the other end is not a replication port of this version");
     }
     byte[] theirs = in.readNBytes(NONCE_BYTES);
-    out.write(sign(theirs, nonce, dialedId, dialed));
+    String clusterId = cluster.get();
+    if (clusterId == null) {
+      throw new IOException("this node has not learned its cluster's id yet");
+    }
+    String place = clusterId + "/" + dialedId;
+    byte[] own = sign(macs.getFirst(), theirs, nonce, place, dialed);
+    out.write(own);
     out.flush();
-    byte[] expected = sign(nonce, theirs, dialedId, !dialed);
-    if (!MessageDigest.isEqual(expected, in.readNBytes(expected.length))) {
+    byte[] proof = in.readNBytes(own.length);
+    if (macs.stream()
+        .noneMatch(mac -> MessageDigest.isEqual(sign(mac, nonce, theirs, place, !dialed), proof))) {
       throw new IOException(
           "the other end has another token or cluster, or is not node " + dialedId);
     }
   }
 
-  private byte[] sign(byte[] challenge, byte[] own, String dialedId, boolean dialed)
-      throws IOException {
-    String clusterId = cluster.get();
-    if (clusterId == null) {
-      throw new IOException("this node has not learned its cluster's id yet");
-    }
+  private static byte[] sign(
+      HashFunction mac, byte[] challenge, byte[] own, String place, boolean dialed) {
     var hasher = mac.newHasher().putBoolean(dialed).putBytes(challenge).putBytes(own);
-    return hasher.putString(clusterId + "/" + dialedId, UTF_8).hash().asBytes();
+    return hasher.putString(place, UTF_8).hash().asBytes();
   }
 }

@@ -1,0 +1,27 @@
+package dev.forkline.transport;
+
+import java.util.List;
+
+/**
+ * The cluster's token, as a config or a token file gives it. While it is being changed, there are
+ * several, one to a line: a node presents the first, and accepts them all.
+ */
+public final class ClusterTokens {
+  private final List<String> accepted;
+
+  public ClusterTokens(String text) {
+    accepted =
+        text.replace("\uFEFF", "").lines().map(String::strip).filter(t -> !t.isEmpty()).toList();
+    if (accepted.isEmpty()) {
+      throw new IllegalArgumentException("the cluster token is empty");
+    }
+  }
+
+  public String presented() {
+    return accepted.getFirst();
+  }
+
+  public List<String> accepted() {
+    return accepted;
+  }
+}
