@@ -15,13 +15,14 @@ final class Calibration {
   /** What is assumed before any guess is scored weighs as much as this many sure ones. */
   private static final double PRIOR = 10;
 
-  /** How many guesses came true, and how many should have. */
-  record Score(double right, double promised) {
-    static final Score NONE = new Score(0, 0);
+  /** Of so many guesses, how many came true, and how many should have. */
+  record Score(double guesses, double right, double promised) {
+    static final Score NONE = new Score(0, 0, 0);
 
     Score plus(double odds, boolean cameTrue) {
       double kept = 1 - 1.0 / MEMORY;
-      return new Score(right * kept + (cameTrue ? 1 : 0), promised * kept + odds);
+      return new Score(
+          guesses * kept + 1, right * kept + (cameTrue ? 1 : 0), promised * kept + odds);
     }
 
     double factor(double assumed) {
@@ -30,13 +31,9 @@ final class Calibration {
   }
 
   private final FallDetector detector = new FallDetector();
-  private final Runnable onFall;
   private Score all = Score.NONE;
   private volatile int era;
-
-  Calibration(Runnable onFall) {
-    this.onFall = onFall;
-  }
+  private volatile double accuracy = 1;
 
   /**
    * Counts the falls so far. A workflow of an earlier era may still be about the world before the
@@ -44,6 +41,11 @@ final class Calibration {
    */
   int era() {
     return era;
+  }
+
+  /** The share of first guesses that have lately come true. */
+  double accuracy() {
+    return accuracy;
   }
 
   /** One runbook's part. */
@@ -68,10 +70,8 @@ final class Calibration {
         own = (ownEra == era ? own : Score.NONE).plus(odds, right);
         ownEra = era;
         all = fallen == null ? all.plus(odds, right) : fallen;
-        if (fallen != null) {
-          era = workflowEra + 1;
-          onFall.run();
-        }
+        accuracy = (all.right() + PRIOR) / (all.guesses() + PRIOR);
+        era = fallen == null ? workflowEra : workflowEra + 1;
       }
     }
   }

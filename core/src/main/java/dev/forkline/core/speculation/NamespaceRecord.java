@@ -10,8 +10,8 @@ final class NamespaceRecord {
 
   record Hedges(String tool, HedgeTime time) {}
 
-  final WastePrice price = new WastePrice();
-  final Calibration calibration = new Calibration(price::fell);
+  final Calibration calibration = new Calibration();
+  final WastePrice price = new WastePrice(calibration);
   final Map<Hedges, HedgeRecord> hedges = new ConcurrentHashMap<>();
 
   /** How many of its runbooks have a record. The lock of {@link Learning}'s records guards it. */

@@ -5,7 +5,8 @@ package dev.forkline.core.speculation;
  *
  * <p>Guessing has to pay its way: for each percent that it adds to the tools' time, workflows must
  * get a percent faster than in {@code parallel}. The price rises while the waste is more than that
- * allows, and falls while it is less.
+ * allows, and falls while it is less. That takes a workflow's life to show, so the price also
+ * follows the accuracy of guesses, which shows at once.
  */
 final class WastePrice {
   static final double LOWEST = 0.07;
@@ -13,8 +14,11 @@ final class WastePrice {
   /** Only guesses that are nearly sure are worth this, and they show when better times come. */
   private static final double HIGHEST = 4;
 
-  /** Of what the gain would allow, this share is spent. The rest is slack. */
-  private static final double SPENT = 0.95;
+  /** While first guesses are right less often than this, waste costs more. */
+  private static final double FAIR_ACCURACY = 0.7;
+
+  /** And only this share of what the gain would allow is spent, to leave some slack. */
+  private static final double SPENT_IF_POOR = 0.9;
 
   // Whatever the gain, this much of the needed tool time may be wasted, and no more than that much.
   private static final double LEAST_WASTE = 0.015;
@@ -28,7 +32,12 @@ final class WastePrice {
 
   private static final int STEPS_PER_WORKFLOW = 4;
 
-  private volatile double price = LOWEST;
+  private final Calibration calibration;
+
+  /** The price at a fair accuracy. */
+  private volatile double level = LOWEST;
+
+  private int era;
   private int workflows;
   private double steps;
   private double neededMillis;
@@ -36,8 +45,18 @@ final class WastePrice {
   private double wastedMillis;
   private double savedMillis;
 
+  WastePrice(Calibration calibration) {
+    this.calibration = calibration;
+  }
+
   double get() {
-    return price;
+    return level * surcharge();
+  }
+
+  /** Grows with the wrong guesses that each right one takes. */
+  private double surcharge() {
+    double accuracy = calibration.accuracy();
+    return Math.max(1, (1 - accuracy) / accuracy * FAIR_ACCURACY / (1 - FAIR_ACCURACY));
   }
 
   synchronized void opened() {
@@ -50,6 +69,12 @@ final class WastePrice {
 
   /** A confirmed step took so much of its tool's time, and added so much to its workflow's wait. */
   synchronized void confirmed(double needed, double waited) {
+    if (era != calibration.era()) {
+      // Until guesses earn more after a fall, each must save what it would waste.
+      era = calibration.era();
+      level = Math.max(level, 1 / surcharge());
+      savedMillis = 0;
+    }
     double kept = 1 - 1 / memory();
     steps = steps * kept + 1;
     neededMillis = neededMillis * kept + needed;
@@ -57,7 +82,8 @@ final class WastePrice {
     wastedMillis *= kept;
     savedMillis *= kept;
     double gain = savedMillis / Math.max(1, waitedMillis);
-    move(-needed * Math.clamp(SPENT * gain, LEAST_WASTE, MOST_WASTE));
+    double spent = calibration.accuracy() < FAIR_ACCURACY ? SPENT_IF_POOR : 1;
+    move(-needed * Math.clamp(spent * gain, LEAST_WASTE, MOST_WASTE));
   }
 
   /** Guesses or hedges wasted so much of a tool's time, and saved so much of the wait. */
@@ -67,17 +93,12 @@ final class WastePrice {
     move(wasted);
   }
 
-  /** Guesses have suddenly gone bad. Until they earn more, each must save what it would waste. */
-  synchronized void fell() {
-    price = Math.max(price, 1);
-    savedMillis = 0;
-  }
-
   /** Moves in proportion to the usual waste, so a small one is corrected as soon as a large one. */
   private void move(double overspentMillis) {
     if (neededMillis > 0) {
       double usual = (wastedMillis + LEAST_WASTE * neededMillis) * memory() / steps;
-      price = Math.clamp(price * StrictMath.exp(overspentMillis / usual), LOWEST, HIGHEST);
+      double highest = Math.max(LOWEST, HIGHEST / surcharge());
+      level = Math.clamp(level * StrictMath.exp(overspentMillis / usual), LOWEST, highest);
     }
   }
 

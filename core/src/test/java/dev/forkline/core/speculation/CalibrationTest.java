@@ -9,8 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CalibrationTest {
-  private final WastePrice price = new WastePrice();
-  private final Calibration calibration = new Calibration(price::fell);
+  private final Calibration calibration = new Calibration();
   private final Calibration.OfRunbook busy = calibration.new OfRunbook();
   private final Calibration.OfRunbook rare = calibration.new OfRunbook();
   private final Random random = new Random(1);
@@ -32,7 +31,6 @@ class CalibrationTest {
     score(busy, 1_000_000, odds, odds);
 
     assertThat(calibration.era()).isZero();
-    assertThat(price.get()).isEqualTo(WastePrice.LOWEST);
   }
 
   @Test
@@ -43,13 +41,12 @@ class CalibrationTest {
   }
 
   @Test
-  void fallInOneRunbookReachesTheOthersAndThePrice() {
+  void fallInOneRunbookReachesTheOthers() {
     score(rare, 1_000, 0.8, 0.8);
 
     fall();
 
     assertThat(rare.factor()).isLessThan(0.5);
-    assertThat(price.get()).isEqualTo(1);
   }
 
   @Test

@@ -5,7 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class WastePriceTest {
-  private final WastePrice price = new WastePrice();
+  private final Calibration calibration = new Calibration();
+  private final Calibration.OfRunbook runbook = calibration.new OfRunbook();
+  private final WastePrice price = new WastePrice(calibration);
+
+  private void guess(int times, double odds, int rightOfFive) {
+    for (int i = 0; i < times; i++) {
+      runbook.score(odds, i % 5 < rightOfFive, calibration.era());
+    }
+  }
 
   /** Each step needs a second of its tool's time. */
   private void confirm(int steps, double wastedMillis, double savedMillis) {
@@ -13,6 +21,20 @@ class WastePriceTest {
       price.confirmed(1_000, 1_000 - savedMillis);
       price.settle(wastedMillis, savedMillis);
     }
+  }
+
+  @Test
+  void fallRaisesThePriceAtOnceAndBetterGuessesLowerItBeforeTheyHaveSavedAnything() {
+    guess(1_000, 0.8, 4);
+    guess(50, 0.8, 1);
+    confirm(1, 0, 0);
+    assertThat(price.get()).isGreaterThan(0.99);
+
+    guess(1_000, 0.2, 1);
+    double duringIt = price.get();
+    guess(300, 0.8, 4);
+
+    assertThat(price.get()).isLessThan(duringIt / 5);
   }
 
   @Test
