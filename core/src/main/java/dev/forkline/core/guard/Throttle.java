@@ -9,6 +9,8 @@ public enum Throttle {
   RATE("What is left of max_rate is kept for confirmed calls."),
   FOUND_LIMIT("The tool is near the load at which it slowed down or answered 429."),
   BUDGET("The budget of wasted calls is spent."),
+
+  /** Only a node of the first release reports this. */
   WRONG_GUESSES("Guesses are needed far less often than their odds say.");
 
   private final String explanation;

@@ -30,7 +30,6 @@ final class ToolGate {
   private final Lingering lingering = new Lingering();
   private final Purse purse = new Purse();
   private final RetryBudget retries = new RetryBudget();
-  private final Trust trust = new Trust();
   private final Auction auction = new Auction();
   private final Refusals refusals = new Refusals();
   private final Tally tally = new Tally();
@@ -153,10 +152,7 @@ final class ToolGate {
     if (crowded != Throttle.NONE) {
       return crowded;
     }
-    if (budget.isSpent()) {
-      return Throttle.BUDGET;
-    }
-    return trust.admit(now) ? Throttle.NONE : Throttle.WRONG_GUESSES;
+    return budget.admits(bid) ? Throttle.NONE : Throttle.BUDGET;
   }
 
   /** The bid is ranked for whichever is scarcer: the declared limit's places, or the window's. */
@@ -218,7 +214,6 @@ final class ToolGate {
 
   private void earn(Pass pass, long now) {
     tally.settled(true, now);
-    trust.earn();
     if (pass.budget != null) {
       pass.budget.earn(now);
     }
@@ -227,9 +222,6 @@ final class ToolGate {
   synchronized void settle(Pass pass, boolean needed, long now) {
     if (pass.bid == null) {
       return;
-    }
-    if (!pass.bid.hedge()) {
-      trust.settled(pass.bid.odds(), needed, now);
     }
     if (!needed) {
       tally.settled(false, now);

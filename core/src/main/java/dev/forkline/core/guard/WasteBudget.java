@@ -19,11 +19,14 @@ final class WasteBudget {
   private final double ratio;
   private final double advance;
   private final Fading income = new Fading(SAVINGS_MILLIS);
+  private final Auction auction = new Auction();
+  private double savings;
   private double balance;
 
   private WasteBudget(double ratio, double advanceCalls) {
     this.ratio = ratio;
     advance = ratio * advanceCalls;
+    savings = advance;
     balance = advance;
   }
 
@@ -35,8 +38,9 @@ final class WasteBudget {
     return new WasteBudget(ratio, OPERATORS_ADVANCE);
   }
 
-  boolean isSpent() {
-    return balance < 1;
+  /** The last of it goes to the best bids. */
+  boolean admits(Gate.Bid bid) {
+    return auction.wins(bid, (int) balance, (int) savings);
   }
 
   void charge() {
@@ -50,6 +54,7 @@ final class WasteBudget {
   /** A call was needed, whether or not it began as a guess. */
   void earn(long now) {
     income.add(ratio, now);
-    balance = Math.min(balance + ratio, Math.max(1, advance + income.get(now)));
+    savings = Math.max(1, advance + income.get(now));
+    balance = Math.min(balance + ratio, savings);
   }
 }

@@ -36,9 +36,9 @@ record Latency(int calls, double logMean, double logVariance) {
     return new Latency(count, mean, logVariance + (gap * (log - mean) - logVariance) / (count + 1));
   }
 
-  /** Whether it has seen enough calls to tell a steady tool from an erratic one. */
+  /** Whether it has seen enough calls to tell a late one. Until then, none is hedged. */
   boolean isKnown() {
-    return calls >= 5;
+    return calls >= 24;
   }
 
   /** The age at which a call is late: past 19 in 20 calls, and twice the median. */

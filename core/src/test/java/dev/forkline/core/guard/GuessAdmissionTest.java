@@ -80,18 +80,15 @@ class GuessAdmissionTest {
   }
 
   @Test
-  void aConfidentlyWrongPredictorIsCutToATrickleAndLetBackWhenItIsRight() {
+  void anOperatorsBudgetHoldsAgainstGuessesThatClaimToBeSure() {
     var site = new Site(1, "", 1);
-    site.run(30_000, 100, () -> step(site, true));
+    site.guessing = new Guessing(true, 0.2, false);
 
-    site.run(2_000, 100, () -> step(site, false));
-    long started = site.statistics().speculative();
     site.run(30_000, 100, () -> step(site, false));
 
-    assertThat(site.statistics().speculative() - started).isLessThan(3_000 / 15);
-    assertThat(site.statistics().throttle()).isEqualTo(Throttle.WRONG_GUESSES);
-    site.run(20_000, 100, () -> step(site, true));
-    assertThat(site.statistics().throttle()).isEqualTo(Throttle.NONE);
+    ToolStatistics seen = site.statistics();
+    assertThat(seen.wasted()).isBetween(seen.confirmed() / 10, seen.confirmed() / 5 + 4);
+    assertThat(seen.throttle()).isEqualTo(Throttle.BUDGET);
   }
 
   @Test

@@ -208,7 +208,7 @@ class GuessingTest {
         new Drill(CHAIN.substring(0, CHAIN.indexOf("  - {id: c")))
             .answers("a", _ -> "{'name':'n%d'}".formatted(random.nextInt(4)))
             .takes("b", () -> 2_000);
-    assertThat(drill.train(5).callsOf(10)).as("at first").isGreaterThan(30);
+    assertThat(drill.train(5).callsOf(10)).as("at first").isGreaterThan(25);
 
     assertThat(drill.train(500).callsOf(500)).isLessThan(1_030);
   }

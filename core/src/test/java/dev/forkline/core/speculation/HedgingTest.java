@@ -84,6 +84,12 @@ class HedgingTest {
   }
 
   @Test
+  void nothingIsHedgedBeforeItHasAHistory() {
+    assertThat(erratic().callsOf(23)).isEqualTo(3 * 23);
+    assertThat(chain().train(20).takes("a", stallsOnce()).run().calls()).hasSize(3);
+  }
+
+  @Test
   void writeThatStallsIsNeverHedged() {
     Drill drill = new Drill("steps: [{id: a, tool: scale}]").takes("a", this::secondOrStall);
 
@@ -105,7 +111,7 @@ class HedgingTest {
         new Drill(
                 "steps: [{id: a, tool: logs, for_each: %s, args: {n: '${{ item }}'}}]"
                     .formatted(items))
-            .train(20);
+            .train(30);
 
     assertThat(drill.takes("a", () -> 25_000).callsOf(1)).isBetween(201, 220);
   }
