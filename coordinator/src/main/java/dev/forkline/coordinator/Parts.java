@@ -8,6 +8,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.Upgrade;
+import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.Limiter;
@@ -36,6 +37,7 @@ import dev.forkline.coordinator.shard.Services;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.Hearing;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -92,6 +94,7 @@ final class Parts {
   final Speculator speculator;
   final Limiter limiter;
   private final Hearing hearing;
+  final Health health;
   private final Shards shards;
   final Router router;
   final Listing listing;
@@ -151,6 +154,7 @@ final class Parts {
                         speculator,
                         observer)));
     hearing = new Hearing(mesh, shards.workers(), this::members);
+    health = own(new Health(mesh, metadata, doorman));
     router = new Router(mesh, metadata);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
@@ -176,12 +180,7 @@ final class Parts {
     mover =
         own(
             new Mover(
-                host,
-                mesh,
-                metadata,
-                shards::liveWorkflows,
-                invitations,
-                () -> hearing.isDeaf() || !clock.isAgreed()));
+                host, mesh, metadata, shards::liveWorkflows, invitations, health, clock::isAgreed));
     ExecutorService reports = own(Threads.pool("status", 1));
     mesh.answer(STATUS, _ -> CompletableFuture.supplyAsync(this::status, reports));
 
@@ -243,17 +242,33 @@ final class Parts {
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
-    pulse.every(Gauges.EVERY_MILLIS, () -> doorman.update(load(gauges)));
+    pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
+    pulse.every(Mesh.BEAT_MILLIS, inSecondFormat(mesh::findDetours));
+    pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
   }
 
-  private Load load(Gauges gauges) {
-    long lagMillis = Math.max(shards.lagMillis(), shards.workers().fullMillis());
+  private Runnable inSecondFormat(Runnable job) {
+    return () -> {
+      if (format.get() >= Formats.SECOND) {
+        job.run();
+      }
+    };
+  }
+
+  /** Giving shards away comes first, and refusing work only where that does not help. */
+  private void judge(Gauges gauges) {
     long queuedMillis = Math.max(shards.commitDelayMillis(), requestWaitMillis.getAsLong());
-    return gauges.read(lagMillis, queuedMillis, shards.liveWorkflows());
+    Load own = gauges.read(shards.lagMillis(), queuedMillis, shards.liveWorkflows());
+    boolean shedding = health.check(own, host.syncMillis(), hearing.isDeaf());
+    long fullMillis = shards.workers().fullMillis();
+    doorman.update(
+        shedding
+            ? own.withDelays(fullMillis, 0)
+            : own.withDelays(Math.max(own.lagMillis(), fullMillis), queuedMillis));
   }
 
   private boolean isFitToLead() {
-    return preloader.isWarm() && !hearing.isDeaf() && whyNotCaughtUp() == null;
+    return preloader.isWarm() && health.finding().fit() && whyNotCaughtUp() == null;
   }
 
   private int members() {
@@ -323,7 +338,8 @@ final class Parts {
         copy == null ? 0 : copy.version(),
         metadataLog == null ? null : metadataLog.status(),
         shards.status(),
-        shards.workers().status());
+        shards.workers().status(),
+        format.get() >= Formats.SECOND ? health.finding() : null);
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

@@ -1,7 +1,10 @@
 package dev.forkline.api.observe;
 
+import dev.forkline.api.http.Wire;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.health.Ailment;
+import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.status.NodeStatus;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -10,7 +13,9 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the node's state at each scrape. It asks no other node, so it works in any outage. */
 final class NodeGauges implements MultiCollector {
@@ -26,7 +31,17 @@ final class NodeGauges implements MultiCollector {
     CatalogState catalog = coordinator.catalog().state();
     List<NodeStatus.Work> led =
         node.replicas().stream().map(NodeStatus.Replica::work).filter(Objects::nonNull).toList();
+    Optional<Health.Finding> health = Optional.ofNullable(node.health());
     return MetricSnapshots.of(
+        sickness(health.map(Health.Finding::ailment).orElse(null)),
+        gauge(
+            "sync_seconds",
+            "How long the disk takes to sync a small write.",
+            health.map(it -> it.vitals().syncMillis()).orElse(0L) / 1000.0),
+        gauge(
+            "cpu_wait_seconds",
+            "How long a small piece of work waits for a core.",
+            health.map(it -> it.vitals().cpuWaitMillis()).orElse(0L) / 1000.0),
         flag(
             "ready",
             "1 if every replica on this node has caught up and votes.",
@@ -90,6 +105,19 @@ final class NodeGauges implements MultiCollector {
             "clock_skew_seconds",
             "This node's wall clock less the cluster's clock.",
             node.clockSkewMillis() / 1000.0));
+  }
+
+  private static GaugeSnapshot sickness(@Nullable Ailment found) {
+    var gauge =
+        GaugeSnapshot.builder()
+            .name("forkline_sick")
+            .help("1 for the cause, if any, for which this node gives its shards away.");
+    for (Ailment ailment : Ailment.values()) {
+      gauge.dataPoint(
+          new GaugeDataPointSnapshot(
+              ailment == found ? 1 : 0, Labels.of("cause", Wire.word(ailment)), null));
+    }
+    return gauge.build();
   }
 
   private static long sum(List<NodeStatus.Work> led, ToLongFunction<NodeStatus.Work> part) {

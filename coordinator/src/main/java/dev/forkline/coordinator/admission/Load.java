@@ -21,7 +21,7 @@ public record Load(
     return liveWorkflows < LIGHT_WORKFLOWS;
   }
 
-  long delayMillis() {
+  public long delayMillis() {
     return isLight() ? lagMillis : Math.max(lagMillis, queuedMillis);
   }
 
@@ -29,16 +29,24 @@ public record Load(
     return heap > 0.7 || lacksRoomForAny();
   }
 
-  boolean lacksRoomForTheBiggest() {
+  public boolean lacksRoomForTheBiggest() {
     return heap > 0.75 || lacksRoomForAny();
   }
 
   boolean lacksRoomForAny() {
-    return heap > 0.85 || diskFreeBytes < DISK_RESERVE_BYTES;
+    return heap > 0.85 || lacksDisk();
+  }
+
+  public boolean lacksDisk() {
+    return diskFreeBytes < DISK_RESERVE_BYTES;
+  }
+
+  public Load withDelays(long lag, long queued) {
+    return new Load(heap, diskFreeBytes, lag, queued, liveWorkflows);
   }
 
   String cause() {
-    if (diskFreeBytes < DISK_RESERVE_BYTES) {
+    if (lacksDisk()) {
       return "The coordinator's disk is nearly full.";
     }
     return lacksRoomForTheBiggest()

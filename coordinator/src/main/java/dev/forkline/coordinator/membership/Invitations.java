@@ -5,6 +5,7 @@ import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Headroom;
 import dev.forkline.coordinator.shard.Shards;
 import java.util.List;
 import java.util.Map;

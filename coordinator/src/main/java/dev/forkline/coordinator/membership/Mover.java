@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.health.Shedding;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Mesh;
@@ -17,10 +19,8 @@ import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +28,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,23 +56,27 @@ public final class Mover implements AutoCloseable {
   private final MetadataCopy metadata;
   private final IntUnaryOperator liveWorkflows;
   private final Invitations invitations;
-  private final BooleanSupplier deaf;
+  private final Health health;
+  private final BooleanSupplier mayLead;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
+  private final Map<Integer, String> heirs = new HashMap<>();
   private final Map<Integer, Long> straySince = new HashMap<>();
   private final Map<String, Member> addresses = new HashMap<>();
   private long nextHandOverAt = Long.MIN_VALUE;
 
-  /** {@code deaf} says that only other coordinators hear workers. */
+  /** {@code mayLead} is false while this node, however healthy, must lead no shard. */
   public Mover(
       Host host,
       Mesh mesh,
       MetadataCopy metadata,
       IntUnaryOperator liveWorkflows,
       Invitations invitations,
-      BooleanSupplier deaf) {
+      Health health,
+      BooleanSupplier mayLead) {
     this.invitations = invitations;
-    this.deaf = deaf;
+    this.health = health;
+    this.mayLead = mayLead;
     this.liveWorkflows = liveWorkflows;
     this.host = host;
     this.mesh = mesh;
@@ -93,17 +96,25 @@ public final class Mover implements AutoCloseable {
     try {
       learnAddresses();
       steps.values().removeIf(CompletableFuture::isDone);
+      heirs.keySet().retainAll(steps.keySet());
       Topology topology = metadata.topology();
-      if (topology == null || !(metadata.isCurrent() || hasDeparted(topology))) {
-        straySince.clear();
+      if (topology == null) {
         return;
       }
+      // A copy that is not current is good enough to find an heir in, and for nothing else.
+      boolean current = metadata.isCurrent() || hasDeparted(topology);
       for (Log log : host.logs()) {
         GroupStatus status = log.status();
         if (status.role() == GroupStatus.Role.LEADER && !steps.containsKey(log.group())) {
-          lead(log, status, topology);
+          if (!shed(log, status, topology) && current) {
+            lead(log, status, topology);
+          }
         }
-        dropIfStray(log.group(), topology);
+        if (current) {
+          dropIfStray(log.group(), topology);
+        } else {
+          straySince.clear();
+        }
       }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not move a replica, and will try again", e);
@@ -124,12 +135,45 @@ public final class Mover implements AutoCloseable {
         && !topology.coordinators().containsKey(mesh.self());
   }
 
+  /** Gives a group away if this node is sick, or has to leave it. Returns whether it began to. */
+  private boolean shed(Log log, GroupStatus status, Topology topology) {
+    Assignment wanted = topology.group(log.group());
+    boolean barred = !mayLead.getAsBoolean() && log.group() != Topology.METADATA;
+    Shedding shedding = barred ? Shedding.ALL : health.shedding();
+    boolean leaves = !wanted.members().contains(mesh.self());
+    if (shedding == Shedding.NONE && !leaves) {
+      return false;
+    }
+    String heir =
+        wanted.members().stream()
+            .filter(id -> canInherit(id, status))
+            .filter(id -> shedding != Shedding.SOME || leaves || health.hasRoom(id))
+            .min(
+                Comparator.<String, Boolean>comparing(id -> !id.equals(wanted.leader()))
+                    .thenComparingLong(id -> shardsOf(id, topology)))
+            .orElse(null);
+    if (heir == null) {
+      return false;
+    }
+    // A shard that stands still here gains nothing by waiting for its turn.
+    if (shedding != Shedding.ALL && isBusy(log)) {
+      long now = ClusterClock.monotonicMillis();
+      if (now < nextHandOverAt) {
+        return leaves;
+      }
+      nextHandOverAt = now + BUSY_HAND_OVER_MILLIS;
+    }
+    handOver(log, heir);
+    return true;
+  }
+
   private void lead(Log log, GroupStatus status, Topology topology) {
     int group = log.group();
     Assignment wanted = topology.group(group);
-    String heir = heir(status, wanted);
-    if (heir != null) {
-      handOver(log, heir, wanted);
+    if (!wanted.moving() && group != Topology.METADATA && canInherit(wanted.leader(), status)) {
+      if (!isBusy(log) || invitations.isInvited(group)) {
+        handOver(log, wanted.leader());
+      }
       return;
     }
     Set<String> members = status.members().stream().map(Member::id).collect(Collectors.toSet());
@@ -142,46 +186,28 @@ public final class Mover implements AutoCloseable {
     }
   }
 
-  /**
-   * A busy shard waits for its heir's invitation, or for its turn if it must leave this node. One
-   * that stands still here gains nothing by waiting.
-   */
-  private void handOver(Log log, String heir, Assignment wanted) {
-    long now = ClusterClock.monotonicMillis();
-    if (liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS && !deaf.getAsBoolean()) {
-      boolean stays = wanted.members().contains(mesh.self());
-      if (stays ? !invitations.isInvited(log.group()) : now < nextHandOverAt) {
-        return;
-      }
-      nextHandOverAt = now + BUSY_HAND_OVER_MILLIS;
-    }
+  private void handOver(Log log, String heir) {
+    heirs.put(log.group(), heir);
     step(log.group(), log.transferLeadership(heir));
   }
 
-  private @Nullable String heir(GroupStatus status, Assignment wanted) {
-    Stream<String> heirs;
-    boolean stalled = status.group() != Topology.METADATA && deaf.getAsBoolean();
-    if (stalled || !wanted.members().contains(mesh.self())) {
-      heirs = Stream.concat(Stream.of(wanted.leader()), inTurn(wanted.members(), status.group()));
-    } else if (wanted.moving() || status.group() == Topology.METADATA) {
-      heirs = Stream.of();
-    } else {
-      heirs = Stream.of(wanted.leader());
-    }
-    return heirs
-        .filter(id -> status.members().stream().anyMatch(member -> member.id().equals(id)))
-        .filter(id -> status.lag().getOrDefault(id, Long.MAX_VALUE) <= MAX_LAG_ENTRIES)
-        .filter(id -> mesh.hasBeenFit(id, FIT_MILLIS))
-        .findFirst()
-        .orElse(null);
+  private boolean isBusy(Log log) {
+    return liveWorkflows.applyAsInt(log.group()) >= BUSY_WORKFLOWS;
   }
 
-  /** In an order that differs between groups, so that no one heir gets them all. */
-  private Stream<String> inTurn(List<String> members, int group) {
-    var others = new ArrayList<>(members);
-    others.remove(mesh.self());
-    Collections.rotate(others, group);
-    return others.stream();
+  /** A node that hears no peer cannot tell who is fit, but any that follows its log does better. */
+  private boolean canInherit(String id, GroupStatus status) {
+    boolean blind = !metadata.isCurrent() && mesh.live().size() == 1;
+    return status.members().stream().anyMatch(member -> member.id().equals(id))
+        && status.lag().getOrDefault(id, Long.MAX_VALUE) <= MAX_LAG_ENTRIES
+        && (blind || mesh.hasBeenFit(id, FIT_MILLIS));
+  }
+
+  /** Those that it leads, or is being handed. */
+  private long shardsOf(String id, Topology topology) {
+    return IntStream.range(0, topology.shards())
+        .filter(shard -> id.equals(heirs.getOrDefault(shard, mesh.leader(shard))))
+        .count();
   }
 
   private void step(int group, CompletableFuture<?> step) {

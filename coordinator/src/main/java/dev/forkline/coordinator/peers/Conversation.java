@@ -5,12 +5,18 @@ import dev.forkline.transport.Link;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The questions that are open on one link, in both directions. */
 final class Conversation {
   private final Link link;
-  private final AtomicLong ids = new AtomicLong();
+  private final AtomicInteger quietPulses = new AtomicInteger();
+
+  /** A {@link Detour} can bring an answer that was meant for an earlier conversation. */
+  private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
+
   private final Map<Long, CompletableFuture<byte[]>> asked = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<?>> answering = new ConcurrentHashMap<>();
 
@@ -20,6 +26,23 @@ final class Conversation {
 
   Link link() {
     return link;
+  }
+
+  boolean isDirect() {
+    return !(link instanceof Detour);
+  }
+
+  void heard() {
+    quietPulses.set(0);
+  }
+
+  int countPulse() {
+    return quietPulses.incrementAndGet();
+  }
+
+  /** Since its last frame. */
+  int quietPulses() {
+    return quietPulses.get();
   }
 
   void send(Frame frame) {

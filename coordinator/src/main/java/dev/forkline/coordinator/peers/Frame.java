@@ -2,6 +2,8 @@ package dev.forkline.coordinator.peers;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,4 +38,17 @@ sealed interface Frame {
   record Failure(long id, String reason) implements Frame {}
 
   record GiveUp(long id) implements Frame {}
+
+  /**
+   * Asks the receiver to pass a frame on.
+   *
+   * @param needed whether the sender does not hear {@code to} over a link of their own
+   */
+  @Since(Formats.SECOND)
+  record PassOn(String to, boolean needed, byte[] frame) implements Frame {}
+
+  /** What a third coordinator has asked the sender to pass on. */
+  @Since(Formats.SECOND)
+  record PassedOn(String from, String zone, String incarnation, boolean needed, byte[] frame)
+      implements Frame {}
 }

@@ -7,6 +7,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public final class Mesh implements Peers, Link.Handler {
   private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
   private final Set<String> strangers = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> leads = new ConcurrentHashMap<>();
+  private final Detours detours = new Detours(this::direct, this);
   private long beats;
   private volatile @Nullable String cluster;
   private volatile boolean fit;
@@ -78,6 +80,11 @@ public final class Mesh implements Peers, Link.Handler {
     announce();
   }
 
+  /** Looks for a way round each broken link. Every node must read {@link Formats#SECOND}. */
+  public void findDetours() {
+    detours.search(members.stream().filter(id -> !id.equals(self())).toList(), this::nextBeat);
+  }
+
   /** Tells all that this node leads a group. */
   public void claim(int group, long term) {
     leads.put(group, term);
@@ -91,6 +98,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** Called at every pulse. */
   public void findSilent() {
+    detours.closeThoseOver();
     neighbours.forEach(
         (id, neighbour) -> {
           if (neighbour.fallsSilent()) {
@@ -98,6 +106,7 @@ public final class Mesh implements Peers, Link.Handler {
             lost(id, neighbour);
             neighbour.abandonQuestions();
           }
+          neighbour.dropSilentLinks().forEach(Conversation::abandon);
         });
   }
 
@@ -240,7 +249,11 @@ public final class Mesh implements Peers, Link.Handler {
 
   @Override
   public void received(Link link, byte[] message) {
-    Conversation conversation = requireNonNull(conversations.get(link));
+    Conversation conversation = conversations.get(link);
+    if (conversation == null) {
+      return; // A detour that has just been closed.
+    }
+    conversation.heard();
     String from = link.peer().id();
     Frame frame = Codec.decode(message, Frame.class);
     if (isStranger(from, frame)) {
@@ -255,6 +268,8 @@ public final class Mesh implements Peers, Link.Handler {
       case Frame.Answer(long id, var body) -> conversation.answered(id, body);
       case Frame.Failure(long id, var reason) -> conversation.failed(id, reason);
       case Frame.GiveUp(long id) -> conversation.gaveUp(id);
+      case Frame.PassOn request -> detours.passOn(link.peer(), request);
+      case Frame.PassedOn passed -> detours.receive(from, passed);
     }
   }
 
@@ -334,6 +349,11 @@ public final class Mesh implements Peers, Link.Handler {
     Neighbour neighbour = id == null ? null : neighbours.get(id);
     Frame.Beat beat = neighbour == null ? null : neighbour.beat();
     return beat == null ? null : beat.contact().linkAddress();
+  }
+
+  private @Nullable Conversation direct(String coordinator) {
+    Neighbour neighbour = neighbours.get(coordinator);
+    return neighbour == null ? null : neighbour.direct();
   }
 
   private @Nullable Conversation conversation(String coordinator) {

@@ -1,7 +1,6 @@
 package dev.forkline.coordinator.peers;
 
 import dev.forkline.coordinator.clock.Pulse;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -9,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Another coordinator, over however many links there are to it: each end dials the other. */
 final class Neighbour {
-  private static final int SILENT_PULSES = Pulse.count(1_200);
+  static final int SILENT_PULSES = Pulse.count(1_200);
+
+  /** Early enough for a way round to be found before the neighbour counts as silent. */
+  private static final int SUSPECT_PULSES = Pulse.count(3 * Mesh.BEAT_MILLIS);
 
   private final List<Conversation> conversations = new CopyOnWriteArrayList<>();
   private volatile Frame.@Nullable Beat beat;
@@ -28,10 +30,35 @@ final class Neighbour {
     return last == null ? Map.of() : last.leads();
   }
 
-  /** Over the newest link, since an older one may lead to a machine that has lost power. */
+  /**
+   * A way round while either end needs one. Otherwise the newest link, since an older one may lead
+   * to a machine that has lost power.
+   */
   @Nullable Conversation conversation() {
-    Iterator<Conversation> newestFirst = conversations.iterator();
-    return beat != null && newestFirst.hasNext() ? newestFirst.next() : null;
+    Conversation best = null;
+    for (Conversation each : conversations) {
+      if (each.link().isOpen() && (best == null || (best.isDirect() && !each.isDirect()))) {
+        best = each;
+      }
+    }
+    return beat == null ? null : best;
+  }
+
+  /** The newest link of their own that has been heard just now. */
+  @Nullable Conversation direct() {
+    return conversations.stream()
+        .filter(each -> each.isDirect() && each.quietPulses() < SUSPECT_PULSES)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Counts a pulse, and gives the links for which that was one too many. A beat brings one back.
+   */
+  synchronized List<Conversation> dropSilentLinks() {
+    var silent = conversations.stream().filter(each -> each.countPulse() >= SILENT_PULSES).toList();
+    conversations.removeAll(silent);
+    return silent;
   }
 
   synchronized void heard(Conversation over, Frame.Beat next) {

@@ -26,6 +26,7 @@ final class Balance {
   private static boolean canLead(String id, Map<String, NodeStatus> accounts) {
     NodeStatus node = accounts.get(id);
     return node != null
+        && (node.health() == null || node.health().ailment() == null)
         && (!node.workers().isEmpty()
             || accounts.values().stream().allMatch(other -> other.workers().isEmpty()));
   }

@@ -1,5 +1,8 @@
 package dev.forkline.coordinator.status;
 
+import dev.forkline.coordinator.health.Health;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.replication.GroupStatus;
 import java.util.List;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusing why it refuses new workflows; null if it takes them
  * @param clockSkewMillis its wall clock less the cluster's clock
  * @param loopLagMillis how long an event waits for a leader's thread
+ * @param health null until the cluster has the format for it
  */
 public record NodeStatus(
     String id,
@@ -27,7 +31,8 @@ public record NodeStatus(
     long metadataVersion,
     @Nullable GroupStatus metadata,
     List<Replica> replicas,
-    List<Worker> workers) {
+    List<Worker> workers,
+    @Since(Formats.SECOND) Health.@Nullable Finding health) {
 
   /**
    * A replica of a shard.

@@ -6,8 +6,6 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import java.util.Map;
 import java.util.function.IntSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** When this node hears no worker, asks its peers whether the workers are gone or it is cut off. */
 public final class Hearing {
@@ -18,7 +16,6 @@ public final class Hearing {
 
   record Heard(int workers) {}
 
-  private static final Logger LOG = LoggerFactory.getLogger(Hearing.class);
   private static final Question<Heard, Heard> WORKERS =
       new Question<>("workers-heard", Heard.class, Heard.class);
 
@@ -57,8 +54,5 @@ public final class Hearing {
   private synchronized void conclude(boolean onlyOthersHear, boolean isolated) {
     pool.setCutOff(onlyOthersHear || isolated);
     deafChecks = onlyOthersHear ? deafChecks + 1 : 0;
-    if (deafChecks == CHECKS_TO_BE_DEAF) {
-      LOG.warn("No worker reaches this coordinator, so it hands its shards to those that they do");
-    }
   }
 }

@@ -1,10 +1,10 @@
-package dev.forkline.coordinator.membership;
+package dev.forkline.coordinator.process;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
 /** Whether this process has had CPU to spare since the last look. One thread looks. */
-final class Headroom {
+public final class Headroom {
   private static final double MAX_BUSY_SHARE = 0.7;
 
   private final OperatingSystemMXBean system =
@@ -12,7 +12,7 @@ final class Headroom {
   private long lookedAtNanos = System.nanoTime();
   private long usedNanos = system.getProcessCpuTime();
 
-  boolean look() {
+  public boolean look() {
     long now = System.nanoTime();
     long used = system.getProcessCpuTime();
     double busyCores = (double) (used - usedNanos) / (double) (now - lookedAtNanos);

@@ -1,0 +1,57 @@
+package dev.forkline.coordinator.health;
+
+import java.util.Collection;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one reading of this node with its live peers'. A node ails only where most of the
+ * cluster does much better. So fewer than half can ail in one way, and none if all are busy.
+ */
+record Diagnosis(Vitals own, Collection<Vitals> peers) {
+  private static final int TIMES_SLOWER = 4;
+  private static final int WAITS_PER_SYNC = 8;
+
+  /** Below these, being slower than the others does no harm. */
+  private static final long HARMFUL_DELAY_MILLIS = 100;
+
+  private static final long HARMFUL_SYNC_MILLIS = 100;
+  private static final long HARMFUL_CPU_WAIT_MILLIS = 24;
+
+  /** Less is enough to explain a delay, or to show that a node that was sick is not yet well. */
+  private static final int SUSPECTED_DIVISOR = 4;
+
+  @Nullable Ailment ailment(boolean wasSick) {
+    boolean behind = isSlower(Vitals::delayMillis, HARMFUL_DELAY_MILLIS);
+    int divisor = behind || wasSick ? SUSPECTED_DIVISOR : 1;
+    if (own.diskFull() && most(peer -> !peer.diskFull())) {
+      return Ailment.FULL_DISK;
+    }
+    boolean starved = isSlower(Vitals::cpuWaitMillis, HARMFUL_CPU_WAIT_MILLIS / divisor);
+    boolean slowDisk = isSlower(Vitals::syncMillis, HARMFUL_SYNC_MILLIS / divisor);
+    // A sync also waits for a core, a few times, so the disk is blamed only for more than that.
+    if (slowDisk && own.syncMillis() > WAITS_PER_SYNC * own.cpuWaitMillis()) {
+      return Ailment.SLOW_DISK;
+    }
+    if (starved && !own.busy()) {
+      return Ailment.STARVED_CPU;
+    }
+    if (!most(Vitals::hasRoom)) {
+      return null;
+    }
+    if (own.heapFull()) {
+      return Ailment.FULL_HEAP;
+    }
+    return behind ? Ailment.BEHIND : null;
+  }
+
+  private boolean isSlower(ToLongFunction<Vitals> millis, long harmfulMillis) {
+    long here = millis.applyAsLong(own);
+    return here >= harmfulMillis && most(peer -> TIMES_SLOWER * millis.applyAsLong(peer) <= here);
+  }
+
+  private boolean most(Predicate<Vitals> better) {
+    return 2 * peers.stream().filter(better).count() > peers.size() + 1;
+  }
+}

@@ -1,0 +1,143 @@
+package dev.forkline.coordinator.health;
+
+import dev.forkline.coordinator.admission.Doorman;
+import dev.forkline.coordinator.admission.Load;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Headroom;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads this node's vitals, swaps them with its peers, and keeps the verdict. */
+public final class Health implements AutoCloseable {
+  public static final long TELL_EVERY_MILLIS = 400;
+
+  /**
+   * The last verdict.
+   *
+   * @param ailment null unless the node is sick
+   * @param fit whether it may be given more to lead
+   */
+  @Since(Formats.SECOND)
+  public record Finding(Vitals vitals, @Nullable Ailment ailment, boolean fit) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+  private static final Topic<Vitals> VITALS = new Topic<>("vitals", Vitals.class);
+
+  private final Peers peers;
+  private final MetadataCopy metadata;
+  private final Doorman doorman;
+  private final CpuTimer cpu = new CpuTimer();
+  private final Headroom headroom = new Headroom();
+  private final Illness illness = new Illness(ClusterClock.monotonicMillis());
+  private final Map<String, Vitals> others = new ConcurrentHashMap<>();
+  private boolean wasLeased;
+  private volatile Finding finding =
+      new Finding(new Vitals(0, 0, 0, false, false, false, false, false, false), null, true);
+
+  public Health(Peers peers, MetadataCopy metadata, Doorman doorman) {
+    this.peers = peers;
+    this.metadata = metadata;
+    this.doorman = doorman;
+    peers.listen(VITALS, others::put);
+    cpu.schedule();
+  }
+
+  /**
+   * Takes the next reading. One thread calls it.
+   *
+   * @param load without the workers' part in it, which is no fault of this node
+   * @param deaf whether only other coordinators hear workers
+   * @return whether the node's delay is about to be cured by giving shards away, and so is no
+   *     reason to refuse work
+   */
+  public boolean check(Load load, long syncMillis, boolean deaf) {
+    List<String> live = peers.live();
+    others.keySet().retainAll(live);
+    Collection<Vitals> known = List.copyOf(others.values());
+    var own =
+        new Vitals(
+            syncMillis,
+            cpu.waitMillis(),
+            load.delayMillis(),
+            !headroom.look(),
+            load.lacksDisk(),
+            load.lacksRoomForTheBiggest(),
+            doorman.isStrained(),
+            doorman.refusing() != null,
+            metadata.isCurrent());
+    illness.read(
+        new Diagnosis(own, known).ailment(illness.isUnproven()), ClusterClock.monotonicMillis());
+    wasLeased |= own.leased();
+    Ailment ailment = illness.ailment();
+    if (wasLeased && !own.leased() && isAloneWithoutLease(live, known)) {
+      ailment = Ailment.NO_LEASE;
+    } else if (deaf) {
+      ailment = Ailment.NO_WORKERS;
+    }
+    // A trial is a luxury that a cluster which refuses work cannot afford.
+    boolean excused = known.stream().anyMatch(Vitals::refusing);
+    conclude(new Finding(own, ailment, ailment == null && (excused || !illness.isUnproven())));
+    return illness.isSettingIn();
+  }
+
+  /** Every node must read {@link Formats#SECOND}. */
+  public void tell() {
+    peers.broadcast(VITALS, finding.vitals());
+  }
+
+  public Finding finding() {
+    return finding;
+  }
+
+  public Shedding shedding() {
+    Ailment ailment = finding.ailment();
+    return ailment == null ? Shedding.NONE : ailment.shedding();
+  }
+
+  /** Whether a peer last said that it could take more work. */
+  public boolean hasRoom(String peer) {
+    Vitals vitals = others.get(peer);
+    return vitals != null && vitals.hasRoom();
+  }
+
+  @Override
+  public void close() {
+    cpu.close();
+  }
+
+  /** Without a metadata leader no node has a lease, and none would lead any better. */
+  private boolean isAloneWithoutLease(List<String> live, Collection<Vitals> known) {
+    Topology topology = metadata.requireTopology();
+    return topology.coordinators().size() > 1
+        && topology.coordinators().containsKey(peers.self())
+        && (live.size() == 1 || known.stream().anyMatch(Vitals::leased));
+  }
+
+  private void conclude(Finding next) {
+    Finding last = finding;
+    finding = next;
+    Ailment ailment = next.ailment();
+    if (ailment != null && ailment != last.ailment()) {
+      LOG.warn(
+          "Coordinator {} is sick, and gives shards away. {} A sync takes {} ms, a core comes after {} ms, and work waits {} ms.",
+          peers.self(),
+          ailment.words(),
+          next.vitals().syncMillis(),
+          next.vitals().cpuWaitMillis(),
+          next.vitals().delayMillis());
+    } else if (next.fit() && !last.fit()) {
+      LOG.info("Coordinator {} is well again, and takes its shards back", peers.self());
+    }
+  }
+}

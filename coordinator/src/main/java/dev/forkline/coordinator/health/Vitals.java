@@ -1,0 +1,32 @@
+package dev.forkline.coordinator.health;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
+/**
+ * One reading of a coordinator.
+ *
+ * @param syncMillis how long its disk takes to sync a small write
+ * @param cpuWaitMillis how long a small piece of work waits for a core
+ * @param delayMillis how long its real work waits
+ * @param busy whether the process itself uses most of its cores
+ * @param strained whether it has stopped guessing for lack of something
+ * @param refusing whether it refuses new workflows
+ * @param leased whether its copy of the metadata is current
+ */
+@Since(Formats.SECOND)
+public record Vitals(
+    long syncMillis,
+    long cpuWaitMillis,
+    long delayMillis,
+    boolean busy,
+    boolean diskFull,
+    boolean heapFull,
+    boolean strained,
+    boolean refusing,
+    boolean leased) {
+
+  boolean hasRoom() {
+    return !busy && !strained;
+  }
+}
