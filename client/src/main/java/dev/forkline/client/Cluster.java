@@ -142,9 +142,9 @@ public final class Cluster implements AutoCloseable {
       for (int i = 0; i < nodes.size(); i++) {
         int node = (first + i) % nodes.size();
         try {
-          return ask(nodes.get(node), request, file);
+          return ask(node, request, file);
         } catch (Setback setback) {
-          preferred.compareAndSet(node, (node + 1) % nodes.size());
+          leave(node);
           // A node's own reason says more than another's silence.
           best = best != null && best.getCause() == null ? best : setback;
         }
@@ -167,9 +167,17 @@ public final class Cluster implements AutoCloseable {
     Thread.sleep(millis);
   }
 
-  private JsonNode ask(URI node, Request request, @Nullable Path file)
+  private void leave(int node) {
+    preferred.compareAndSet(node, (node + 1) % nodes.size());
+  }
+
+  private JsonNode ask(int index, Request request, @Nullable Path file)
       throws Setback, InterruptedException {
+    URI node = nodes.get(index);
     HttpResponse<byte[]> response = exchange(node, request, file);
+    if (Health.saysSick(response)) {
+      leave(index);
+    }
     int status = response.statusCode();
     JsonNode body = parse(response.body());
     if (status / 100 == 2 && (status == 204 || file != null || !body.isMissingNode())) {

@@ -1,5 +1,6 @@
 package dev.forkline.client;
 
+import java.net.http.HttpResponse;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a node that has stopped from one that holds a request on purpose. It asks only while
+ * Tells a node that has stopped, or is sick, from one that holds a request on purpose. It asks only while
  * requests wait, and once for all of them.
  */
 final class Health {
@@ -42,8 +43,13 @@ final class Health {
     nodes = healthAddresses.stream().map(Node::new).toList();
   }
 
+  /** A sick coordinator marks all its answers. They are right, but others would come sooner. */
+  static boolean saysSick(HttpResponse<?> answer) {
+    return answer.headers().firstValue("Forkline-Sick").isPresent();
+  }
+
   /**
-   * Whether it is late while another node answers. If all are late, the trouble is at this end, and
+   * Whether it is late or sick while another node answers. If all are late, the trouble is at this end, and
    * no other node would do better.
    */
   synchronized boolean hasStalled(int index) {
@@ -70,7 +76,7 @@ final class Health {
     node.askedAt = now;
     var _ =
         http.sendAsync(node.question, BodyHandlers.discarding())
-            .whenComplete((_, failure) -> ended(node, failure == null));
+            .whenComplete((answer, failure) -> ended(node, failure == null && !saysSick(answer)));
   }
 
   private synchronized void ended(Node node, boolean answered) {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 class ClusterTest {
   /** Not a status: the node reads the request, and hangs up. */
   private static final int HANG_UP = 0;
+  private static final String SICK = "sick";
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
@@ -52,6 +53,28 @@ class ClusterTest {
     try (var paused = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
         var cluster =
             cluster(URI.create("http://127.0.0.1:" + paused.getLocalPort()), node("b", 200))) {
+      Request poll = Request.to("cluster").heldFor(Duration.ofHours(1));
+
+      assertThat(cluster.send(poll).path("detail").asText()).isEqualTo("from b");
+    }
+  }
+
+  @Test
+  void answerOfASickNodeCountsAndTheNextRequestGoesElsewhere() throws Exception {
+    try (var cluster = cluster(node(SICK, 200), node("b", 200))) {
+      assertThat(cluster.send(Request.to("tokens").post(empty)).path("detail").asText())
+          .isEqualTo("from " + SICK);
+      assertThat(cluster.send(Request.to("tokens").post(empty)).path("detail").asText())
+          .isEqualTo("from b");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void longPollLeavesASickNode() throws Exception {
+    URI sick = node(SICK, 200);
+    servers.getFirst().createContext("/v1/cluster", _ -> {}); // Holds the request for ever.
+    try (var cluster = cluster(sick, node("b", 200))) {
       Request poll = Request.to("cluster").heldFor(Duration.ofHours(1));
 
       assertThat(cluster.send(poll).path("detail").asText()).isEqualTo("from b");
@@ -113,6 +136,9 @@ class ClusterTest {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             seen.add(name + " " + exchange.getRequestMethod() + " " + exchange.getRequestURI());
+            if (name.equals(SICK)) {
+              exchange.getResponseHeaders().add("Forkline-Sick", "starved_cpu");
+            }
             if (status != HANG_UP) {
               exchange.getResponseHeaders().add("Retry-After", "60");
               exchange.sendResponseHeaders(status, 0);

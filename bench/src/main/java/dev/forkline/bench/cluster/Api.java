@@ -63,11 +63,11 @@ public final class Api {
     int node = nextNode();
     try {
       var answer = http.send(method, nodes.get(node) + "/v1/namespaces/" + path, headers, body);
-      avoidedUntil.set(node, 0);
+      avoid(node, answer.sick());
       return answer;
     } catch (IOException e) {
-      avoidedUntil.set(node, Micros.now() + Micros.of(AVOID_SECONDS));
-      return new Http.Answer(503, null, ("no answer to " + e.getMessage()).getBytes(UTF_8));
+      avoid(node, true);
+      return new Http.Answer(503, null, false, ("no answer to " + e.getMessage()).getBytes(UTF_8));
     }
   }
 
@@ -90,11 +90,14 @@ public final class Api {
   /** No workflow's request is spent on this, since it may wait long for a connection. */
   private void probe(int node) {
     try {
-      http.send(HttpMethod.GET, nodes.get(node) + "/healthz", Map.of(), null);
-      avoidedUntil.set(node, 0);
+      avoid(node, http.send(HttpMethod.GET, nodes.get(node) + "/healthz", Map.of(), null).sick());
     } catch (IOException stillAway) {
-      avoidedUntil.set(node, Micros.now() + Micros.of(AVOID_SECONDS));
+      avoid(node, true);
     }
+  }
+
+  private void avoid(int node, boolean avoided) {
+    avoidedUntil.set(node, avoided ? Micros.now() + Micros.of(AVOID_SECONDS) : 0);
   }
 
   private static double retryAfter(Http.Answer answer) {

@@ -45,7 +45,8 @@ public final class Http implements AutoCloseable {
   private final HttpClient watching;
   private final HttpClient patient;
 
-  public record Answer(int status, @Nullable String retryAfter, byte[] body) {
+  /** {@code sick} says that the coordinator would have its clients ask others. */
+  public record Answer(int status, @Nullable String retryAfter, boolean sick, byte[] body) {
     public boolean ok() {
       return status / 100 == 2;
     }
@@ -135,7 +136,7 @@ public final class Http implements AutoCloseable {
                             bytes ->
                                 new Answer(
                                     head.statusCode(),
-                                    head.getHeader("Retry-After"),
+                                    head.getHeader("Retry-After"), head.getHeader("Forkline-Sick") != null,
                                     bytes.getBytes())));
     var sent =
         body == null
