@@ -1,5 +1,6 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
@@ -140,7 +141,7 @@ final class Parts {
     shards =
         own(
             new Shards(
-                stores,
+                stores, mesh,
                 workers ->
                     new Services(
                         mesh,
@@ -244,6 +245,7 @@ final class Parts {
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
     pulse.every(Mesh.BEAT_MILLIS, inSecondFormat(mesh::findDetours));
+    pulse.every(GoBetween.EVERY_MILLIS, inSecondFormat(shards.workers().goBetween()::search));
     pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
   }
 

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.shard;
 
+import dev.forkline.coordinator.peers.Peers;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -61,9 +62,9 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private volatile long commitDelayMillis;
 
   /** The services are made from the pool of workers, which reports to these shards. */
-  public Shards(Stores stores, Function<WorkerPool, Services> services) {
+  public Shards(Stores stores, Peers peers, Function<WorkerPool, Services> services) {
     this.stores = stores;
-    node = services.apply(new WorkerPool(this));
+    node = services.apply(new WorkerPool(this, peers));
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.workers;
 
+import dev.forkline.coordinator.peers.Peers;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.Pulse;
@@ -51,6 +52,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private static final int RELIEF_PULSES = Pulse.count(Uplink.HEARTBEAT_MILLIS);
 
   private final Listener listener;
+  private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
@@ -61,8 +63,18 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile long fullPulses;
   private long calmPulses = RELIEF_PULSES;
 
-  public WorkerPool(Listener listener) {
+  public WorkerPool(Listener listener, Peers peers) {
     this.listener = listener;
+    goBetween = new GoBetween(peers, this, listener);
+  }
+
+  public GoBetween goBetween() {
+    return goBetween;
+  }
+
+  boolean hears(WorkerId worker) {
+    WorkerLink link = byId.get(worker);
+    return link != null && link.up;
   }
 
   /** The less loaded of two, which spreads load without every leader rushing to one worker. */
@@ -110,8 +122,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public boolean hasStopped(WorkerId worker) {
-    WorkerLink link = byId.get(worker);
-    return (link == null || !link.up) && departed.hasExited(worker);
+    return !hears(worker) && departed.hasExited(worker);
   }
 
   @Override
@@ -123,8 +134,11 @@ public final class WorkerPool implements Workers, Link.Handler {
     this.cutOff = cutOff;
   }
 
-  /** Sends a leader's order, or drops it if there is no link. */
+  /** Sends a leader's order, which may be lost. */
   public void send(WorkerId worker, ToWorker message) {
+    if (!hears(worker)) {
+      goBetween.send(worker, message);
+    }
     WorkerLink link = byId.get(worker);
     if (link != null && message instanceof ToWorker.Forget) {
       // Among hundreds of workers each names about one call, and nobody waits for it.
@@ -183,7 +197,10 @@ public final class WorkerPool implements Workers, Link.Handler {
     WorkerLink worker = requireNonNull(byLink.get(link));
     worker.heard();
     switch (Codec.decode(message, Uplink.class)) {
-      case Uplink.Report(var report) -> listener.reported(worker.id, report);
+      case Uplink.Report(var report) -> {
+        listener.reported(worker.id, report);
+        goBetween.reported(worker.id, report);
+      }
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
     }

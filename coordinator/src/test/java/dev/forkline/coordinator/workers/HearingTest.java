@@ -21,15 +21,16 @@ class HearingTest {
   private static final Hearing.Heard NONE = new Hearing.Heard(0);
 
   @AutoClose private final Network network;
-  private final WorkerPool pool = new WorkerPool(new NoLeaders());
+  private final WorkerPool pool;
   private final Hearing hearing;
   private int members = 3;
 
   HearingTest() throws IOException {
     network = new Network(new Peer("c0", Role.COORDINATOR, "a", "1"), "a-token-for-tests", null, 1);
     var self = new Contact("c0", "a", "127.0.0.1:1", "127.0.0.1:2");
-    hearing =
-        new Hearing(new Mesh(self, network, new ClusterClock(0, () -> 0)), pool, () -> members);
+    var mesh = new Mesh(self, network, new ClusterClock(0, () -> 0));
+    pool = new WorkerPool(new NoLeaders(), mesh);
+    hearing = new Hearing(mesh, pool, () -> members);
   }
 
   @Test
