@@ -1,6 +1,5 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
@@ -37,6 +36,7 @@ import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Services;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
@@ -141,7 +141,8 @@ final class Parts {
     shards =
         own(
             new Shards(
-                stores, mesh,
+                stores,
+                mesh,
                 workers ->
                     new Services(
                         mesh,
@@ -160,7 +161,7 @@ final class Parts {
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var seeds = new Seeds(mesh, config.coordinators());
-    var metadataReplica = own(new MetadataReplica(mesh, seeds));
+    var metadataReplica = own(new MetadataReplica(mesh, seeds, duties.replaceAfterMillis()));
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
     limiter.start();
 

@@ -45,6 +45,7 @@ final class TestCluster implements AutoCloseable {
 
   final TestTools tools = new TestTools();
   private final Path root;
+  private final long replaceAfterMillis;
   private final String token = UUID.randomUUID().toString();
   private final Map<String, NodeConfig> configs = new TreeMap<>();
   private final Map<String, Node> running = new ConcurrentHashMap<>();
@@ -53,6 +54,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Describes the first coordinators, and neither founds nor starts them. */
   TestCluster(Path root, int coordinators) throws IOException {
+    this(root, coordinators, 0);
+  }
+
+  TestCluster(Path root, int coordinators, long replaceAfterMillis) throws IOException {
+    this.replaceAfterMillis = replaceAfterMillis;
     this.root = root;
     for (int i = 0; i < coordinators; i++) {
       seeds.add(Address.parse(Contact.of(describe("c" + i)).linkAddress()));
@@ -60,7 +66,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   static TestCluster start(Path root, int coordinators, int shards) throws IOException {
-    var cluster = new TestCluster(root, coordinators);
+    return start(new TestCluster(root, coordinators), shards);
+  }
+
+  static TestCluster start(TestCluster cluster, int shards) throws IOException {
     var founding = new Founding("test", cluster.contacts(), shards, 3);
     for (NodeConfig config : cluster.configs()) {
       Coordinator.found(config, founding);
@@ -228,7 +237,8 @@ final class TestCluster implements AutoCloseable {
   private NodeConfig describe(String id) throws IOException {
     Address link = freeAddress();
     var duties =
-        new NodeConfig.Coordinator(link, link, freeAddress(), link, root.resolve(id), 0, 0, 0, 0);
+        new NodeConfig.Coordinator(
+            link, link, freeAddress(), link, root.resolve(id), 0, 0, 0, 0, replaceAfterMillis);
     var config = new NodeConfig(id, "a", seeds, token, null, duties);
     configs.put(id, config);
     return config;

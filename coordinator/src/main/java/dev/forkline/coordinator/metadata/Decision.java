@@ -54,7 +54,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
    * Takes in the live coordinators that are new or have moved, and starts the moves that are due. A
    * founder that is still alone takes only those that it will ask at its next start.
    */
-  static Decision tend(Metadata now, List<Contact> live, Seeds seeds) {
+  static Decision tend(Metadata now, List<Contact> live, List<String> dead, Seeds seeds) {
     Topology next = now.topology();
     for (Contact contact : live) {
       boolean welcome =
@@ -65,7 +65,9 @@ record Decision(@Nullable Update update, Verdict verdict) {
         next = next.with(contact);
       }
     }
-    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList()));
+    // An older replica can leave a shard with no leader while a dead member is replaced.
+    List<String> replaced = now.format() >= Formats.SECOND ? dead : List.of();
+    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced));
   }
 
   private static Decision edit(Command asked, Metadata now) {

@@ -41,6 +41,7 @@ final class MetadataLeader {
   private final long term;
   private final Supplier<@Nullable Metadata> applied;
   private final Seeds seeds;
+  private final Absences absences;
   private final Executor thread;
   private final Leases leases = new Leases(ClusterClock.monotonicMillis());
   private final Deque<Queued> queue = new ArrayDeque<>();
@@ -53,16 +54,23 @@ final class MetadataLeader {
   private boolean over;
 
   MetadataLeader(
-      Log log, long term, Supplier<@Nullable Metadata> applied, Seeds seeds, Executor thread) {
+      Log log,
+      long term,
+      Supplier<@Nullable Metadata> applied,
+      Seeds seeds,
+      Absences absences,
+      Executor thread) {
     this.log = log;
     this.term = term;
     this.applied = applied;
     this.seeds = seeds;
+    this.absences = absences;
     this.thread = thread;
     state = applied.get();
     tending =
         new Queued(
-            now -> Decision.tend(now, seeds.mesh().contacts(), seeds), new CompletableFuture<>());
+            now -> Decision.tend(now, seeds.mesh().contacts(), absences.dead(), seeds),
+            new CompletableFuture<>());
   }
 
   void propose(Proposal proposal, CompletableFuture<Verdict> answer) {
@@ -76,6 +84,9 @@ final class MetadataLeader {
 
   /** Called every {@link Sync#RENEW_MILLIS}. The round that follows renews the leases. */
   void tend() {
+    if (state != null) {
+      absences.count(state.topology().staying(), seeds.mesh().live());
+    }
     if (!queue.contains(tending)) {
       queue.add(tending);
     }

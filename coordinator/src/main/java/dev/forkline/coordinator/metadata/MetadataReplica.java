@@ -30,13 +30,19 @@ public final class MetadataReplica implements AutoCloseable {
 
   private static final String SNAPSHOT_FILE = "metadata";
 
+  /** Longer than a machine takes to reboot. */
+  private static final long REPLACE_AFTER_MILLIS = 5 * 60_000;
+
   private final Mesh mesh;
   private final Seeds seeds;
+  private final long replaceAfterMillis;
   private final ExecutorService thread;
   private volatile @Nullable Metadata state;
   private volatile @Nullable MetadataLeader leader;
 
-  public MetadataReplica(Mesh mesh, Seeds seeds) {
+  /** {@code replaceAfterMillis} is 0 for the default. */
+  public MetadataReplica(Mesh mesh, Seeds seeds, long replaceAfterMillis) {
+    this.replaceAfterMillis = replaceAfterMillis > 0 ? replaceAfterMillis : REPLACE_AFTER_MILLIS;
     this.mesh = mesh;
     this.seeds = seeds;
     thread = Threads.pool("metadata", 1);
@@ -116,7 +122,14 @@ public final class MetadataReplica implements AutoCloseable {
 
     @Override
     public void leading(long term) {
-      leader = new MetadataLeader(log, term, () -> state, seeds, MetadataReplica.this::run);
+      leader =
+          new MetadataLeader(
+              log,
+              term,
+              () -> state,
+              seeds,
+              new Absences(replaceAfterMillis),
+              MetadataReplica.this::run);
       withLeader(MetadataLeader::tend);
       mesh.claim(Topology.METADATA, term);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Sharding;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves replicas, one of a group at a time, until no move helps. In order of weight: a group has
- * all its replicas, none on a removed coordinator, over as many zones as there are, and
+ * all its replicas, none on a removed or dead coordinator, over as many zones as there are, and
  * coordinators hold equally many. Each move improves one of these without harming an earlier one,
  * so it ends.
  */
 public final class Placement {
   /** A newcomer is sent whole shards while it serves, so it takes only a few at a time. */
   static final int MAX_MOVES = 4;
+
+  /** Fewer, since the cluster is already short of a node, and nobody has chosen the moment. */
+  static final int MAX_REPAIRS = 2;
 
   private final Topology topology;
   private final List<String> available;
@@ -37,15 +41,25 @@ public final class Placement {
 
   /** Starts the moves that are due. An equal topology comes back if there are none. */
   public static Topology next(Topology topology, Collection<String> healthy) {
+    return next(topology, healthy, List.of());
+  }
+
+  /** The same, where some coordinators have been away so long that they are to be replaced. */
+  public static Topology next(
+      Topology topology, Collection<String> healthy, Collection<String> dead) {
     Topology next = topology;
     for (int group : topology.groups().keySet()) {
       if (group != Topology.METADATA && topology.isToSpread()) {
         continue; // So a shard on another node proves to a founder that it is alone no more.
       }
       Assignment now = next.group(group);
-      // A move to a coordinator that was then removed, perhaps because it died, may never end.
+      var placement = new Placement(next, healthy);
+      // A move to a coordinator that then died, or was removed, may never end.
       boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
-      List<String> better = free ? new Placement(next, healthy).improve(group) : null;
+      List<String> better = free ? placement.improve(group) : null;
+      if (better == null && (now.moving() || moves(next) < MAX_REPAIRS)) {
+        better = placement.repair(group, dead);
+      }
       if (better != null) {
         next = next.assign(group, now.movingTo(better));
       }
@@ -61,7 +75,7 @@ public final class Placement {
       var placement = new Placement(topology, all);
       List<String> members = List.of();
       while (members.size() < Math.min(empty.replicas(), all.size())) {
-        members = requireNonNull(placement.grow(group, members));
+        members = requireNonNull(placement.grow(group, members, empty.replicas()));
       }
       topology =
           topology.assign(group, new Assignment(members, List.of(), members.getFirst(), 0, false));
@@ -87,16 +101,27 @@ public final class Placement {
   /** Better members for a group, or null. */
   private @Nullable List<String> improve(int group) {
     List<String> members = topology.group(group).members();
+    int wanted = topology.sizeOf(group);
     for (String member : members) {
       if (topology.removed().contains(member)) {
-        return grow(group, without(members, member));
+        List<String> others = without(members, member);
+        return others.size() < wanted ? growSafely(group, others) : others;
       }
     }
     if (!available.containsAll(members)) {
       return null; // A group that lacks a member is not put at further risk for balance.
     }
     if (members.size() < topology.replicas()) {
-      return grow(group, members);
+      return grow(group, members, wanted); // Any copy is better than none.
+    }
+    if (members.size() < wanted) {
+      // Four replicas survive no more than three, so it starts only if it can end.
+      return available.size() < wanted ? null : growSafely(group, members);
+    }
+    if (members.size() > wanted) {
+      return without(
+          members,
+          Collections.max(members, Comparator.comparingLong(id -> neighbours(id, members))));
     }
     return members.stream()
         .sorted(Comparator.comparingInt(this::load).reversed())
@@ -106,9 +131,19 @@ public final class Placement {
         .orElse(null);
   }
 
+  /** The members with a spare in a dead one's place; null if that is not needed, or not safe. */
+  private @Nullable List<String> repair(int group, Collection<String> dead) {
+    List<String> members = topology.group(group).members();
+    List<String> absent = members.stream().filter(id -> !available.contains(id)).toList();
+    // A member that is only restarting is waited for, and a group with no majority cannot change.
+    return absent.isEmpty() || !dead.containsAll(absent) || 2 * absent.size() >= members.size()
+        ? null
+        : growSafely(group, without(members, absent.getFirst()));
+  }
+
   private @Nullable List<String> replace(int group, List<String> members, String out) {
     List<String> others = without(members, out);
-    List<String> next = grow(group, others);
+    List<String> next = grow(group, others, members.size());
     if (next == null) {
       return null;
     }
@@ -118,10 +153,15 @@ public final class Placement {
     return spread > 0 || (spread == 0 && evens) ? next : null;
   }
 
+  /** Waits for a zone that is down, rather than leave a majority in one that may be next. */
+  private @Nullable List<String> growSafely(int group, List<String> members) {
+    return grow(group, members, topology.mostInOneZone(topology.sizeOf(group)));
+  }
+
   /** The members followed by the best newcomer; null if there is none. */
-  private @Nullable List<String> grow(int group, List<String> members) {
+  private @Nullable List<String> grow(int group, List<String> members, int mostInOneZone) {
     return available.stream()
-        .filter(id -> !members.contains(id))
+        .filter(id -> !members.contains(id) && neighbours(id, members) < mostInOneZone)
         .min(
             Comparator.<String>comparingLong(id -> neighbours(id, members))
                 .thenComparingInt(this::load)

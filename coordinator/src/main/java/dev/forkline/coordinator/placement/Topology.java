@@ -3,11 +3,13 @@ package dev.forkline.coordinator.placement;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.replication.Member;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ public record Topology(
   public static final int METADATA = 1_000_000;
 
   public static final int MAX_COORDINATORS = 256;
+
+  /** Without the metadata group no shard takes work, so it should survive more than any one. */
+  private static final int METADATA_REPLICAS = 5;
 
   public Topology {
     coordinators = Collections.unmodifiableMap(new TreeMap<>(coordinators));
@@ -66,6 +71,30 @@ public record Topology(
     return coordinators.keySet().stream().filter(id -> !removed.contains(id)).toList();
   }
 
+  /** How many replicas a group is meant to have. */
+  int sizeOf(int group) {
+    boolean fiveFit =
+        staying().size() >= METADATA_REPLICAS
+            && (survivesAZone(METADATA_REPLICAS) || !survivesAZone(replicas));
+    return group == METADATA && replicas > 1 && fiveFit ? METADATA_REPLICAS : replicas;
+  }
+
+  /** How many of a group may share a zone: a minority, unless there are too few zones for that. */
+  int mostInOneZone(int size) {
+    Collection<Long> zones =
+        staying().stream()
+            .collect(Collectors.groupingBy(id -> coordinator(id).zone(), Collectors.counting()))
+            .values();
+    return IntStream.range(Math.max(1, size / 2), size)
+        .filter(most -> zones.stream().mapToLong(nodes -> Math.min(nodes, most)).sum() >= size)
+        .findFirst()
+        .orElse(size);
+  }
+
+  private boolean survivesAZone(int size) {
+    return 2 * mostInOneZone(size) < size;
+  }
+
   /** Whether the metadata group may have only one replica so far, and is meant to have more. */
   public boolean isToSpread() {
     Assignment metadata = group(METADATA);
@@ -97,7 +126,8 @@ public record Topology(
     if (!coordinators.containsKey(id)) {
       return "No coordinator is called \"" + id + "\". The members are " + staying() + ".";
     }
-    int needed = groups.values().stream().mapToInt(group -> group.members().size()).max().orElse(1);
+    int largest = groups.values().stream().mapToInt(it -> it.members().size()).max().orElse(1);
+    int needed = Math.min(largest, replicas);
     return staying().size() > needed
         ? null
         : "Each shard has %d replicas, and would have too few coordinators. Start another first."

@@ -89,10 +89,84 @@ class PlacementTest {
     assertThat(found(4, 1, 3).objectionToRemoving("c9")).contains("No coordinator is called");
   }
 
+  @Test
+  void theMetadataGroupKeepsThreeReplicasWhereFiveWouldPutAMajorityInOneZone() {
+    Topology topology = found(3, 3, 3).with(contact(3, 3)).with(contact(6, 3));
+    topology = settle(topology, topology.staying());
+    assertThat(topology.group(Topology.METADATA).members()).hasSize(3);
+
+    topology = topology.with(contact(4, 3));
+    assertThat(settle(topology, topology.staying()).group(Topology.METADATA).members())
+        .hasSize(5)
+        .contains("c1", "c2", "c4");
+  }
+
+  @Test
+  void oneOfFiveCanBeRemovedAndTheMetadataGroupShrinks() {
+    Topology topology = found(5, 1, 3);
+    assertThat(topology.objectionToRemoving("c0")).isNull();
+
+    assertBalanced(settle(topology.removing("c0"), topology.staying()), 3);
+  }
+
+  @Test
+  void aDeadCoordinatorsReplicasAreRebuiltInItsZoneAFewAtATimeAndComeBackWithIt() {
+    Topology topology = found(6, 3, 3);
+    List<String> live = List.of("c1", "c2", "c3", "c4", "c5");
+    assertThat(Placement.next(topology, live, List.of("c0")).groups().values())
+        .filteredOn(Assignment::moving)
+        .hasSize(Placement.MAX_REPAIRS);
+
+    Topology mended = settle(topology, live, List.of("c0"));
+    assertThat(mended.groups().values()).noneMatch(group -> group.isHeldBy("c0"));
+    assertZones(mended, 3);
+    assertBalanced(settle(mended, mended.staying()), 3);
+  }
+
+  @Test
+  void aDeadZoneIsNotRebuiltAsAMajorityInAnother() {
+    Topology topology = found(9, 3, 3);
+    List<String> live = List.of("c1", "c2", "c4", "c5", "c7", "c8");
+
+    assertZones(settle(topology, live, List.of("c0", "c3", "c6")), 3);
+    assertThat(settle(topology.removing("c0"), live).coordinators()).containsKey("c0");
+  }
+
+  @Test
+  void nothingIsRebuiltWithoutASpareOrWhileAnotherMemberRestarts() {
+    Topology three = found(3, 1, 3);
+    assertThat(Placement.next(three, List.of("c1", "c2"), List.of("c0"))).isEqualTo(three);
+
+    Topology seven = found(7, 1, 5);
+    Topology next = settle(seven, List.of("c2", "c3", "c4", "c5", "c6"), List.of("c0"));
+    seven
+        .groups()
+        .forEach(
+            (number, group) -> {
+              if (group.members().contains("c1")) {
+                assertThat(next.group(number).members()).isEqualTo(group.members());
+              }
+            });
+  }
+
+  @Test
+  void aMoveToANewcomerThatDiedIsCalledOffByItself() {
+    Topology grown = found(3, 1, 3).with(contact(3, 1));
+    Topology moving = Placement.next(grown, grown.staying());
+
+    Topology back = Placement.next(moving, List.of("c0", "c1", "c2"), List.of("c3"));
+
+    assertThat(back.groups().values()).noneMatch(group -> group.members().contains("c3"));
+  }
+
   private static Topology settle(Topology start, List<String> healthy) {
+    return settle(start, healthy, List.of());
+  }
+
+  private static Topology settle(Topology start, List<String> healthy, List<String> dead) {
     Topology topology = start;
     for (int round = 0; round < 1_000; round++) {
-      Topology next = Placement.next(topology, healthy);
+      Topology next = Placement.next(topology, healthy, dead);
       for (int group : next.groups().keySet()) {
         var newcomers = new HashSet<>(next.group(group).members());
         topology.group(group).members().forEach(newcomers::remove);
@@ -108,9 +182,15 @@ class PlacementTest {
   }
 
   private static void assertBalanced(Topology topology, int replicas) {
-    assertThat(topology.groups().values())
-        .allMatch(group -> Set.copyOf(group.members()).size() == replicas)
-        .allMatch(group -> group.members().contains(group.leader()));
+    int metadataReplicas = topology.staying().size() >= 5 ? 5 : replicas;
+    topology
+        .groups()
+        .forEach(
+            (number, group) -> {
+              assertThat(Set.copyOf(group.members()))
+                  .hasSize(number == Topology.METADATA ? metadataReplicas : replicas)
+                  .contains(group.leader());
+            });
     assertEven(topology, (group, id) -> group.members().contains(id));
     assertEven(topology, (group, id) -> group.leader().equals(id));
   }

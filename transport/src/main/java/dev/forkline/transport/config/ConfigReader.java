@@ -106,7 +106,8 @@ final class ConfigReader {
         number("shards", 0, NodeConfig.MAX_SHARDS),
         number("replicas", 0, 5),
         duration("history"),
-        size("disk_budget"));
+        size("disk_budget"),
+        duration("replace_after"));
   }
 
   private long duration(String name) {

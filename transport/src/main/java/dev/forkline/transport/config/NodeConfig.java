@@ -33,6 +33,7 @@ public record NodeConfig(
    * @param replicas for a new cluster; 0 if not given
    * @param historyMillis from {@code history}; 0 if not given
    * @param diskBudgetBytes from {@code disk_budget}; 0 if not given
+   * @param replaceAfterMillis from {@code replace_after}; 0 if not given
    */
   public record Coordinator(
       Address listen,
@@ -43,7 +44,8 @@ public record NodeConfig(
       int shards,
       int replicas,
       long historyMillis,
-      long diskBudgetBytes)
+      long diskBudgetBytes,
+      long replaceAfterMillis)
       implements Duties {
     /** Where others dial {@code replication}. */
     public Address advertisedReplication() {
