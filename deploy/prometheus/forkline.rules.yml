@@ -47,6 +47,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: "Start it again, or replace it. Stop no other coordinator until it is ready."
+      - alert: ForklineCoordinatorSick
+        expr: avg_over_time(forkline_sick[5m]) > 0.2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gives its shards away, because of {{ $labels.cause }}."
+          action: "The others carry its work. Its log has the readings. Mend the machine, or replace it."
       - alert: ForklineCoordinatorNotReady
         expr: forkline_ready == 0
         for: 10m

@@ -1,17 +1,17 @@
 package dev.forkline.client;
 
-import java.net.http.HttpResponse;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells a node that has stopped, or is sick, from one that holds a request on purpose. It asks only while
- * requests wait, and once for all of them.
+ * Tells a node that has stopped, or is sick, from one that holds a request on purpose. It asks only
+ * while requests wait, and once for all of them.
  */
 final class Health {
   private static final long ASK_EVERY_MILLIS = 500;
@@ -49,8 +49,8 @@ final class Health {
   }
 
   /**
-   * Whether it is late or sick while another node answers. If all are late, the trouble is at this end, and
-   * no other node would do better.
+   * Whether it is late or sick while another node answers. If all are late, the trouble is at this
+   * end, and no other node would do better.
    */
   synchronized boolean hasStalled(int index) {
     long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - origin);

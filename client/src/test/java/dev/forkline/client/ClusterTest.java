@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 class ClusterTest {
   /** Not a status: the node reads the request, and hangs up. */
   private static final int HANG_UP = 0;
+
   private static final String SICK = "sick";
 
   private final List<HttpServer> servers = new ArrayList<>();
@@ -128,6 +130,12 @@ class ClusterTest {
     return new Cluster(List.of(nodes), "secret", Duration.ofSeconds(20), null);
   }
 
+  private static void markIfSick(String name, HttpExchange exchange) {
+    if (name.equals(SICK)) {
+      exchange.getResponseHeaders().add("Forkline-Sick", "starved_cpu");
+    }
+  }
+
   private URI node(String name, int status) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
     server.createContext(
@@ -136,9 +144,7 @@ class ClusterTest {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             seen.add(name + " " + exchange.getRequestMethod() + " " + exchange.getRequestURI());
-            if (name.equals(SICK)) {
-              exchange.getResponseHeaders().add("Forkline-Sick", "starved_cpu");
-            }
+            markIfSick(name, exchange);
             if (status != HANG_UP) {
               exchange.getResponseHeaders().add("Retry-After", "60");
               exchange.sendResponseHeaders(status, 0);
@@ -152,6 +158,7 @@ class ClusterTest {
         "/healthz",
         exchange -> {
           try (exchange) {
+            markIfSick(name, exchange);
             exchange.sendResponseHeaders(200, -1);
           }
         });

@@ -3,6 +3,7 @@ package dev.forkline.coordinator;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
@@ -111,6 +112,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** What keeps the cluster from this release's format, in words for an operator; or null. */
   @Nullable String whyNotUpgraded();
+
+  /** Why this node gives its shards away, and clients are better off elsewhere; null if well. */
+  @Nullable Ailment ailment();
 
   /** Counts the time that requests wait in front of this node as part of its load. */
   void watchQueue(LongSupplier waitMillis);

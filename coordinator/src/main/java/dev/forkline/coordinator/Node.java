@@ -4,6 +4,7 @@ import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.ClusterStatus;
@@ -74,6 +75,11 @@ final class Node implements Coordinator {
   @Override
   public @Nullable String whyNotUpgraded() {
     return parts.upgrade.waitingFor();
+  }
+
+  @Override
+  public @Nullable Ailment ailment() {
+    return parts.health.finding().ailment();
   }
 
   @Override

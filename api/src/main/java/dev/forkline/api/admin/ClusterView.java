@@ -2,9 +2,12 @@ package dev.forkline.api.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.health.Ailment;
+import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster, as an operator sees it. */
@@ -49,6 +52,7 @@ record ClusterView(
   record Vitals(
       @Nullable String waitingFor,
       @Nullable String refusing,
+      @Nullable String sick,
       int replicas,
       long leads,
       long uptimeMs,
@@ -63,6 +67,10 @@ record ClusterView(
       return new Vitals(
           status.waitingFor(),
           status.refusing(),
+          Optional.ofNullable(status.health())
+              .map(Health.Finding::ailment)
+              .map(Ailment::words)
+              .orElse(null),
           status.replicas().size(),
           status.replicas().stream().filter(replica -> replica.work() != null).count(),
           status.uptimeMillis(),

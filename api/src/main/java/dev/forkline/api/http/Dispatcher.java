@@ -3,9 +3,11 @@ package dev.forkline.api.http;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.health.Ailment;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ final class Dispatcher {
   void dispatch(Route route, RoutingContext routing) {
     HttpServerRequest request = routing.request();
     String namespace = routing.pathParam("namespace");
+    routing.addHeadersEndHandler(_ -> markIfSick(routing.response()));
     var responder =
         new Responder(request, parking, () -> comebacks.nextSeconds(namespace), patience.idle());
     var answered = new CompletableFuture<Boolean>();
@@ -78,6 +81,14 @@ final class Dispatcher {
                 discardRest(routing.vertx(), request, status);
               });
         });
+  }
+
+  /** When the answer leaves, since a long poll may have come before the sickness or the cure. */
+  private void markIfSick(HttpServerResponse response) {
+    Ailment ailment = coordinator.ailment();
+    if (ailment != null) {
+      response.putHeader("forkline-sick", Wire.word(ailment));
+    }
   }
 
   private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {

@@ -136,7 +136,8 @@ public final class Http implements AutoCloseable {
                             bytes ->
                                 new Answer(
                                     head.statusCode(),
-                                    head.getHeader("Retry-After"), head.getHeader("Forkline-Sick") != null,
+                                    head.getHeader("Retry-After"),
+                                    head.getHeader("Forkline-Sick") != null,
                                     bytes.getBytes())));
     var sent =
         body == null

@@ -100,6 +100,7 @@ public final class StatusCommand extends ClientCommand {
         Stream.of(
                 node.path("leaving").asBoolean() ? "leaving" : "",
                 node.path("waiting_for").asText(""),
+                node.hasNonNull("sick") ? "Sick: " + node.path("sick").asText() : "",
                 node.path("refusing").asText(""))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("; "));

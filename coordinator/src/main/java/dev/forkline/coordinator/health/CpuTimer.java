@@ -11,18 +11,18 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Times how long a little work waits for a core, a few times a second. A thread that only woke up
- * would learn nothing, since the kernel lets a sleeper in ahead of busy threads.
+ * Times how long a little work waits for a core, twice a second. A thread that only woke up would
+ * learn nothing, since the kernel lets a sleeper in ahead of busy threads.
  */
 final class CpuTimer implements AutoCloseable {
-  /** Longer than a turn on a contended core. */
-  private static final long WORK_NANOS = MILLISECONDS.toNanos(4);
+  /** Several turns on a contended core, since a sleeper is often given its first at once. */
+  private static final long WORK_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final long MEAN_PAUSE_NANOS = MILLISECONDS.toNanos(300);
+  private static final long MEAN_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final ScheduledExecutorService thread = Threads.pool("cpu-timer", 1);
-  private final long[] recentNanos = new long[5];
+  private final long[] recentNanos = new long[3];
   private int next;
   private volatile long waitMillis;
 

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Diagnosis(Vitals own, Collection<Vitals> peers) {
   private static final int TIMES_SLOWER = 4;
-  private static final int WAITS_PER_SYNC = 8;
+  private static final int WAITS_PER_SYNC = 4;
 
   /** Below these, being slower than the others does no harm. */
   private static final long HARMFUL_DELAY_MILLIS = 100;
 
   private static final long HARMFUL_SYNC_MILLIS = 100;
-  private static final long HARMFUL_CPU_WAIT_MILLIS = 24;
+  private static final long HARMFUL_CPU_WAIT_MILLIS = 60;
 
   /** Less is enough to explain a delay, or to show that a node that was sick is not yet well. */
   private static final int SUSPECTED_DIVISOR = 4;

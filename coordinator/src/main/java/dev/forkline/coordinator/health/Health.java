@@ -42,6 +42,7 @@ public final class Health implements AutoCloseable {
   private final Illness illness = new Illness(ClusterClock.monotonicMillis());
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
   private boolean wasLeased;
+  private @Nullable Ailment logged;
   private volatile Finding finding =
       new Finding(new Vitals(0, 0, 0, false, false, false, false, false, false), null, true);
 
@@ -125,10 +126,10 @@ public final class Health implements AutoCloseable {
   }
 
   private void conclude(Finding next) {
-    Finding last = finding;
     finding = next;
     Ailment ailment = next.ailment();
-    if (ailment != null && ailment != last.ailment()) {
+    if (ailment != null && ailment != logged) {
+      logged = ailment;
       LOG.warn(
           "Coordinator {} is sick, and gives shards away. {} A sync takes {} ms, a core comes after {} ms, and work waits {} ms.",
           peers.self(),
@@ -136,7 +137,8 @@ public final class Health implements AutoCloseable {
           next.vitals().syncMillis(),
           next.vitals().cpuWaitMillis(),
           next.vitals().delayMillis());
-    } else if (next.fit() && !last.fit()) {
+    } else if (next.fit() && logged != null) {
+      logged = null;
       LOG.info("Coordinator {} is well again, and takes its shards back", peers.self());
     }
   }

@@ -11,6 +11,7 @@ final class Detour implements Link {
   private final Consumer<byte[]> wire;
   private final AtomicInteger unheardPulses = new AtomicInteger();
   private final AtomicInteger needlessPulses = new AtomicInteger();
+  private long pulses;
   private volatile boolean open = true;
 
   Detour(Peer peer, Consumer<byte[]> wire) {
@@ -24,6 +25,11 @@ final class Detour implements Link {
     if (needed) {
       needlessPulses.set(0);
     }
+  }
+
+  /** Counts a pulse, and says whether the way has just proved to be more than a node's start. */
+  boolean hasLasted() {
+    return ++pulses == 3 * Neighbour.SILENT_PULSES;
   }
 
   /** Counts a pulse, and says whether the way has been silent or needless for too long. */

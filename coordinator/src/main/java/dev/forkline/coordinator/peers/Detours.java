@@ -69,6 +69,8 @@ final class Detours {
         (way, detour) -> {
           if (detour.isOver()) {
             close(way, detour);
+          } else if (detour.hasLasted()) {
+            LOG.warn("The link to {} is broken, so messages go through {}", way.to, way.through);
           }
         });
   }
@@ -76,8 +78,6 @@ final class Detours {
   private synchronized Detour open(Way way) {
     Detour detour = ways.get(way);
     if (detour == null) {
-      LOG.warn(
-          "The link to {} carries nothing, so its messages go through {}", way.to, way.through);
       detour = new Detour(way.to, frame -> send(way.through, way.to.id(), frame));
       mesh.opened(detour);
       ways.put(way, detour);
@@ -86,7 +86,6 @@ final class Detours {
   }
 
   private void close(Way way, Detour detour) {
-    LOG.info("Messages for {} no longer go through {}", way.to, way.through);
     ways.remove(way);
     detour.close();
     mesh.closed(detour);

@@ -1,10 +1,10 @@
 package dev.forkline.coordinator.shard;
 
-import dev.forkline.coordinator.peers.Peers;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Futures;
+import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.peers.UnavailableException;

@@ -1,7 +1,5 @@
 package dev.forkline.coordinator.workers;
 
-import dev.forkline.core.state.CallId;
-import dev.forkline.core.state.WorkerId;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.forkline.coordinator.peers.Peers;
@@ -11,10 +9,11 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
-import java.util.HashMap;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.WorkerId;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,9 @@ public final class GoBetween {
     peers.listen(REPORT, (_, report) -> leaders.reported(report.worker(), report.message()));
   }
 
-  /** Finds out who hears the workers that were asked for. Every node must read the second format. */
+  /**
+   * Finds out who hears the workers that were asked for. Every node must read the second format.
+   */
   public void search() {
     var roll = new Roll(List.copyOf(sought));
     if (!roll.workers().isEmpty()) {
@@ -119,7 +120,7 @@ public final class GoBetween {
     return askers.remove(call);
   }
 
-  private synchronized <K> void remember(LinkedHashMap<K, String> map, K key, String coordinator) {
+  private synchronized <K> void remember(SequencedMap<K, String> map, K key, String coordinator) {
     map.put(key, coordinator);
     if (map.size() > MAX_REMEMBERED) {
       map.pollFirstEntry();

@@ -1,9 +1,9 @@
 package dev.forkline.coordinator.workers;
 
-import dev.forkline.coordinator.peers.Peers;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.Workers;
