@@ -6,30 +6,21 @@ import dev.forkline.bench.http.Http;
 import dev.forkline.bench.tools.Micros;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's HTTP API. Spreads requests over the nodes, and asks again as the API says to. */
 public final class Api {
-  private static final double AVOID_SECONDS = 2;
   private static final double PAUSE_SECONDS = 0.2;
 
-  private final Http http;
-  private final List<String> nodes;
+  private final Coordinators nodes;
   private final Map<String, String> headers;
-  private final AtomicInteger turn = new AtomicInteger();
-  private final AtomicLongArray avoidedUntil;
   private final LongAdder retries = new LongAdder();
 
   public Api(Http http, Cluster cluster) {
-    this.http = http;
-    nodes = cluster.apis().stream().map(url -> url.replaceAll("/+$", "")).toList();
+    nodes = new Coordinators(http, cluster.apis());
     headers = Map.of("Authorization", "Bearer " + cluster.token());
-    avoidedUntil = new AtomicLongArray(nodes.size());
   }
 
   /** Requests that had to be sent again. */
@@ -60,44 +51,11 @@ public final class Api {
 
   /** A node that cannot be reached counts as one that answers 503. */
   private Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
-    int node = nextNode();
     try {
-      var answer = http.send(method, nodes.get(node) + "/v1/namespaces/" + path, headers, body);
-      avoid(node, answer.sick());
-      return answer;
+      return nodes.send(method, "/v1/namespaces/" + path, headers, body);
     } catch (IOException e) {
-      avoid(node, true);
-      return new Http.Answer(503, null, false, ("no answer to " + e.getMessage()).getBytes(UTF_8));
+      return new Http.Answer(503, null, false, ("no answer: " + e.getMessage()).getBytes(UTF_8));
     }
-  }
-
-  private int nextNode() {
-    int first = Math.floorMod(turn.getAndIncrement(), nodes.size());
-    for (int i = 0; i < nodes.size(); i++) {
-      int node = (first + i) % nodes.size();
-      long until = avoidedUntil.get(node);
-      if (until == 0) {
-        return node;
-      }
-      long now = Micros.now();
-      if (until < now && avoidedUntil.compareAndSet(node, until, now + Micros.of(AVOID_SECONDS))) {
-        Thread.startVirtualThread(() -> probe(node));
-      }
-    }
-    return first;
-  }
-
-  /** No workflow's request is spent on this, since it may wait long for a connection. */
-  private void probe(int node) {
-    try {
-      avoid(node, http.send(HttpMethod.GET, nodes.get(node) + "/healthz", Map.of(), null).sick());
-    } catch (IOException stillAway) {
-      avoid(node, true);
-    }
-  }
-
-  private void avoid(int node, boolean avoided) {
-    avoidedUntil.set(node, avoided ? Micros.now() + Micros.of(AVOID_SECONDS) : 0);
   }
 
   private static double retryAfter(Http.Answer answer) {

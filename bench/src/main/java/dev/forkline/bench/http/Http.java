@@ -1,6 +1,7 @@
 package dev.forkline.bench.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.Future;
@@ -21,6 +22,7 @@ import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -88,22 +90,35 @@ public final class Http implements AutoCloseable {
   public Answer send(
       HttpMethod method, String url, Map<String, String> headers, @Nullable Object body)
       throws IOException {
-    return send(watching, method, url, headers, body);
+    return await(start(method, url, headers, body));
+  }
+
+  /** Like {@link #send}, without blocking. Failing the future gives the request up. */
+  public CompletableFuture<Answer> start(
+      HttpMethod method, String url, Map<String, String> headers, @Nullable Object body) {
+    return start(watching, method, url, headers, body);
+  }
+
+  public static Answer await(CompletableFuture<Answer> answer) throws IOException {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+    }
   }
 
   /** Waits out a stall. For a request that only one server can take. */
   public Answer sendPatiently(HttpMethod method, String url, @Nullable Object body)
       throws IOException {
-    return send(patient, method, url, Map.of(), body);
+    return await(start(patient, method, url, Map.of(), body));
   }
 
-  private static Answer send(
+  private static CompletableFuture<Answer> start(
       HttpClient client,
       HttpMethod method,
       String url,
       Map<String, String> headers,
-      @Nullable Object body)
-      throws IOException {
+      @Nullable Object body) {
     var options =
         new RequestOptions()
             .setMethod(method)
@@ -111,16 +126,27 @@ public final class Http implements AutoCloseable {
             .setConnectTimeout(CONNECT_MILLIS);
     headers.forEach(options::putHeader);
     var bytes = body == null ? null : Buffer.buffer(Documents.write(body));
-    try {
-      return client
-          .request(options)
-          .compose(request -> exchange(request, bytes))
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
-    } catch (CompletionException e) {
-      throw new IOException(method + " " + url + ": " + e.getMessage(), e);
-    }
+    var answer = new CompletableFuture<Answer>();
+    client
+        .request(options)
+        .compose(
+            request -> {
+              answer.whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      request.exceptionHandler(_ -> {}).reset();
+                    }
+                  });
+              return exchange(request, bytes);
+            })
+        // The request's own time-out would end with the answer's head, and a body can stall.
+        .timeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS)
+        .onSuccess(answer::complete)
+        .onFailure(
+            failure ->
+                answer.completeExceptionally(
+                    new IOException(method + " " + url + ": " + failure, failure)));
+    return answer;
   }
 
   private static Future<Answer> exchange(HttpClientRequest request, @Nullable Buffer body) {
@@ -143,10 +169,7 @@ public final class Http implements AutoCloseable {
         body == null
             ? request.end()
             : request.putHeader("Content-Type", "application/json").end(body);
-    // The request's own time-out would end with the answer's head, and a body can stall after it.
-    return sent.compose(_ -> answer)
-        .timeout(ANSWER_MILLIS, TimeUnit.MILLISECONDS)
-        .onFailure(_ -> request.reset());
+    return sent.compose(_ -> answer);
   }
 
   // To a long poll, a paused node looks just like a slow workflow. Pings tell them apart.
