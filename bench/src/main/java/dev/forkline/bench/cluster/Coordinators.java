@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Deals requests over the coordinators that are well. Like any good client it asks each for its
  * health while requests flow, and leaves one that is sick, or silent while another answers.
  */
+@SuppressWarnings("CollectionUndefinedEquality") // Requests are told apart by identity.
 final class Coordinators {
   private static final long ASK_EVERY_MICROS = 250_000;
   private static final long LATE_MICROS = 1_000_000;
@@ -26,7 +27,6 @@ final class Coordinators {
   private final AtomicInteger turn = new AtomicInteger();
   private final AtomicLong lookedAt = new AtomicLong();
 
-  @SuppressWarnings("CollectionUndefinedEquality") // Requests are told apart by identity.
   private static final class Node {
     final String url;
     final Set<CompletableFuture<Http.Answer>> open = ConcurrentHashMap.newKeySet();

@@ -13,6 +13,9 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
   private static final int TIMES_SLOWER = 4;
   private static final int WAITS_PER_SYNC = 4;
 
+  /** A process that has more of its cores than this may be waiting for its own threads. */
+  private static final double STARVED_SHARE = 0.4;
+
   /** Below these, being slower than the others does no harm. */
   private static final long HARMFUL_DELAY_MILLIS = 100;
 
@@ -34,7 +37,7 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
     if (slowDisk && own.syncMillis() > WAITS_PER_SYNC * own.cpuWaitMillis()) {
       return Ailment.SLOW_DISK;
     }
-    if (starved && !own.busy()) {
+    if (starved && own.busyShare() < STARVED_SHARE) {
       return Ailment.STARVED_CPU;
     }
     if (!most(Vitals::hasRoom)) {

@@ -44,7 +44,7 @@ public final class Health implements AutoCloseable {
   private boolean wasLeased;
   private @Nullable Ailment logged;
   private volatile Finding finding =
-      new Finding(new Vitals(0, 0, 0, false, false, false, false, false, false), null, true);
+      new Finding(new Vitals(0, 0, 0, 0, false, false, false, false, false), null, true);
 
   public Health(Peers peers, MetadataCopy metadata, Doorman doorman) {
     this.peers = peers;
@@ -71,7 +71,7 @@ public final class Health implements AutoCloseable {
             syncMillis,
             cpu.waitMillis(),
             load.delayMillis(),
-            !headroom.look(),
+            (3 * finding.vitals().busyShare() + headroom.busyShare()) / 4,
             load.lacksDisk(),
             load.lacksRoomForTheBiggest(),
             doorman.isStrained(),

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.health;
 
+import dev.forkline.coordinator.process.Headroom;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 
@@ -9,7 +10,7 @@ import dev.forkline.core.codec.Since;
  * @param syncMillis how long its disk takes to sync a small write
  * @param cpuWaitMillis how long a small piece of work waits for a core
  * @param delayMillis how long its real work waits
- * @param busy whether the process itself uses most of its cores
+ * @param busyShare of its cores, which the process itself has used in the last second or so
  * @param strained whether it has stopped guessing for lack of something
  * @param refusing whether it refuses new workflows
  * @param leased whether its copy of the metadata is current
@@ -19,7 +20,7 @@ public record Vitals(
     long syncMillis,
     long cpuWaitMillis,
     long delayMillis,
-    boolean busy,
+    double busyShare,
     boolean diskFull,
     boolean heapFull,
     boolean strained,
@@ -27,6 +28,6 @@ public record Vitals(
     boolean leased) {
 
   boolean hasRoom() {
-    return !busy && !strained;
+    return busyShare < Headroom.MAX_BUSY_SHARE && !strained;
   }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -135,19 +136,29 @@ public final class Mover implements AutoCloseable {
         && !topology.coordinators().containsKey(mesh.self());
   }
 
-  /** Gives a group away if this node is sick, or has to leave it. Returns whether it began to. */
+  /**
+   * Gives a group away if this node is sick, has to leave it, or has more than its share of an
+   * absent node's shards. Returns whether the group is on its way.
+   */
   private boolean shed(Log log, GroupStatus status, Topology topology) {
     Assignment wanted = topology.group(log.group());
     boolean barred = !mayLead.getAsBoolean() && log.group() != Topology.METADATA;
     Shedding shedding = barred ? Shedding.ALL : health.shedding();
     boolean leaves = !wanted.members().contains(mesh.self());
-    if (shedding == Shedding.NONE && !leaves) {
+    Predicate<String> suits;
+    if (shedding == Shedding.ALL || leaves) {
+      suits = _ -> true;
+    } else if (shedding == Shedding.SOME) {
+      suits = health::hasRoom;
+    } else if (isBusy(log) && standsIn(wanted)) {
+      long here = shardsOf(mesh.self(), topology);
+      suits = id -> health.hasRoom(id) && shardsOf(id, topology) + 1 < here;
+    } else {
       return false;
     }
     String heir =
         wanted.members().stream()
-            .filter(id -> canInherit(id, status))
-            .filter(id -> shedding != Shedding.SOME || leaves || health.hasRoom(id))
+            .filter(id -> canInherit(id, status) && suits.test(id))
             .min(
                 Comparator.<String, Boolean>comparing(id -> !id.equals(wanted.leader()))
                     .thenComparingLong(id -> shardsOf(id, topology)))
@@ -189,6 +200,10 @@ public final class Mover implements AutoCloseable {
   private void handOver(Log log, String heir) {
     heirs.put(log.group(), heir);
     step(log.group(), log.transferLeadership(heir));
+  }
+
+  private boolean standsIn(Assignment wanted) {
+    return !wanted.leader().equals(mesh.self()) && !mesh.hasBeenFit(wanted.leader(), 0);
   }
 
   private boolean isBusy(Log log) {

@@ -29,7 +29,7 @@ final class Detour implements Link {
 
   /** Counts a pulse, and says whether the way has just proved to be more than a node's start. */
   boolean hasLasted() {
-    return ++pulses == 3 * Neighbour.SILENT_PULSES;
+    return ++pulses == 3L * Neighbour.SILENT_PULSES;
   }
 
   /** Counts a pulse, and says whether the way has been silent or needless for too long. */

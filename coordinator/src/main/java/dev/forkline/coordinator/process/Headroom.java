@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 
 /** Whether this process has had CPU to spare since the last look. One thread looks. */
 public final class Headroom {
-  private static final double MAX_BUSY_SHARE = 0.7;
+  public static final double MAX_BUSY_SHARE = 0.7;
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -13,11 +13,16 @@ public final class Headroom {
   private long usedNanos = system.getProcessCpuTime();
 
   public boolean look() {
+    return busyShare() < MAX_BUSY_SHARE;
+  }
+
+  /** Looks, and gives the share of its cores that the process has used. */
+  public double busyShare() {
     long now = System.nanoTime();
     long used = system.getProcessCpuTime();
     double busyCores = (double) (used - usedNanos) / (double) (now - lookedAtNanos);
     lookedAtNanos = now;
     usedNanos = used;
-    return busyCores < MAX_BUSY_SHARE * system.getAvailableProcessors();
+    return busyCores / system.getAvailableProcessors();
   }
 }

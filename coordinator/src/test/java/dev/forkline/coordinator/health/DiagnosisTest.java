@@ -50,8 +50,8 @@ class DiagnosisTest {
 
   @Test
   void aFullDiskOrHeapGivesShardsAwayBeforeItRefusesWork() {
-    var disk = new Vitals(2, 0, 0, false, true, true, true, true, true);
-    var heap = new Vitals(2, 0, 0, false, false, true, true, true, true);
+    var disk = new Vitals(2, 0, 0, 0, true, true, true, true, true);
+    var heap = new Vitals(2, 0, 0, 0, false, true, true, true, true);
     assertThat(among(disk, FULL, FULL)).isEqualTo(Ailment.FULL_DISK);
     assertThat(among(heap, WELL, WELL)).isEqualTo(Ailment.FULL_HEAP);
     assertThat(among(heap, FULL, FULL)).isNull();
@@ -64,6 +64,6 @@ class DiagnosisTest {
   private static Vitals vitals(
       long syncMillis, long cpuWaitMillis, long delayMillis, boolean busy) {
     return new Vitals(
-        syncMillis, cpuWaitMillis, delayMillis, busy, false, false, false, false, true);
+        syncMillis, cpuWaitMillis, delayMillis, busy ? 0.9 : 0.2, false, false, false, false, true);
   }
 }
