@@ -43,9 +43,10 @@ function warning({ coordinators, metadata, shards, workers }) {
       `${plural(leaderless, "shard")} without a leader. Their workflows wait until a majority of replicas is back.`,
     !metadata?.leader && "The metadata group has no leader, so definitions, holds and tokens cannot change.",
     workers.length === 0 && "No worker is connected, so no tool is called. Start one.",
-    ...coordinators.map(({ id, state, waiting_for, refusing }) => {
+    ...coordinators.map(({ id, state, waiting_for, refusing, sick }) => {
       if (state === "unreachable")
         return `${id} does not answer. Start it again, or replace it. Stop no other coordinator meanwhile.`;
+      if (sick) return `${id} is sick, and gives its shards away. ${sick}`;
       if (state === "not_ready") return `${id} is not ready: ${waiting_for}`;
       return refusing && `${id} takes no new workflow: ${refusing}`;
     }),

@@ -190,6 +190,7 @@ interface Coordinator {
   leaving: boolean;
   waiting_for?: string;
   refusing?: string;
+  sick?: string;
   replicas?: number;
   leads?: number;
   uptime_ms?: number;

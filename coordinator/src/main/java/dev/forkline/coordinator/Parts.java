@@ -191,6 +191,7 @@ final class Parts {
     metadataReplica.schedule(pulse);
     pulse.start(network.bootstrap().config().group());
     metadata.start();
+    health.start(host::syncMillis, hearing::isDeaf);
     mover.start();
   }
 
@@ -262,10 +263,10 @@ final class Parts {
   private void judge(Gauges gauges) {
     long queuedMillis = Math.max(shards.commitDelayMillis(), requestWaitMillis.getAsLong());
     Load own = gauges.read(shards.lagMillis(), queuedMillis, shards.liveWorkflows());
-    boolean shedding = health.check(own, host.syncMillis(), hearing.isDeaf());
+    health.take(own);
     long fullMillis = shards.workers().fullMillis();
     doorman.update(
-        shedding
+        health.excusesDelay()
             ? own.withDelays(fullMillis, 0)
             : own.withDelays(Math.max(own.lagMillis(), fullMillis), queuedMillis));
   }

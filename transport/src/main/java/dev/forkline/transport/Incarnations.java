@@ -5,22 +5,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one life of a node as {@code place/pid/start/number}, so that any process in the same place
  * can tell for certain that it is over. A place is one boot of one host, one pid and one time
- * namespace, and one user: those who share it see the same processes in {@code /proc}.
+ * namespace, and one user: those who share it see the same processes in {@code /proc}. Processes
+ * that {@link #meetAt} a directory have that as their place instead, on one boot of one host.
  */
 public final class Incarnations {
   private static final long PID = ProcessHandle.current().pid();
-  private static final String PROCESS = describeProcess();
+  private static final Path BOOT = Path.of("/proc/sys/kernel/random/boot_id");
   private static final AtomicInteger NODES = new AtomicInteger();
+
+  private static volatile String process = describeProcess();
+  private static volatile @Nullable LifeLocks locks;
 
   private Incarnations() {}
 
+  /** Called at most once, before this process starts a node. It needs Linux. */
+  public static void meetAt(Path directory) throws IOException {
+    var mine = new LifeLocks(directory);
+    // With the boot in it, no other host is believed: a network's locks can lapse in a partition.
+    String place =
+        String.join(
+            ".",
+            Files.readString(BOOT).strip(),
+            Files.getAttribute(directory, "unix:dev").toString(),
+            Files.getAttribute(directory, "unix:ino").toString());
+    locks = mine;
+    process = place + "/" + mine.own() + "/0";
+  }
+
   /** A new name for a node in this process. */
   public static String current() {
-    return PROCESS + "/" + NODES.getAndIncrement();
+    return process + "/" + NODES.getAndIncrement();
   }
 
   /** Whether a node of one incarnation can check on the other. */
@@ -31,13 +50,19 @@ public final class Incarnations {
   /** True only if it is certain. A paused process, or one in another place, has not exited. */
   public static boolean hasExited(String incarnation) {
     String[] parts = incarnation.split("/");
-    if (parts.length != 4 || !samePlace(incarnation, PROCESS) || !parts[1].matches("[0-9]+")) {
+    if (parts.length != 4 || !samePlace(incarnation, process)) {
       return false;
     }
-    Path process = Path.of("/proc", parts[1]);
+    LifeLocks shared = locks;
+    return shared != null
+        ? shared.hasExited(parts[1])
+        : parts[1].matches("[0-9]+") && hasExited(Path.of("/proc", parts[1]), parts[2]);
+  }
+
+  private static boolean hasExited(Path process, String start) {
     try {
       var stat = Stat.of(process);
-      return !stat.start().equals(parts[2]) || stat.dead();
+      return !stat.start().equals(start) || stat.dead();
     } catch (IOException e) {
       return Files.notExists(process);
     }
@@ -50,7 +75,7 @@ public final class Incarnations {
         String place =
             String.join(
                 ".",
-                Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip(),
+                Files.readString(BOOT).strip(),
                 namespace(self, "pid"),
                 namespace(self, "time"),
                 Files.getAttribute(self, "unix:uid").toString());

@@ -1,5 +1,6 @@
 package dev.forkline.worker;
 
+import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.config.LogFile;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.secret.Secrets;
@@ -64,12 +65,15 @@ public final class WorkerMain {
 
   /** Runs the config's workers, and ends the process when they have drained. It never returns. */
   public static void run(NodeConfig config) {
-    if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count))) {
+    if (!(config.duties() instanceof NodeConfig.Worker(var directory, var count, var locks))) {
       throw new IllegalArgumentException(config.id() + " is not a worker");
     }
     // The HTTP client keeps names for a few seconds itself, and the JVM would add half a minute.
     Security.setProperty("networkaddress.cache.ttl", "0");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    if (locks != null) {
+      meetAt(locks);
+    }
     rehearse();
     Thread.ofPlatform().name("heap").daemon().start(new HeapKeeper());
     var secrets = new Secrets(directory, System.getenv());
@@ -87,6 +91,14 @@ public final class WorkerMain {
     }
     // Left to itself, the JVM would report the signal as a failure.
     Runtime.getRuntime().halt(clean ? 0 : 1);
+  }
+
+  private static void meetAt(Path locks) {
+    try {
+      Incarnations.meetAt(locks);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot lock a file in " + locks + ": " + e, e);
+    }
   }
 
   private static void rehearse() {

@@ -74,12 +74,17 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   /** Starts worker {@code w1} in a process of its own. */
   Process startProcess(Path directory, List<String> flags) throws IOException {
+    return startProcess(directory, flags, "");
+  }
+
+  /** {@code fields} are more of its config, each followed by a comma. */
+  Process startProcess(Path directory, List<String> flags, String fields) throws IOException {
     Path config = directory.resolve("w1.json");
     Files.writeString(
         config,
         """
-        {"id": "w1", "role": "worker", "token": "%s", "coordinators": ["%s"]}"""
-            .formatted(TOKEN, address));
+        {%s "id": "w1", "role": "worker", "token": "%s", "coordinators": ["%s"]}"""
+            .formatted(fields, TOKEN, address));
     var command = new ArrayList<>(flags);
     command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));

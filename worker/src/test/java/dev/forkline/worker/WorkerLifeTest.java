@@ -1,5 +1,8 @@
 package dev.forkline.worker;
 
+import java.util.ArrayList;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,6 +82,32 @@ class WorkerLifeTest extends Rig {
     leader.send(new Downlink.Clear(List.of(0, 1), 2));
 
     assertThat(worker.finished().get(60, SECONDS)).isTrue();
+  }
+
+  @Test
+  @Tag("long")
+  @EnabledOnOs(OS.LINUX)
+  void aWorkerVouchesByItsLockAloneForOneThatWasKilled() throws Exception {
+    var processes = new ArrayList<Process>();
+    try (var first = new StandInLeader("c1");
+        var second = new StandInLeader("c2");
+        var third = new StandInLeader("c3")) {
+      var ids = new ArrayList<WorkerId>();
+      for (StandInLeader each : List.of(first, second, third)) {
+        processes.add(each.startProcess(directory, WorkerMain.JVM_FLAGS, "\"locks\": \".\","));
+        ids.add(new WorkerId("w1", each.link.get(60, SECONDS).peer().incarnation()));
+      }
+      new ProcessBuilder("sh", "-c", "kill -STOP " + processes.get(1).pid()).start().waitFor();
+      processes.get(2).destroyForcibly().waitFor();
+      String lockless = ids.get(2).incarnation().replaceAll("life-[^/]+", "life-" + new UUID(0, 0));
+
+      first.send(new Downlink.Check(new WorkerId("w1", lockless)));
+      ids.forEach(id -> first.send(new Downlink.Check(id)));
+
+      assertThat(first.await(Uplink.Exited.class, _ -> true).worker()).isEqualTo(ids.get(2));
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+    }
   }
 
   @Test

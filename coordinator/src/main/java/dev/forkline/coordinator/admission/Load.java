@@ -11,7 +11,7 @@ package dev.forkline.coordinator.admission;
  */
 public record Load(
     double heap, long diskFreeBytes, long lagMillis, long queuedMillis, int liveWorkflows) {
-  static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0);
+  public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0);
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;
   private static final int LIGHT_WORKFLOWS = 250;

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.health;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.forkline.coordinator.process.Threads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -21,25 +22,34 @@ final class CpuTimer implements AutoCloseable {
   private static final long MEAN_PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final ScheduledExecutorService thread = Threads.pool("cpu-timer", 1);
   private final long[] recentNanos = new long[3];
   private int next;
+  private volatile long dueAt;
   private volatile long waitMillis;
+  private volatile double machineShare;
 
-  /** The median of the last few waits. */
+  /** The median of the last few waits, or the present one if that is longer. */
   long waitMillis() {
-    return waitMillis;
+    return Math.max(waitMillis, NANOSECONDS.toMillis(System.nanoTime() - dueAt - WORK_NANOS));
+  }
+
+  /** How much of the machine's cores, or its container's, all processes together use. */
+  double machineShare() {
+    return machineShare;
   }
 
   /** At uneven times, so that it cannot fall in step with a quota's period. */
   void schedule() {
     long pause =
         ThreadLocalRandom.current().nextLong(MEAN_PAUSE_NANOS / 2, MEAN_PAUSE_NANOS * 3 / 2);
-    long dueAt = System.nanoTime() + pause;
-    thread.schedule(() -> sample(dueAt), pause, NANOSECONDS);
+    dueAt = System.nanoTime() + pause;
+    thread.schedule(this::sample, pause, NANOSECONDS);
   }
 
-  private void sample(long dueAt) {
+  private void sample() {
     long before = threads.getCurrentThreadCpuTime();
     long worked = 0;
     while (before >= 0 && worked < WORK_NANOS) {
@@ -49,6 +59,8 @@ final class CpuTimer implements AutoCloseable {
     next = (next + 1) % recentNanos.length;
     waitMillis =
         NANOSECONDS.toMillis(Arrays.stream(recentNanos).sorted().toArray()[recentNanos.length / 2]);
+    double load = system.getCpuLoad();
+    machineShare = load >= 0 ? (machineShare + load) / 2 : 0;
     schedule();
   }
 

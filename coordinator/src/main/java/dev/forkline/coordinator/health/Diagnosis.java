@@ -23,21 +23,24 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
   private static final long HARMFUL_CPU_WAIT_MILLIS = 60;
 
   /** Less is enough to explain a delay, or to show that a node that was sick is not yet well. */
-  private static final int SUSPECTED_DIVISOR = 4;
+  private static final long SUSPECT_SYNC_MILLIS = 25;
+
+  private static final long SUSPECT_CPU_WAIT_MILLIS = 4;
 
   @Nullable Ailment ailment(boolean wasSick) {
     boolean behind = isSlower(Vitals::delayMillis, HARMFUL_DELAY_MILLIS);
-    int divisor = behind || wasSick ? SUSPECTED_DIVISOR : 1;
+    boolean suspect = behind || wasSick;
     if (own.diskFull() && most(peer -> !peer.diskFull())) {
       return Ailment.FULL_DISK;
     }
-    boolean starved = isSlower(Vitals::cpuWaitMillis, HARMFUL_CPU_WAIT_MILLIS / divisor);
-    boolean slowDisk = isSlower(Vitals::syncMillis, HARMFUL_SYNC_MILLIS / divisor);
     // A sync also waits for a core, a few times, so the disk is blamed only for more than that.
-    if (slowDisk && own.syncMillis() > WAITS_PER_SYNC * own.cpuWaitMillis()) {
+    if (isSlower(Vitals::syncMillis, suspect ? SUSPECT_SYNC_MILLIS : HARMFUL_SYNC_MILLIS)
+        && own.syncMillis() > WAITS_PER_SYNC * own.cpuWaitMillis()) {
       return Ailment.SLOW_DISK;
     }
-    if (starved && own.busyShare() < STARVED_SHARE) {
+    if (own.busyShare() < STARVED_SHARE
+        && (isSlower(Vitals::cpuWaitMillis, HARMFUL_CPU_WAIT_MILLIS)
+            || (suspect && isCrowdedOut()))) {
       return Ailment.STARVED_CPU;
     }
     if (!most(Vitals::hasRoom)) {
@@ -47,6 +50,13 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
       return Ailment.FULL_HEAP;
     }
     return behind ? Ailment.BEHIND : null;
+  }
+
+  /** A short wait alone says little: a healthy node that is busy has those too. */
+  private boolean isCrowdedOut() {
+    return own.isCrowded()
+        && own.cpuWaitMillis() >= SUSPECT_CPU_WAIT_MILLIS
+        && most(peer -> !peer.isCrowded());
   }
 
   private boolean isSlower(ToLongFunction<Vitals> millis, long harmfulMillis) {

@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.health;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.forkline.coordinator.admission.Doorman;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -7,13 +9,18 @@ import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.process.Headroom;
+import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +28,8 @@ import org.slf4j.LoggerFactory;
 /** Reads this node's vitals, swaps them with its peers, and keeps the verdict. */
 public final class Health implements AutoCloseable {
   public static final long TELL_EVERY_MILLIS = 400;
+
+  private static final long CHECK_EVERY_MILLIS = 200;
 
   /**
    * The last verdict.
@@ -37,32 +46,50 @@ public final class Health implements AutoCloseable {
   private final Peers peers;
   private final MetadataCopy metadata;
   private final Doorman doorman;
+  private final ScheduledExecutorService thread = Threads.pool("health", 1);
   private final CpuTimer cpu = new CpuTimer();
   private final Headroom headroom = new Headroom();
   private final Illness illness = new Illness(ClusterClock.monotonicMillis());
   private final Map<String, Vitals> others = new ConcurrentHashMap<>();
+  private volatile Shedding shedding = Shedding.NONE;
+  private volatile Load load = Load.NONE;
+  private volatile boolean excusesDelay;
   private boolean wasLeased;
   private @Nullable Ailment logged;
   private volatile Finding finding =
-      new Finding(new Vitals(0, 0, 0, 0, false, false, false, false, false), null, true);
+      new Finding(new Vitals(0, 0, 0, 0, 0, false, false, false, false, false), null, true);
 
   public Health(Peers peers, MetadataCopy metadata, Doorman doorman) {
     this.peers = peers;
     this.metadata = metadata;
     this.doorman = doorman;
     peers.listen(VITALS, others::put);
-    cpu.schedule();
   }
 
   /**
-   * Takes the next reading. One thread calls it.
+   * Begins to take readings, on a thread of its own: a starved node's pulses all but stop.
    *
-   * @param load without the workers' part in it, which is no fault of this node
    * @param deaf whether only other coordinators hear workers
-   * @return whether the node's delay is about to be cured by giving shards away, and so is no
-   *     reason to refuse work
    */
-  public boolean check(Load load, long syncMillis, boolean deaf) {
+  public void start(LongSupplier syncMillis, BooleanSupplier deaf) {
+    cpu.schedule();
+    Runnable check = () -> check(syncMillis.getAsLong(), deaf.getAsBoolean());
+    thread.scheduleWithFixedDelay(
+        Halt.onFailure("the health check", check), 0, CHECK_EVERY_MILLIS, MILLISECONDS);
+  }
+
+  /** Takes the node's load, without the workers' part in it, which is no fault of this node. */
+  public void take(Load next) {
+    load = next;
+  }
+
+  /** Whether a delay is about to be cured by giving shards away, so that nobody need be refused. */
+  public boolean excusesDelay() {
+    return excusesDelay;
+  }
+
+  private void check(long syncMillis, boolean deaf) {
+    Load last = load;
     List<String> live = peers.live();
     others.keySet().retainAll(live);
     Collection<Vitals> known = List.copyOf(others.values());
@@ -70,15 +97,16 @@ public final class Health implements AutoCloseable {
         new Vitals(
             syncMillis,
             cpu.waitMillis(),
-            load.delayMillis(),
+            last.delayMillis(),
             (3 * finding.vitals().busyShare() + headroom.busyShare()) / 4,
-            load.lacksDisk(),
-            load.lacksRoomForTheBiggest(),
+            cpu.machineShare(),
+            last.lacksDisk(),
+            last.lacksRoomForTheBiggest(),
             doorman.isStrained(),
             doorman.refusing() != null,
             metadata.isCurrent());
-    illness.read(
-        new Diagnosis(own, known).ailment(illness.isUnproven()), ClusterClock.monotonicMillis());
+    Ailment found = new Diagnosis(own, known).ailment(illness.isUnproven());
+    illness.read(found, ClusterClock.monotonicMillis());
     wasLeased |= own.leased();
     Ailment ailment = illness.ailment();
     if (wasLeased && !own.leased() && isAloneWithoutLease(live, known)) {
@@ -86,10 +114,13 @@ public final class Health implements AutoCloseable {
     } else if (deaf) {
       ailment = Ailment.NO_WORKERS;
     }
+    // One shard may be enough, and the verdict takes a second to follow the readings.
+    Shedding wanted = ailment == null ? Shedding.NONE : ailment.shedding();
+    shedding = wanted == Shedding.SOME && found == null ? Shedding.NONE : wanted;
     // A trial is a luxury that a cluster which refuses work cannot afford.
     boolean excused = known.stream().anyMatch(Vitals::refusing);
     conclude(new Finding(own, ailment, ailment == null && (excused || !illness.isUnproven())));
-    return illness.isSettingIn();
+    excusesDelay = illness.isSettingIn();
   }
 
   /** Every node must read {@link Formats#SECOND}. */
@@ -102,8 +133,7 @@ public final class Health implements AutoCloseable {
   }
 
   public Shedding shedding() {
-    Ailment ailment = finding.ailment();
-    return ailment == null ? Shedding.NONE : ailment.shedding();
+    return shedding;
   }
 
   /** Whether a peer last said that it could take more work. */
@@ -114,6 +144,7 @@ public final class Health implements AutoCloseable {
 
   @Override
   public void close() {
+    thread.close();
     cpu.close();
   }
 

@@ -11,6 +11,7 @@ import dev.forkline.core.codec.Since;
  * @param cpuWaitMillis how long a small piece of work waits for a core
  * @param delayMillis how long its real work waits
  * @param busyShare of its cores, which the process itself has used in the last second or so
+ * @param machineShare of the cores, which all processes together have used
  * @param strained whether it has stopped guessing for lack of something
  * @param refusing whether it refuses new workflows
  * @param leased whether its copy of the metadata is current
@@ -21,13 +22,23 @@ public record Vitals(
     long cpuWaitMillis,
     long delayMillis,
     double busyShare,
+    double machineShare,
     boolean diskFull,
     boolean heapFull,
     boolean strained,
     boolean refusing,
     boolean leased) {
 
+  private static final double CROWDED_SHARE = 0.9;
+
+  /** Leaves enough for one more shard, where the kernel and other programs take their part. */
+  private static final double ROOMY_SHARE = 0.8;
+
+  boolean isCrowded() {
+    return machineShare >= CROWDED_SHARE;
+  }
+
   boolean hasRoom() {
-    return busyShare < Headroom.MAX_BUSY_SHARE && !strained;
+    return busyShare < Headroom.MAX_BUSY_SHARE && machineShare < ROOMY_SHARE && !strained;
   }
 }

@@ -49,9 +49,18 @@ class DiagnosisTest {
   }
 
   @Test
+  void aNodeThatWasStarvedStaysSoWhileOthersFillItsMachineThoughItsOwnWorkHasLeft() {
+    var crowded = new Vitals(2, 8, 0, 0.1, 1, false, false, false, false, true);
+    assertThat(new Diagnosis(crowded, List.of(WELL, WELL)).ailment(false)).isNull();
+    assertThat(new Diagnosis(crowded, List.of(crowded, crowded)).ailment(true)).isNull();
+    assertThat(new Diagnosis(crowded, List.of(WELL, WELL)).ailment(true))
+        .isEqualTo(Ailment.STARVED_CPU);
+  }
+
+  @Test
   void aFullDiskOrHeapGivesShardsAwayBeforeItRefusesWork() {
-    var disk = new Vitals(2, 0, 0, 0, true, true, true, true, true);
-    var heap = new Vitals(2, 0, 0, 0, false, true, true, true, true);
+    var disk = new Vitals(2, 0, 0, 0, 0, true, true, true, true, true);
+    var heap = new Vitals(2, 0, 0, 0, 0, false, true, true, true, true);
     assertThat(among(disk, FULL, FULL)).isEqualTo(Ailment.FULL_DISK);
     assertThat(among(heap, WELL, WELL)).isEqualTo(Ailment.FULL_HEAP);
     assertThat(among(heap, FULL, FULL)).isNull();
@@ -64,6 +73,15 @@ class DiagnosisTest {
   private static Vitals vitals(
       long syncMillis, long cpuWaitMillis, long delayMillis, boolean busy) {
     return new Vitals(
-        syncMillis, cpuWaitMillis, delayMillis, busy ? 0.9 : 0.2, false, false, false, false, true);
+        syncMillis,
+        cpuWaitMillis,
+        delayMillis,
+        busy ? 0.9 : 0.2,
+        busy ? 0.95 : 0.3,
+        false,
+        false,
+        false,
+        false,
+        true);
   }
 }

@@ -79,12 +79,17 @@ final class ConfigReader {
   }
 
   private NodeConfig.Worker worker() {
-    String secrets = text("secrets", "");
-    Path directory = secrets.isEmpty() ? null : path(secrets);
+    return new NodeConfig.Worker(
+        directory("secrets"), number("count", 1, 1_000), directory("locks"));
+  }
+
+  private @Nullable Path directory(String name) {
+    String given = text(name, "");
+    Path directory = given.isEmpty() ? null : path(given);
     if (directory != null && !Files.isDirectory(directory)) {
-      mistake("secrets", "names " + directory + ", which is not a directory");
+      mistake(name, "names " + directory + ", which is not a directory");
     }
-    return new NodeConfig.Worker(directory, number("count", 1, 1_000));
+    return directory;
   }
 
   private NodeConfig.Coordinator coordinator() {

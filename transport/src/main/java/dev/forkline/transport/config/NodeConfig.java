@@ -56,8 +56,13 @@ public record NodeConfig(
   /**
    * @param secrets a directory with a directory of secrets for each namespace
    * @param count how many workers the process hosts
+   * @param locks a directory that workers in other containers of this host share
    */
-  public record Worker(@Nullable Path secrets, int count) implements Duties {}
+  public record Worker(@Nullable Path secrets, int count, @Nullable Path locks) implements Duties {
+    public Worker(@Nullable Path secrets, int count) {
+      this(secrets, count, null);
+    }
+  }
 
   /**
    * Reads YAML or JSON. Relative paths start at the file's directory.
