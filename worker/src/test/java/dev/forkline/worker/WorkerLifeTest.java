@@ -102,7 +102,9 @@ class WorkerLifeTest extends Rig {
       String lockless = ids.get(2).incarnation().replaceAll("life-[^/]+", "life-" + new UUID(0, 0));
 
       first.send(new Downlink.Check(new WorkerId("w1", lockless)));
-      ids.forEach(id -> first.send(new Downlink.Check(id)));
+      for (WorkerId id : ids) {
+        first.send(new Downlink.Check(id));
+      }
 
       assertThat(first.await(Uplink.Exited.class, _ -> true).worker()).isEqualTo(ids.get(2));
     } finally {

@@ -5,15 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.placement.Contact;
-import dev.forkline.core.protocol.FromWorker;
-import dev.forkline.core.state.WorkerId;
-import dev.forkline.core.worker.Downlink;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +25,7 @@ class HearingTest {
     network = new Network(new Peer("c0", Role.COORDINATOR, "a", "1"), "a-token-for-tests", null, 1);
     var self = new Contact("c0", "a", "127.0.0.1:1", "127.0.0.1:2");
     var mesh = new Mesh(self, network, new ClusterClock(0, () -> 0));
-    pool = new WorkerPool(new NoLeaders(), mesh);
+    pool = new WorkerPool(new Leaders(), mesh);
     hearing = new Hearing(mesh, pool, () -> members);
   }
 
@@ -58,21 +54,5 @@ class HearingTest {
     hearing.judge(Map.of("c0", NONE, "c1", NONE));
     assertThat(pool.isCutOff()).isFalse();
     assertThat(hearing.isDeaf()).isFalse();
-  }
-
-  private static final class NoLeaders implements WorkerPool.Listener {
-    @Override
-    public void reported(WorkerId worker, FromWorker message) {}
-
-    @Override
-    public void joined(WorkerId worker) {}
-
-    @Override
-    public void lost(WorkerId worker) {}
-
-    @Override
-    public CompletableFuture<Downlink.Clear> clear(WorkerId worker) {
-      return new CompletableFuture<>();
-    }
   }
 }

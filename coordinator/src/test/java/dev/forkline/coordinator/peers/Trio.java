@@ -1,0 +1,117 @@
+package dev.forkline.coordinator.peers;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.Role;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The meshes of coordinators a, b and c, over links in memory, with pulses that a test gives. */
+public final class Trio implements AutoCloseable {
+  private static final List<String> IDS = List.of("a", "b", "c");
+
+  private final Network unused = new Network(peer("a"), "a-token-for-tests", null, 1);
+  private final Map<String, Mesh> meshes = new TreeMap<>();
+  private final Queue<Runnable> inFlight = new ArrayDeque<>();
+  private final Set<Set<String>> cuts = new HashSet<>();
+  private int pulses;
+
+  /** One end of a link, which never closes. */
+  public record Wire(Peer peer, Consumer<byte[]> out) implements Link {
+    @Override
+    public void send(byte[] message) {
+      out.accept(message);
+    }
+
+    @Override
+    public void sendWithNext(byte[] message) {
+      send(message);
+    }
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  public Trio() throws IOException {
+    for (String id : IDS) {
+      var mesh =
+          new Mesh(
+              new Contact(id, "z", id + ":1", id + ":2"), unused, new ClusterClock(0, () -> 0));
+      mesh.countOn(Set.copyOf(IDS));
+      meshes.put(id, mesh);
+    }
+    var ends = new TreeMap<String, Link>();
+    for (String from : IDS) {
+      for (String to : IDS) {
+        if (!from.equals(to)) {
+          Consumer<byte[]> out =
+              frame -> {
+                if (!cuts.contains(Set.of(from, to))) {
+                  inFlight.add(() -> mesh(to).received(requireNonNull(ends.get(to + from)), frame));
+                }
+              };
+          var end = new Wire(peer(to), out);
+          ends.put(from + to, end);
+          mesh(from).opened(end);
+        }
+      }
+    }
+    pulse(2);
+  }
+
+  public Mesh mesh(String id) {
+    return requireNonNull(meshes.get(id));
+  }
+
+  /** From now on the link loses everything, in silence. */
+  public void cut(String one, String other) {
+    cuts.add(Set.of(one, other));
+  }
+
+  public void mendAll() {
+    cuts.clear();
+  }
+
+  public void pulse(int count) {
+    for (int i = 0; i < count; i++) {
+      meshes.values().forEach(Mesh::findSilent);
+      if (pulses++ % 2 == 0) {
+        meshes.values().forEach(mesh -> mesh.beat(true));
+        meshes.values().forEach(Mesh::findDetours);
+      }
+      deliver();
+    }
+  }
+
+  public void deliver() {
+    while (!inFlight.isEmpty()) {
+      inFlight.remove().run();
+    }
+  }
+
+  @Override
+  public void close() {
+    unused.close();
+  }
+
+  private static Peer peer(String id) {
+    return new Peer(id, Role.COORDINATOR, "z", "1");
+  }
+}

@@ -1,0 +1,29 @@
+package dev.forkline.coordinator.workers;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Stands in for a node's leaders, and keeps what workers report. */
+final class Leaders implements WorkerPool.Listener {
+  final List<FromWorker> reports = new ArrayList<>();
+
+  @Override
+  public void reported(WorkerId worker, FromWorker message) {
+    reports.add(message);
+  }
+
+  @Override
+  public void joined(WorkerId worker) {}
+
+  @Override
+  public void lost(WorkerId worker) {}
+
+  @Override
+  public CompletableFuture<Downlink.Clear> clear(WorkerId worker) {
+    return new CompletableFuture<>();
+  }
+}
