@@ -197,6 +197,10 @@ final class WriteMachine {
           retry(call, reason, pause, now);
         }
       }
+      // A refusal after the time-out. Of several attempts, a person could not tell whose it is.
+      case Outcome.Unknown(var reason, _)
+          when attempts == 1 && stage instanceof Write.Stage.InDoubt ->
+          stage = new Write.Stage.InDoubt(reason);
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, reason, pause, now);
       // Our own delay never uses up the tool's retry time.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * unheard of --release in time--> open --ends--> ended --acknowledged, deadline past--> dropped
  * unheard of --inquiry, late release or drain--> ended, as NotSent
- * ended as Unknown --late reply--> ended, as Succeeded, and to be acknowledged afresh
+ * ended as Unknown --late reply--> ended, as Succeeded or Unknown, and to be acknowledged afresh
  * </pre>
  *
  * An attempt is remembered for as long as its release would be in time, so it is never sent twice.
@@ -80,7 +80,10 @@ final class Attempts {
     if (attempt.outcome == null) {
       open--;
     } else {
-      invariant(outcome instanceof Outcome.Succeeded, "only a success may come late", call);
+      invariant(
+          outcome instanceof Outcome.Succeeded || outcome instanceof Outcome.Unknown,
+          "a late reply settles a write only as applied",
+          call);
       if (!(attempt.outcome instanceof Outcome.Unknown)) {
         return;
       }

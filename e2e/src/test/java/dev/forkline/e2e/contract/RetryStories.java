@@ -1,5 +1,6 @@
 package dev.forkline.e2e.contract;
 
+import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Patience.pause;
 import static dev.forkline.e2e.rig.Reply.ok;
 import static dev.forkline.e2e.rig.Terse.json;
@@ -197,6 +198,20 @@ abstract class RetryStories extends Story {
   @ValueSource(ints = {400, 409, 429, 500})
   void aWriteNeverFailsOnceAnAttemptsOutcomeIsUnknown(int later) {
     call(tool(DEDUPLICATING + ", retry_for: '6s'", "500", Reply.status(later))).stops("in_doubt");
+  }
+
+  @Test
+  void aRefusalAfterTheTimeOutIsShownAndLeavesTheDoubt() {
+    Tool tool = tool(WRITE + ", timeout: '2s'", "422").hold();
+    Workflow workflow = call(tool);
+    workflow.stops("in_doubt");
+
+    tool.release();
+
+    await("the refusal is shown")
+        .until(
+            () -> workflow.stops("in_doubt").at("/in_doubt/reason").asText().contains("HTTP 422"));
+    assertThat(tool.calls()).hasSize(1);
   }
 
   @ParameterizedTest

@@ -42,7 +42,7 @@ public final class Caller {
 
   /** Turns a call into the HTTP requests that carry it. */
   public interface Carrier {
-    /** Reports one outcome, and maybe a late success after it, from any thread. */
+    /** Reports one outcome, and maybe a late reply after it, from any thread. */
     void carry(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report);
   }
 
@@ -64,7 +64,7 @@ public final class Caller {
     threadFor(call.tool()).execute(() -> start(call, false, deadline, report));
   }
 
-  /** As {@link #read}, but a success may follow a time-out. */
+  /** As {@link #read}, but a reply may follow a time-out. */
   public void write(ToolCall call, long deadline, Consumer<Outcome> report) {
     threadFor(call.tool()).execute(() -> start(call, true, deadline, report));
   }

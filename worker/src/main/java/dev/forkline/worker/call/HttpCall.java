@@ -107,8 +107,8 @@ final class HttpCall {
               } catch (RuntimeException | StackOverflowError e) {
                 outcome = Verdicts.unreadable(e);
               }
-              if (outcome != null && (!late || outcome instanceof Outcome.Succeeded)) {
-                report.accept(outcome);
+              if (outcome != null) {
+                report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
               }
             });
   }

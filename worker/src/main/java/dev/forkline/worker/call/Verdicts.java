@@ -139,4 +139,18 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
         + (status / 100 == 3 && write ? " (a write follows no redirect)" : "")
         + (said.isEmpty() ? "" : ": " + said);
   }
+
+  /** A write that has been doubted never fails. But whoever settles it should see this answer. */
+  public static Outcome afterTimeOut(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Rejected(var reason, _) -> lateAnswer(reason);
+      case Outcome.NotApplied(var reason, _, _) -> lateAnswer(reason);
+      case Outcome.Unknown(var reason, _) -> lateAnswer(reason);
+      case Outcome.Succeeded _, Outcome.NotSent _ -> outcome;
+    };
+  }
+
+  private static Outcome lateAnswer(String reason) {
+    return new Outcome.Unknown("after its time-out: " + reason, 0);
+  }
 }

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One call to an MCP tool, in a session of its own, so that no call meets an expired one. */
 final class McpCall {
@@ -37,7 +38,7 @@ final class McpCall {
   private final Verdicts verdicts;
   private final Consumer<Outcome> report;
   private final Session session;
-  private boolean reported;
+  private @Nullable Outcome reported;
 
   McpCall(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report) {
     this.verdicts = verdicts;
@@ -74,10 +75,12 @@ final class McpCall {
   }
 
   private synchronized void report(Outcome outcome) {
-    if (!reported || outcome instanceof Outcome.Succeeded) {
+    if (reported == null) {
+      reported = outcome;
       report.accept(outcome);
+    } else if (!outcome.equals(reported)) {
+      report.accept(Verdicts.afterTimeOut(outcome));
     }
-    reported = true;
   }
 
   private Outcome ofResult(CallToolResult result) throws IOException {
