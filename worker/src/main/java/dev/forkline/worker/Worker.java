@@ -102,11 +102,15 @@ public final class Worker implements AutoCloseable {
     long now = now();
     coordinators.timePassed(now);
     coordinators.tellAll(heartbeat());
-    // The desk's timers are coarse, so they share the heartbeat's wake-up.
-    if (now >= desk.nextWakeAt()) {
+    // Most of the desk's timers are coarse, so they share the heartbeat's wake-up.
+    wakeDesk();
+    finishIfDrained();
+  }
+
+  private void wakeDesk() {
+    if (now() >= desk.nextWakeAt()) {
       handle(new DeskEvent.TimePassed());
     }
-    finishIfDrained();
   }
 
   private Uplink heartbeat() {
@@ -132,8 +136,12 @@ public final class Worker implements AutoCloseable {
       case DeskEffect.Tell(var to, var message) ->
           coordinators.tell(to, new Uplink.Report(message));
       case DeskEffect.TellAll(var message) -> coordinators.tellAll(new Uplink.Report(message));
-      case DeskEffect.MakeRead(var call, var deadline) ->
-          caller.read(call, deadline, reporter(call));
+      case DeskEffect.MakeRead(var call, var deadline) -> {
+        caller.read(call, deadline, reporter(call));
+        if (call.overdueMillis() != null) {
+          var _ = loop.schedule(this::wakeDesk, call.overdueMillis(), MILLISECONDS);
+        }
+      }
       case DeskEffect.SendWrite(var call, var deadline) ->
           caller.write(call, deadline, reporter(call));
       case DeskEffect.Connect(var tool) -> caller.warm(tool);

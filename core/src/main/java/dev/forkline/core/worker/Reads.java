@@ -86,6 +86,9 @@ final class Reads {
     if (read == null) {
       return;
     }
+    while (!reminders.isEmpty() && !open.containsKey(reminders.element().call())) {
+      reminders.remove();
+    }
     read.tookMillis = now - read.askedAt;
     read.tool = null;
     if (read.forgotten) {

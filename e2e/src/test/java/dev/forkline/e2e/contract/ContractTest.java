@@ -73,4 +73,7 @@ class ContractTest {
   /** One at a time, since each command is a JVM. */
   @Nested
   class CommandLine extends CommandLineStories {}
+
+  @Nested
+  class JobFailed extends JobFailedStories {}
 }

@@ -48,7 +48,7 @@ class SecretsTest {
       name: leaky
       steps:
         - {id: echo, tool: look, args: {how: "200"}}
-        - {id: passed_on, tool: look, args: {how: "200", seen: "${{ steps.echo.said }}"}}
+        - {id: passed_on, tool: look, args: {how: "200", seen: "${{ steps.echo.said }}"}, on_error: continue}
         - {id: refused, tool: look, args: {how: "401"}, on_error: continue}
         - {id: broken, tool: look, args: {how: "500"}, on_error: continue}
         - {id: not_json, tool: look, args: {how: "203"}, on_error: continue}
@@ -76,6 +76,7 @@ class SecretsTest {
         JsonNode state = site.run(id, "leaky", "{'control': '" + CONTROL + "'}");
         assertStatus(state, "in_doubt");
         assertThat(step(state, "echo").at("/output/said").asText()).contains("Bearer [secret]");
+        assertThat(step(state, "passed_on").path("error").asText()).contains("masked a secret");
         assertThat(step(state, "refused").path("error").asText()).contains("Bearer [secret]");
         assertThat(state.at("/in_doubt/reason").asText()).contains("Bearer [secret]");
         assertThat(tool.callsOf(id))

@@ -40,13 +40,17 @@ final class Numbers {
     if (a instanceof Long x && b instanceof Long y) {
       return Long.compare(x, y);
     }
-    if (a instanceof Double x && b instanceof Double y) {
-      return Double.compare(x + 0.0, y + 0.0);
+    if (fitsFraction(a) && fitsFraction(b)) {
+      return Double.compare(((Number) a).doubleValue() + 0.0, ((Number) b).doubleValue() + 0.0);
     }
     if (isInfinite(a) || isInfinite(b)) {
       return Double.compare(isInfinite(a) ? (Double) a : 0, isInfinite(b) ? (Double) b : 0);
     }
     return exact(a).compareTo(exact(b));
+  }
+
+  private static boolean fitsFraction(Object number) {
+    return number instanceof Double || (number instanceof Long x && x == x.intValue());
   }
 
   /** An object that equals another number's just when the two numbers are equal. */

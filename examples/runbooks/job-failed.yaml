@@ -1,0 +1,52 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+kind: runbook
+name: job-failed
+description: >
+  For the KubeJobFailed alert, after the kube-prometheus runbook of that name. Tells a channel why
+  a Job failed, with the last error from each of its newest pods.
+inputs:
+  namespace: string
+  job: string
+  channel: {type: string, default: "#batch"}
+deadline: 1h30m
+
+x-job: &job
+  namespace: ${{ input.namespace }}
+  name: ${{ input.job }}
+
+steps:
+  - id: job
+    tool: job
+    args: *job
+
+  - id: cleared
+    description: Somebody has already deleted the Job, or run it again.
+    if: steps.job == null || steps.job.succeeded
+    end: completed
+    output: {posted: false}
+
+  - id: pods
+    tool: job-pods
+    args: *job
+    timeout: 10s
+    on_error: continue
+
+  - id: logs
+    description: An evicted pod has no log, which must not hide the logs of the others.
+    tool: pod-errors
+    for_each: "steps.pods == null ? [] : steps.pods.slice(0, math.least(size(steps.pods), 5))"
+    args: {namespace: "${{ input.namespace }}", name: "${{ item }}"}
+    timeout: 10s
+    on_item_error: continue
+
+  - id: report
+    tool: slack
+    args:
+      channel: ${{ input.channel }}
+      text: >
+        ${{ (['Job ' + input.namespace + '/' + input.job + ' failed: ' + steps.job.reason]
+          + steps.logs.map(pod, pod.item + ': ' + (pod.status == 'failed'
+            ? 'no log (' + pod.error + ')'
+            : string(pod.output.last().orValue('no error in its log'))))).join('\n') }}
+
+output: {posted: true}
