@@ -27,6 +27,11 @@ public interface Gate {
     return true;
   }
 
+  /** Whether a declared limit counts this tool's open calls: its own, or its server's. */
+  default boolean countsExactly(Tool tool) {
+    return tool.maxConcurrency() > 0;
+  }
+
   /** Counts a call that an earlier leader started, and that is still open. */
   default Permit adopted(Target target, long now) {
     return adopted(

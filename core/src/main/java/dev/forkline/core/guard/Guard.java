@@ -1,8 +1,11 @@
 package dev.forkline.core.guard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.guard.servers.Servers;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -58,21 +61,41 @@ public final class Guard implements Gate {
     Tool tool = current(target);
     keepIfDeleted(new ToolId(target.namespace(), tool.name()), now);
     ToolGate gate = gate(target, tool);
-    return gate.confirmed(
-        route(gate, target),
-        bucket(tool, target.args()),
-        guessing(target),
-        workflowStartedAt,
-        onGrant,
-        now);
+    String bucket = bucket(tool, target.args());
+    Guessing guessing = guessing(target);
+    Route route = route(gate, target);
+    ToolGate server = serverGate(gate, target.tool());
+    if (server == null) {
+      return gate.confirmed(route, bucket, guessing, workflowStartedAt, onGrant, now);
+    }
+    return new StackedPermit(
+        gate.confirmed(null, bucket, guessing, workflowStartedAt, onGrant, now),
+        at -> server.confirmed(route, Lane.COMMON, guessing, workflowStartedAt, onGrant, at));
   }
 
   @Override
   public @Nullable Permit speculative(Target target, Bid bid, long now) {
     Tool tool = target.tool();
     ToolGate gate = gate(target, tool);
-    return gate.speculative(
-        route(gate, target), bucket(tool, target.args()), guessing(target), bid, now);
+    Guessing guessing = guessing(target);
+    ToolGate server = guessing.enabled() ? serverGate(gate, tool) : null;
+    Pass place = server == null ? null : server.placeForGuess(bid, guessing.unlimited(), now);
+    if (server != null && place == null) {
+      gate.refused(Throttle.DECLARED_LIMIT, server.expectsRoom(), now);
+      return null;
+    }
+    Pass pass =
+        gate.speculative(route(gate, target), bucket(tool, target.args()), guessing, bid, now);
+    if (place != null && pass == null) {
+      place.end(new Outcome.NotSent(), 0, now);
+    }
+    return place == null || pass == null ? pass : new StackedPermit(pass, _ -> place);
+  }
+
+  @Override
+  public boolean countsExactly(Tool tool) {
+    return tool.maxConcurrency() > 0
+        || (!catalog.serverLimits().isEmpty() && serverLimit(Address.of(tool)) > 0);
   }
 
   @Override
@@ -89,18 +112,49 @@ public final class Guard implements Gate {
   public Permit adopted(Target target, long now) {
     var id = new ToolId(target.namespace(), target.tool().name());
     ToolGate gate = gateToAdopt(id, Quota.of(target.tool()), now);
-    return gate.adopted(route(gate, target), now);
+    return withServer(gate.adopted(route(gate, target), now), serverGate(gate, target.tool()));
   }
 
   @Override
   public Permit adopted(ToolId id, Quota quota, long now) {
-    return gateToAdopt(id, quota, now).adopted(null, now);
+    ToolGate gate = gateToAdopt(id, quota, now);
+    Tool tool = catalog.tool(id.namespace(), id.name());
+    return withServer(gate.adopted(null, now), tool == null ? null : serverGate(gate, tool));
+  }
+
+  private static Permit withServer(Pass adopted, @Nullable ToolGate server) {
+    return server == null ? adopted : new StackedPermit(adopted, at -> server.adopted(null, at));
   }
 
   private ToolGate gateToAdopt(ToolId id, Quota quota, long now) {
     keepIfDeleted(id, now);
+    return gate(id, requireNonNullElse(declared(id), quota));
+  }
+
+  /** The gate of the tool's server, if a limit is declared for that. */
+  private @Nullable ToolGate serverGate(ToolGate gate, Tool tool) {
+    Address address = gate.address(tool);
+    int limit = serverLimit(address);
+    if (limit == 0) {
+      return null;
+    }
+    ToolGate server = gate(ToolId.ofServer(address.server()), Quota.ofServer(limit));
+    server.redefine(Quota.ofServer(limit));
+    return server;
+  }
+
+  private int serverLimit(Address address) {
+    return catalog.serverLimits().getOrDefault(address.server(), 0);
+  }
+
+  /** What the catalog says now. Null for a deleted tool, and for a server with no limit. */
+  private @Nullable Quota declared(ToolId id) {
+    if (id.namesServer()) {
+      Integer limit = catalog.serverLimits().get(id.name());
+      return limit == null ? null : Quota.ofServer(limit);
+    }
     Tool tool = catalog.tool(id.namespace(), id.name());
-    return gate(id, tool == null ? quota : Quota.of(tool));
+    return tool == null ? null : Quota.of(tool);
   }
 
   private Route route(ToolGate gate, Target target) {
@@ -109,7 +163,7 @@ public final class Guard implements Gate {
     // Writes that have taken their tokens must not be held, and then leave together.
     boolean fragile =
         tool.effect() == ToolEffect.WRITE && tool.deduplicatesMillis() == 0 && tool.maxRate() == 0;
-    return new Route(servers.gate(address.server()), address.path(), fragile);
+    return new Route(servers.gate(address.server()), address.path(), serverLimit(address), fragile);
   }
 
   /** A write keeps the definition that it began with, but the limits are always today's. */
@@ -196,16 +250,29 @@ public final class Guard implements Gate {
   public @Nullable String refusal(String namespace, Set<String> tools, long now) {
     for (String name : tools) {
       ToolGate gate = gates.get(new ToolId(namespace, name));
-      if (gate != null && gate.isBehind(BACKLOG_CALLS, now - BACKLOG_MILLIS)) {
+      if (gate != null && (isBehind(gate, now) || isServerBehind(gate, now))) {
         return "Tool " + name + " is minutes behind with the workflows that are already accepted.";
       }
     }
     return null;
   }
 
+  private boolean isServerBehind(ToolGate gate, long now) {
+    Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
+    ToolGate server = tool == null ? null : serverGate(gate, tool);
+    return server != null && isBehind(server, now);
+  }
+
+  private static boolean isBehind(ToolGate gate, long now) {
+    return gate.isBehind(BACKLOG_CALLS, now - BACKLOG_MILLIS);
+  }
+
   /** The tools that have been called, in order. */
   public List<ToolStatistics> statistics(long now) {
-    return gates.values().stream().map(gate -> gate.statistics(now)).toList();
+    return gates.values().stream()
+        .filter(gate -> !gate.id.namesServer())
+        .map(gate -> gate.statistics(now))
+        .toList();
   }
 
   int format() {
@@ -218,11 +285,11 @@ public final class Guard implements Gate {
 
   /** Brings a gate up to date with the catalog. Returns false if its tool has been deleted. */
   boolean redefine(ToolGate gate) {
-    Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
-    if (tool != null) {
-      gate.redefine(Quota.of(tool));
+    Quota quota = declared(gate.id);
+    if (quota != null || gate.id.namesServer()) {
+      gate.redefine(requireNonNullElse(quota, Quota.ofServer(0)));
     }
-    return tool != null;
+    return quota != null;
   }
 
   /** Returns false if the gate is gone, with its tool. */
@@ -242,7 +309,7 @@ public final class Guard implements Gate {
 
   /** Call it before fetching a gate to queue at, so that the gate cannot go in between. */
   void keepIfDeleted(ToolId id, long now) {
-    if (catalog.tool(id.namespace(), id.name()) == null) {
+    if (declared(id) == null) {
       synchronized (deletedAndUsedAt) {
         deletedAndUsedAt.put(id, now);
       }
@@ -250,6 +317,6 @@ public final class Guard implements Gate {
   }
 
   boolean knows(ToolId id) {
-    return gates.containsKey(id) || catalog.tool(id.namespace(), id.name()) != null;
+    return gates.containsKey(id) || declared(id) != null;
   }
 }

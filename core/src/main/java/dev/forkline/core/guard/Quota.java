@@ -10,9 +10,16 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
   /** Covers a call's way to its worker, and the clocks of two nodes. */
   private static final long GRACE_MILLIS = 2_000;
 
+  private static final long SERVER_TIMEOUT_MILLIS = 3_600_000;
+
   public static Quota of(Tool tool) {
     int concurrency = Math.min(tool.maxConcurrency(), UNLIMITED - 1);
     return new Quota(concurrency, tool.maxRate(), tool.maxBurst(), tool.timeoutMillis());
+  }
+
+  /** That of a server, with 0 for no limit. Its calls' own time-outs are not known here. */
+  static Quota ofServer(int concurrency) {
+    return new Quota(Math.min(concurrency, UNLIMITED - 1), 0, 0, SERVER_TIMEOUT_MILLIS);
   }
 
   /** Whether the nodes must share something out. If not, they never speak of the tool. */

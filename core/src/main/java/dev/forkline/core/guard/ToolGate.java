@@ -108,9 +108,8 @@ final class ToolGate {
     WasteBudget budget = guessing.unlimited() ? null : purse.budget(guessing);
     Throttle objection =
         guessing.enabled() ? objection(route, lane, budget, bid, now) : Throttle.OFF;
-    if (objection == Throttle.DECLARED_LIMIT && quota.isRoomy(open() + tenancy.elsewhere())) {
-      cramped = true;
-      hurry();
+    if (objection == Throttle.DECLARED_LIMIT) {
+      fetchIdlePlaces();
     }
     if (lane == null || objection != Throttle.NONE) {
       tally.refused(objection, now);
@@ -124,6 +123,34 @@ final class ToolGate {
     lanes.spend(lane, pass);
     grant(pass, now);
     return pass;
+  }
+
+  /** Only a place under the declared limit, for a guess that its own tool's gate will judge. */
+  synchronized @Nullable Pass placeForGuess(Bid bid, boolean unlimited, long now) {
+    Pass pass = ask(null, now);
+    int places = unlimited ? tenancy.slots(quota) : tenancy.guessSlots(quota);
+    if (lanes.queued() > 0
+        || !(unlimited ? open() < places : auction.wins(bid, places - open(), places))) {
+      guessesHeld++;
+      fetchIdlePlaces();
+      return null;
+    }
+    pass.bid = bid;
+    grant(pass, now);
+    return pass;
+  }
+
+  private void fetchIdlePlaces() {
+    cramped = quota.isRoomy(open() + tenancy.elsewhere());
+    if (cramped) {
+      hurry();
+    }
+  }
+
+  /** Notes a guess that its server's gate has refused. */
+  synchronized void refused(Throttle reason, boolean expectsRoom, long now) {
+    tally.refused(reason, now);
+    cramped = expectsRoom;
   }
 
   synchronized boolean expectsRoom() {
@@ -158,7 +185,8 @@ final class ToolGate {
   /** The bid is ranked for whichever is scarcer: the declared limit's places, or the window's. */
   private Throttle objectionToPlace(Route route, Bid bid, long now) {
     int places = tenancy.guessSlots(quota);
-    Room room = route.server().room(route.path(), quota.concurrency(), now);
+    int declared = quota.concurrency() > 0 ? quota.concurrency() : route.serverLimit();
+    Room room = route.server().room(route.path(), declared, now);
     if (room.places() < places - open()) {
       boolean wins = auction.wins(bid, room.places(), room.window());
       cramped = room.places() <= 0 && room.soon();
@@ -243,7 +271,7 @@ final class ToolGate {
     if (pass.visit != null) {
       pass.visit.end(outcome, took);
     }
-    if (outcome == null) {
+    if (outcome == null && quota.concurrency() > 0) {
       lingering.orphan(quota.overAt(pass.grantedAt), seats.revision());
     } else if (outcome instanceof Outcome.NotApplied refusal && refusal.throttled()) {
       onThrottled(now);

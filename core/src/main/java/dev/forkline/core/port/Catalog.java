@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Tool;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of the definitions and the operator's controls. */
@@ -13,6 +14,11 @@ public interface Catalog {
 
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
+
+  /** The calls that may be open at once, by host and port, where an operator has said so. */
+  default Map<String, Integer> serverLimits() {
+    return Map.of();
+  }
 
   /** Whether an operator holds this write. */
   boolean holds(String namespace, String runbook, String tool);

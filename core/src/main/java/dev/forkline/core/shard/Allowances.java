@@ -34,8 +34,8 @@ final class Allowances {
 
   private static final int NAME_BYTES = 150;
 
-  /** Where a call is open. */
-  record Place(String namespace, Tool tool, WorkerId worker) {
+  /** Where a call is open, and whether a declared limit counts it. */
+  record Place(String namespace, Tool tool, WorkerId worker, boolean counted) {
     ToolId id() {
       return new ToolId(namespace, tool.name());
     }
@@ -77,15 +77,19 @@ final class Allowances {
     bounds.add(new Bound(Set.of(), Map.of(), inheritance.until()));
   }
 
+  Place place(String namespace, Tool tool, WorkerId worker) {
+    return new Place(namespace, tool, worker, context.node.gate().countsExactly(tool));
+  }
+
   void opened(Place place) {
-    if (place.tool().maxConcurrency() > 0) {
+    if (place.counted()) {
       uses.merge(place.id(), new Use(place.tool(), 1), Use::plus);
       callsByWorker.merge(place.worker(), 1, Integer::sum);
     }
   }
 
   void closed(Place place) {
-    if (place.tool().maxConcurrency() > 0) {
+    if (place.counted()) {
       uses.compute(place.id(), (_, use) -> lessOne(use));
       callsByWorker.computeIfPresent(place.worker(), (_, calls) -> calls > 1 ? calls - 1 : null);
       reviewSoon();
@@ -101,7 +105,7 @@ final class Allowances {
    * until the log has caught up.
    */
   boolean allow(Place place, long withinMillis) {
-    if (place.tool().maxConcurrency() == 0) {
+    if (!place.counted()) {
       return true;
     }
     long leavesBy = context.now() + withinMillis;

@@ -58,7 +58,7 @@ final class Attempts {
     if (!open.containsKey(id)) {
       var target = new Gate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
       Gate.Permit permit = context.node.gate().adopted(target, context.now());
-      var place = new Allowances.Place(read.namespace(), target.tool(), worker);
+      var place = context.allowances.place(read.namespace(), target.tool(), worker);
       var lease = new Lease(context, permit, place, () -> strays.remove(id));
       lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
       strays.put(id, lease);

@@ -92,10 +92,10 @@ final class Inheritance {
     rests.removeIf(Rest::isSettled);
   }
 
-  private static void free(Rest rest, FromWorker.OpenRead read) {
+  private void free(Rest rest, FromWorker.OpenRead read) {
     Tool tool = Tool.of(read.tool());
     Places places = rest.tools().get(new ToolId(read.namespace(), tool.name()));
-    if (tool.maxConcurrency() > 0 && places != null && !places.leases().isEmpty()) {
+    if (context.node.gate().countsExactly(tool) && places != null && !places.leases().isEmpty()) {
       free(places.leases().remove());
     }
   }

@@ -94,12 +94,12 @@ final class Reads {
   void dispatch(Attempt attempt, Step step, Tool tool) {
     Submission submission = prefix.submission();
     Version version = attempt.call.version();
+    var place = place(attempt, tool);
     // Once its lease is over, a late order would be one call more than the tool allows.
-    boolean limited = tool.maxConcurrency() > 0 || tool.maxRate() > 0;
+    boolean limited = place.counted() || tool.maxRate() > 0;
     long within = limited ? attempt.call.sendWithinMillis() : 0;
     long deadline =
         limited ? context.node.workers().clockMillis(attempt.worker) + within : Long.MAX_VALUE;
-    var place = place(attempt, tool);
     attempts.track(attempt, within, place);
     var call =
         new ToolCall(
@@ -137,7 +137,7 @@ final class Reads {
   }
 
   private Allowances.Place place(Attempt attempt, Tool tool) {
-    return new Allowances.Place(prefix.submission().key().namespace(), tool, attempt.worker);
+    return context.allowances.place(prefix.submission().key().namespace(), tool, attempt.worker);
   }
 
   /** Takes over an earlier leader's read, unless no step could use it. */

@@ -63,7 +63,7 @@ final class Senders {
   }
 
   private Allowances.Place count(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
-    var place = new Allowances.Place(write.workflow().namespace(), tool, attempt.worker());
+    var place = context.allowances.place(write.workflow().namespace(), tool, attempt.worker());
     contacts.put(
         attempt.call(),
         new Contact(attempt, new Lease(context, permit, place, () -> {}), withinMillis));

@@ -95,6 +95,11 @@ final class Site implements Catalog, Exchange.Cluster {
   int format = Formats.NEWEST;
   Outcome refusal = new Outcome.NotApplied("429", 0, true);
   long refusalMillis = 1;
+  Map<String, Integer> serverLimits = Map.of();
+
+  /** Shards take turns at calling for so many namespaces, which all have the tool. */
+  int namespaces = 1;
+
   double loss;
   int mostDelayMillis = 1;
 
@@ -330,7 +335,15 @@ final class Site implements Catalog, Exchange.Cluster {
 
   private Gate.Target target(Call call) {
     return new Gate.Target(
-        "default", "triage", tool, Json.parse("{\"service\":\"" + call.subject + "\"}"));
+        call.shard % namespaces == 0 ? "default" : "team-" + call.shard % namespaces,
+        "triage",
+        tool,
+        Json.parse("{\"service\":\"" + call.subject + "\"}"));
+  }
+
+  @Override
+  public Map<String, Integer> serverLimits() {
+    return serverLimits;
   }
 
   @Override

@@ -58,6 +58,15 @@ final class LabCatalog implements Catalog {
     return in(namespace).tools.get(name);
   }
 
+  /** A server that is behind every tool declares its limit once, for them all. */
+  @Override
+  public Map<String, Integer> serverLimits() {
+    var server = workload.server();
+    return server != null && server.declared() && server.tools().size() == workload.tools().size()
+        ? Map.of("lab:80", server.slots())
+        : Map.of();
+  }
+
   @Override
   public boolean holds(String namespace, String runbook, String tool) {
     return false;

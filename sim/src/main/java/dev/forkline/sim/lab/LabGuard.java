@@ -6,6 +6,7 @@ import dev.forkline.core.guard.Guard;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.runbook.Tool;
 import dev.forkline.sim.world.Agenda;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +74,11 @@ final class LabGuard implements Gate, Exchange.Cluster {
   @Override
   public @Nullable Permit speculative(Target target, Bid bid, long now) {
     return guard.speculative(target, bid, now);
+  }
+
+  @Override
+  public boolean countsExactly(Tool tool) {
+    return guard.countsExactly(tool);
   }
 
   @Override

@@ -1,0 +1,48 @@
+package dev.forkline.core.guard;
+
+import dev.forkline.core.protocol.Outcome;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The permit of a call whose server has a declared limit. It asks for the server's place only once
+ * it has its tool's, or one tool's queue could hold every place of the server. One thread at a
+ * time.
+ */
+final class StackedPermit implements Gate.Permit {
+  private final Pass tool;
+  private final LongFunction<Pass> askServer;
+  private @Nullable Pass server;
+
+  /** {@code askServer} is given the time. */
+  StackedPermit(Pass tool, LongFunction<Pass> askServer) {
+    this.tool = tool;
+    this.askServer = askServer;
+    askOnceGranted();
+  }
+
+  private void askOnceGranted() {
+    if (server == null && tool.isGranted()) {
+      server = askServer.apply(tool.grantedAt);
+    }
+  }
+
+  @Override
+  public boolean isGranted() {
+    askOnceGranted();
+    return server != null && server.isGranted();
+  }
+
+  @Override
+  public void settle(boolean needed, long now) {
+    tool.settle(needed, now);
+  }
+
+  @Override
+  public void end(@Nullable Outcome outcome, long tookMillis, long now) {
+    if (server != null) {
+      server.end(outcome, tookMillis, now);
+    }
+    tool.end(outcome, tookMillis, now);
+  }
+}
