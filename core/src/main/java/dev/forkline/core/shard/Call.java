@@ -55,6 +55,7 @@ final class Call implements Outlook.Call {
 
   private long retryUntil = Alarms.NEVER;
   private long freshFrom = Long.MIN_VALUE;
+  private long keptFrom = Long.MAX_VALUE;
   private long queuedAt;
 
   /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
@@ -75,11 +76,27 @@ final class Call implements Outlook.Call {
     this.version = version;
   }
 
+  /**
+   * Counts an earlier leader's attempt that is still open, if that leader would have. A new leader
+   * begins the turn again, but the step's turn came only once. Returns whether it has kept one.
+   */
+  boolean keepAdopted(long freshThen) {
+    for (Attempt attempt : attempts) {
+      if (attempt.kind == Attempt.Kind.ADOPTED
+          && attempt.repliedAt == 0
+          && attempt.sentAt >= freshThen) {
+        keptFrom = Math.min(keptFrom, attempt.sentAt);
+        freshFrom = Math.min(freshFrom, keptFrom);
+      }
+    }
+    return keptFrom != Long.MAX_VALUE;
+  }
+
   /** Its step's turn has come: only attempts sent from {@code freshFrom} on can count. */
   void takeTurn(long freshFrom) {
     if (!inTurn) {
       inTurn = true;
-      this.freshFrom = freshFrom;
+      this.freshFrom = Math.min(freshFrom, keptFrom);
       retryAt = allowedAt;
       timedOut = false;
       if (winner != null && winner.sentAt < freshFrom) {

@@ -40,6 +40,7 @@ final class Prefix {
   private Scope scope;
   private int length;
   private long bytes;
+  private long confirmedAt;
 
   /** The workflow's output, once an {@code end} step has completed it. */
   private @Nullable Json earlyOutput;
@@ -48,6 +49,7 @@ final class Prefix {
     this.context = context;
     this.submission = submission;
     this.program = program;
+    confirmedAt = submission.startedAt();
     stopwatch = new Stopwatch(submission.startedAt());
     runbook = Runbook.of(program.runbook());
     scope =
@@ -77,6 +79,7 @@ final class Prefix {
       barriers.add(step);
     }
     stopwatch.add(step, record, isRead(step));
+    confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
     bytes += record.bytes();
     length++;
   }
@@ -171,6 +174,11 @@ final class Prefix {
 
   int length() {
     return length;
+  }
+
+  /** When the next step's turn came, under whichever leader. */
+  long confirmedAt() {
+    return confirmedAt;
   }
 
   long bytes() {

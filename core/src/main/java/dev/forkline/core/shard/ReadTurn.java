@@ -35,7 +35,7 @@ final class ReadTurn implements Turn {
   private static final long FRESHNESS_SLACK_MILLIS = 250;
 
   private final Run run;
-  private final Entry entry;
+  private Entry entry;
   private final Step step;
   private final Demand.Calls demand;
   private @Nullable Call awaited;
@@ -65,6 +65,10 @@ final class ReadTurn implements Turn {
     var calls = new ArrayList<Call>(demand.items().size());
     for (Invocation item : demand.items()) {
       Call call = run.reads().call(step, run.prefix().version(step, item.args(), round));
+      long cameAt = run.prefix().confirmedAt();
+      if (step.poll() == null && call.keepAdopted(freshFrom - (roundAt - cameAt))) {
+        entry = entry.since(cameAt);
+      }
       call.takeTurn(freshFrom);
       calls.add(call);
     }

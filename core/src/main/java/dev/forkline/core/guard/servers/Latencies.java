@@ -9,6 +9,12 @@ import java.util.Arrays;
  */
 final class Latencies {
   /**
+   * Past a server's size, latency rises in step with load. It is seen to rise less, because load is
+   * counted with errors and changes during a call. To expect all of it would put the size too high.
+   */
+  private static final double SLOPE = 0.6;
+
+  /**
    * How far one call was from the means.
    *
    * @param excess for each rung, by how much more than usual its load passed that rung
@@ -16,7 +22,7 @@ final class Latencies {
   record Deviation(double level, double[] excess) {
     /** The squared error, if the server's size is this rung. */
     double error(int rung) {
-      double error = level - (rung < excess.length ? excess[rung] : 0);
+      double error = level - (rung < excess.length ? SLOPE * excess[rung] : 0);
       return error * error;
     }
   }
