@@ -599,6 +599,53 @@ paths:
           description: Removed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/servers:
+    get:
+      operationId: listServerLimits
+      summary: List the limits of shared servers
+      tags: [controls]
+      x-role: cluster read
+      responses:
+        "200":
+          description: The limits.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServerLimits"}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/cluster/servers/{server}:
+    parameters:
+      - name: server
+        in: path
+        required: true
+        description: The host and port in the tools' URLs, such as prometheus:9090.
+        schema: {type: string}
+    put:
+      operationId: limitServer
+      summary: Limit the calls that all tools together have open at a server
+      tags: [controls]
+      x-role: cluster admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [max_concurrency]
+              additionalProperties: false
+              properties:
+                max_concurrency: {type: integer, minimum: 1, maximum: 1000000}
+      responses:
+        "200":
+          description: Set.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServerLimits"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: liftServerLimit
+      summary: Remove the limit of a server
+      tags: [controls]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ServerLimits"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/hold:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -1456,6 +1503,20 @@ components:
       properties:
         holds: {type: array, items: {$ref: "#/components/schemas/Control"}}
         guessing: {type: array, items: {$ref: "#/components/schemas/Control"}}
+    ServerLimits:
+      type: object
+      required: [servers]
+      properties:
+        servers:
+          type: array
+          items:
+            type: object
+            required: [server, max_concurrency, by, at]
+            properties:
+              server: {type: string}
+              max_concurrency: {type: integer}
+              by: {type: string}
+              at: {$ref: "#/components/schemas/Time"}
     Control:
       type: object
       required: [level, by, at]

@@ -21,6 +21,7 @@ import dev.forkline.api.admin.Controls;
 import dev.forkline.api.admin.Hosts;
 import dev.forkline.api.admin.Namespaces;
 import dev.forkline.api.admin.Runbooks;
+import dev.forkline.api.admin.ServerLimits;
 import dev.forkline.api.admin.Tokens;
 import dev.forkline.api.admin.Tools;
 import dev.forkline.api.alerts.AlertRoutes;
@@ -123,6 +124,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
     return List.of(
         Route.of(GET, "/v1/whoami", ANY, blocking(Tokens::whoAmI)),
         Route.of(GET, CLUSTER, CLUSTER_READ, blocking(Cluster::status)),
+        Route.of(GET, CLUSTER + "/servers", CLUSTER_READ, blocking(ServerLimits::list)),
+        Route.of(PUT, CLUSTER + "/servers/{server}", CLUSTER_ADMIN, blocking(ServerLimits::put)),
+        Route.of(
+            DELETE, CLUSTER + "/servers/{server}", CLUSTER_ADMIN, blocking(ServerLimits::delete)),
         Route.of(GET, CLUSTER + "/controls", CLUSTER_READ, blocking(Controls::list)),
         Route.of(
             DELETE, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(Cluster::remove)),

@@ -11,6 +11,7 @@ import dev.forkline.cli.cluster.RecoverCommand;
 import dev.forkline.cli.cluster.StatusCommand;
 import dev.forkline.cli.control.GuessingCommand;
 import dev.forkline.cli.control.HoldCommand;
+import dev.forkline.cli.control.LimitCommand;
 import dev.forkline.cli.control.ReleaseCommand;
 import dev.forkline.cli.control.StatisticsCommand;
 import dev.forkline.cli.definition.ApplyCommand;
@@ -111,6 +112,7 @@ public final class Forkline {
               HoldCommand.class,
               ReleaseCommand.class,
               GuessingCommand.class,
+              LimitCommand.class,
               NamespacesCommand.class,
               TokenCommand.class,
               AuditCommand.class),

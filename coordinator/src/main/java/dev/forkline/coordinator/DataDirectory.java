@@ -80,6 +80,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("cluster");
   }
 
+  Path capacity() {
+    return root.resolve("capacity");
+  }
+
   Path lessons() {
     return root.resolve("lessons");
   }

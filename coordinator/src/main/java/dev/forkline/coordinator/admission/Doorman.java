@@ -99,6 +99,11 @@ public final class Doorman implements Admission {
       }
 
       @Override
+      public Map<String, Integer> serverLimits() {
+        return catalog.serverLimits();
+      }
+
+      @Override
       public boolean holds(String namespace, String runbook, String tool) {
         return catalog.holds(namespace, runbook, tool);
       }

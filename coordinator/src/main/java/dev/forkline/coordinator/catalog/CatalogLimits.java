@@ -4,6 +4,7 @@ package dev.forkline.coordinator.catalog;
 public final class CatalogLimits {
   public static final int MAX_NAMESPACES = 1_000;
   public static final int MAX_TOKENS = 10_000;
+  static final int MAX_SERVER_LIMITS = 10_000;
 
   /** Tools in a namespace, and runbooks too. */
   public static final int MAX_DEFINITIONS = 10_000;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens by the hash of their secret
  * @param alerts when each alert was last heard of, by its workflow's key, oldest first
  * @param audit oldest first
+ * @param servers null if no server has ever had a limit
  * @param restore null unless the cluster was founded from a backup
  */
 public record CatalogState(
@@ -24,7 +25,8 @@ public record CatalogState(
     List<GuessingRule> guessing,
     Map<String, Long> alerts,
     List<AuditEntry> audit,
-    @Since(Formats.SECOND) @Nullable Restore restore) {
+    @Since(Formats.SECOND) @Nullable Restore restore,
+    @Since(Formats.SECOND) @Nullable List<ServerLimit> servers) {
 
   public static final CatalogState INITIAL =
       new CatalogState(
@@ -35,10 +37,16 @@ public record CatalogState(
           List.of(),
           Map.of(),
           List.of(),
+          null,
           null);
 
   public CatalogState restoredBy(Restore latest) {
-    return new CatalogState(revision, namespaces, tokens, holds, guessing, alerts, audit, latest);
+    return new CatalogState(
+        revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers);
+  }
+
+  public List<ServerLimit> serverLimits() {
+    return servers == null ? List.of() : servers;
   }
 
   /** The state after a command, and the answer for its sender. */

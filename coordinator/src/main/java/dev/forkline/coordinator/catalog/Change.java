@@ -57,6 +57,10 @@ public sealed interface Change {
   /** A null setting removes the level's rule. */
   record SetGuessing(Level level, Catalog.@Nullable Guessing setting) implements Change {}
 
+  /** A limit of 0 removes the one that the server has. */
+  @Since(Formats.SECOND)
+  record LimitServer(String server, int maxConcurrency) implements Change {}
+
   /** Puts in the audit trail something that was done outside the catalog. */
   record Note(@Nullable String namespace, String action) implements Change {}
 }

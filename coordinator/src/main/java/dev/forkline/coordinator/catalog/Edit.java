@@ -19,6 +19,7 @@ final class Edit {
   private List<GuessingRule> guessing;
   private Map<String, Long> alerts;
   private List<AuditEntry> audit;
+  private @Nullable List<ServerLimit> servers;
   private boolean changed;
   private boolean created;
 
@@ -31,6 +32,7 @@ final class Edit {
     guessing = before.guessing();
     alerts = before.alerts();
     audit = before.audit();
+    servers = before.servers();
   }
 
   CatalogState.Applied apply() {
@@ -56,7 +58,8 @@ final class Edit {
                 guessing,
                 alerts,
                 audit,
-                before.restore())
+                before.restore(),
+                servers)
             : before;
     return new CatalogState.Applied(after, new Verdict.Accepted(after.revision(), created));
   }
@@ -95,6 +98,7 @@ final class Edit {
       case Change.HoldWrites(var level, var reason) -> hold(level, reason);
       case Change.ReleaseWrites(var level) -> release(level);
       case Change.SetGuessing(var level, var setting) -> setGuessing(level, setting);
+      case Change.LimitServer(var server, int limit) -> limitServer(server, limit);
       case Change.Note(var in, var action) -> log(in, action);
     }
   }
@@ -201,6 +205,21 @@ final class Edit {
             : new GuessingRule(level, setting, command.by(), command.at(), command.byTenant());
     guessing = Copies.replaced(guessing, old -> old.level().equals(level), rule);
     logAt(level, "set guessing for " + level + " to " + describe(setting));
+  }
+
+  private void limitServer(String server, int limit) {
+    var rule = limit == 0 ? null : new ServerLimit(server, limit, command.by(), command.at());
+    servers = Copies.replaced(before.serverLimits(), old -> old.server().equals(server), rule);
+    if (servers.size() > CatalogLimits.MAX_SERVER_LIMITS) {
+      throw Refusal.conflict(
+          "A cluster holds limits for at most %d servers."
+              .formatted(CatalogLimits.MAX_SERVER_LIMITS));
+    }
+    log(
+        null,
+        limit == 0
+            ? "lifted the limit of " + server
+            : "limited " + server + " to " + limit + " calls");
   }
 
   private static String describe(Catalog.@Nullable Guessing setting) {

@@ -92,6 +92,11 @@ public final class LocalCatalog implements Catalog {
   }
 
   @Override
+  public Map<String, Integer> serverLimits() {
+    return index.serverLimits;
+  }
+
+  @Override
   public boolean holds(String namespace, String runbook, String tool) {
     Set<Level> held = index.held;
     return !held.isEmpty() && !Collections.disjoint(held, levels(namespace, runbook, tool));
@@ -136,6 +141,7 @@ public final class LocalCatalog implements Catalog {
   private static final class Index {
     final CatalogState state;
     final Set<Level> held;
+    final Map<String, Integer> serverLimits;
     final Map<Level, Guessing> guessing;
     final Map<Level, Program> programs = new ConcurrentHashMap<>();
     final Map<String, Namespace> limited;
@@ -145,6 +151,9 @@ public final class LocalCatalog implements Catalog {
       this.state = state;
       limited = new HashMap<>(state.namespaces());
       limited.values().removeIf(in -> in.hosts() == null);
+      serverLimits =
+          state.serverLimits().stream()
+              .collect(Collectors.toMap(ServerLimit::server, ServerLimit::maxConcurrency));
       held = state.holds().stream().map(Hold::level).collect(Collectors.toSet());
       guessing =
           state.guessing().stream()

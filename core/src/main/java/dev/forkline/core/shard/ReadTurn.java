@@ -65,10 +65,7 @@ final class ReadTurn implements Turn {
     var calls = new ArrayList<Call>(demand.items().size());
     for (Invocation item : demand.items()) {
       Call call = run.reads().call(step, run.prefix().version(step, item.args(), round));
-      long cameAt = run.prefix().confirmedAt();
-      if (step.poll() == null && call.keepAdopted(freshFrom - (roundAt - cameAt))) {
-        entry = entry.since(cameAt);
-      }
+      keepAdopted(call, freshFrom);
       call.takeTurn(freshFrom);
       calls.add(call);
     }
@@ -113,6 +110,17 @@ final class ReadTurn implements Turn {
     return ended.error() == null
         ? Roster.Row.completed(requireNonNull(ended.output()))
         : Roster.Row.failed(ended.error());
+  }
+
+  /** Any call for the first step was sent in its turn, whatever the leaders' clocks say. */
+  private void keepAdopted(Call call, long freshFrom) {
+    long logged = run.prefix().confirmedAt();
+    boolean first = step.index() == 0;
+    long cameAt = first ? logged : Math.min(roundAt, entry.context().endOf(logged, logged));
+    if (step.poll() == null
+        && call.keepAdopted(first ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt))) {
+      entry = entry.since(cameAt);
+    }
   }
 
   @Override

@@ -2,14 +2,18 @@ package dev.forkline.e2e.contract;
 
 import static dev.forkline.e2e.rig.Patience.pause;
 import static dev.forkline.e2e.rig.Reply.ok;
+import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.e2e.rig.Call;
 import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
+import dev.forkline.e2e.rig.ToolServer;
 import dev.forkline.e2e.rig.Workflow;
+import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,32 @@ abstract class LimitStories extends Story {
     tool.release();
     workflows.forEach(workflow -> workflow.ends("completed"));
     assertThat(tool.mostOpen()).isEqualTo(limit);
+  }
+
+  @Test
+  void toolsThatShareAServerKeepItsOneLimitTogether() {
+    try (var server = new ToolServer(0)) {
+      Tool behind = server.tool("behind").hold();
+      String address = URI.create(behind.url()).getAuthority();
+      assertThat(cluster.forkline("limit", address, 3).exits(0)).contains(address);
+      api.ask("PUT", "/v1/cluster/servers/" + address, json("{max_concurrency: 0}")).is(400);
+      api.ask("PUT", "/v1/cluster/servers/no-port", json("{max_concurrency: 3}")).is(400);
+      var workflows = new ArrayList<Workflow>();
+      for (String fields : List.of("'read'", "'read', max_concurrency: 2", "'write'")) {
+        String name = fresh("tool");
+        api.put("/tools/" + name, json("{url: '%s', effect: %s}", behind.url(), fields)).is(201);
+        String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", name);
+        IntStream.range(0, 4).forEach(_ -> workflows.add(start(runbook)));
+      }
+      behind.awaitCalls(3);
+      pause(1500);
+      assertThat(behind.calls()).hasSize(3);
+
+      assertThat(cluster.forkline("limit", address, "none").exits(0)).doesNotContain(address);
+      behind.awaitCalls(10);
+      behind.release();
+      workflows.forEach(workflow -> workflow.ends("completed"));
+    }
   }
 
   @Test

@@ -91,7 +91,11 @@ final class LogRules {
       return;
     }
     ScriptStep step = course.script.steps().get(index);
-    long turnAt = record.timing().turnAt() - skew;
+    // The first turn came with the submission, which may have been timed by another leader's clock.
+    long turnAt =
+        index == 0 && record.timing().turnAt() == course.submission.startedAt()
+            ? course.startedAt
+            : record.timing().turnAt() - skew;
     switch (course.serial(index)) {
       case ScriptStep.Serial.Skips() -> expect(course, record, StepRecord.Result.SKIPPED);
       case ScriptStep.Serial.Breaks() -> expect(course, record, StepRecord.Result.FAILED);
