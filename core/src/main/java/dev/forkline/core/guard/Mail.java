@@ -89,7 +89,10 @@ public record Mail(
    * Whether a gate has refused guesses for want of a place since its last report. Release 0.1 reads
    * {@code samples} too, so an empty list is sent.
    */
-  public record Signs(int guessesHeld, List<Integer> samples) {}
+  public record Signs(int guessesHeld, List<Sample> samples) {}
+
+  /** What release 0.1 sends of a tool's latency. It is passed over. */
+  public record Sample(double open, double millis) {}
 
   /**
    * From the ledger to a gate.

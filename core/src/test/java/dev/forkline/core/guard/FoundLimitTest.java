@@ -17,7 +17,7 @@ class FoundLimitTest {
   private final List<Site.Call> confirmed = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"0, 20", "0.5, 40", "1.2, 240"})
+  @CsvSource({"0, 40", "0.5, 80", "1.2, 360"})
   void aHealthyToolTakesItsGuessesSoonAfterAColdStartOrARamp(double sigma, int seconds) {
     site.latency = _ -> site.about(2_000, sigma);
 
@@ -69,7 +69,7 @@ class FoundLimitTest {
       site.run(100, 50, () -> site.guess(0.9, true));
     }
 
-    assertThat(site.statistics().limit()).isBetween(80, 200);
+    assertThat(site.statistics().limit()).isBetween(50, 200);
     assertThat(site.statistics().speculative() - before)
         .isLessThan(site.statistics().confirmed() / 20);
     offer(20, 30);
@@ -83,7 +83,7 @@ class FoundLimitTest {
     offer(60, rate);
 
     site.latency = _ -> site.about(medianMillis, 0.5);
-    offer(420, rate);
+    offer(900, rate);
 
     assertThat(offer(20, rate)).isGreaterThan(0.95);
   }

@@ -100,6 +100,12 @@ final class Site implements Catalog, Exchange.Cluster {
   /** Shards take turns at calling for so many namespaces, which all have the tool. */
   int namespaces = 1;
 
+  /** Whether all namespaces but the first call another path. */
+  boolean ownPaths;
+
+  /** That of the call whose latency is asked for. */
+  int sendingShard;
+
   double loss;
   int mostDelayMillis = 1;
 
@@ -112,6 +118,10 @@ final class Site implements Catalog, Exchange.Cluster {
   private final Map<Integer, Node> leaders = new HashMap<>();
   private final long[] terms = new long[SHARDS];
   private final Random serversLuck;
+  private final Tool otherPath =
+      Tool.of(
+          Json.parse(
+              "{\"kind\":\"tool\",\"name\":\"logs\",\"effect\":\"read\",\"url\":\"http://127.0.0.1/b\"}"));
   private Tool tool;
   private long numbers;
 
@@ -290,6 +300,7 @@ final class Site implements Catalog, Exchange.Cluster {
 
   private void send(Call call) {
     call.sentAt = now;
+    sendingShard = call.shard;
     long millis = latency.applyAsLong(open.size() + 1);
     if (millis < 0) {
       refused++;
@@ -337,7 +348,7 @@ final class Site implements Catalog, Exchange.Cluster {
     return new Gate.Target(
         call.shard % namespaces == 0 ? "default" : "team-" + call.shard % namespaces,
         "triage",
-        tool,
+        ownPaths && call.shard % namespaces > 0 ? otherPath : tool,
         Json.parse("{\"service\":\"" + call.subject + "\"}"));
   }
 

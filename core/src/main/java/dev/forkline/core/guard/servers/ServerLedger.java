@@ -22,6 +22,9 @@ final class ServerLedger {
   /** A call is overdue this many standard deviations past its path's usual latency. */
   private static final double OVERDUE = 3;
 
+  /** A path that fails more often in a row says no more about the rest of its server. */
+  private static final int BROKEN_AFTER = 3;
+
   private static final int CYCLE_ROUNDS = 8;
   private static final int EASED_ROUNDS = 2;
 
@@ -34,6 +37,15 @@ final class ServerLedger {
     final Gauge amongAll = new Gauge();
 
     boolean recalled;
+    int failuresInARow;
+
+    /** The highest load on the server at which it has answered since it last failed. */
+    int answered;
+
+    /** Whether it does well at a load at which other paths fail. */
+    boolean refutes(int brim) {
+      return answered > 2 * brim || amongAll.brim.refutes(brim);
+    }
   }
 
   final long term;
@@ -109,7 +121,8 @@ final class ServerLedger {
       path.own.brim.failed(load.path(), now);
       path.amongAll.brim.failed(load.server(), now);
       boolean first = whole.brim.load(now) == 0;
-      if (whole.brim.failed(load.server(), now)) {
+      path.answered = 0;
+      if (++path.failuresInARow <= BROKEN_AFTER && whole.brim.failed(load.server(), now)) {
         onlyFailing = first || path.equals(onlyFailing) ? path : null;
       }
     }
@@ -117,7 +130,11 @@ final class ServerLedger {
       path.own.timed(call.load().path(), call.millis(), round, now);
       whole.bend.add(path.amongAll.timed(call.load().server(), call.millis(), round, now));
       roundMillis += (round - roundMillis) / call.load().server();
-      answered = call.answered() ? Math.max(answered, call.load().server()) : answered;
+      if (call.answered()) {
+        path.failuresInARow = 0;
+        path.answered = Math.max(path.answered, call.load().server());
+        answered = Math.max(answered, path.answered);
+      }
     }
   }
 
@@ -155,7 +172,7 @@ final class ServerLedger {
   private Capacity concerning(Path path, Capacity server) {
     boolean blamed = onlyFailing == null || path.equals(onlyFailing);
     Capacity shown = server.atLeast(path.amongAll.bend.size());
-    return blamed && !path.amongAll.brim.refutes(server.brim()) ? shown : shown.withoutBrim();
+    return blamed && !path.refutes(server.brim()) ? shown : shown.withoutBrim();
   }
 
   private int elsewhere(String path) {
