@@ -44,6 +44,16 @@ class WebhookTest {
   @AfterEach
   void restoreTheLeader() {
     RIG.leader = _ -> null;
+    RIG.catalogIsBehind = false;
+  }
+
+  @Test
+  void aNodeThatMayLackARouteDoesNotSayThatThereIsNone() {
+    String unrouted = alert("firing", "a3", MONDAY, "'severity': 'info'", "");
+    RIG.catalogIsBehind = true;
+
+    deliver(unrouted).expect(503);
+    deliver(errors(MONDAY, "5%")).expect(503);
   }
 
   @Test

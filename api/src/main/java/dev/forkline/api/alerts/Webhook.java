@@ -1,7 +1,5 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
@@ -95,12 +93,9 @@ public final class Webhook {
     return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, id);
   }
 
-  /** Not necessarily current: an alert should not wait for an election in the metadata group. */
+  /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
   private static @Nullable AlertRoute route(Exchange exchange, Alert alert) {
-    return requireNonNull(
-            exchange.coordinator().catalog().state().namespaces().get(exchange.namespace()))
-        .alertRoutes()
-        .stream()
+    return exchange.definitions().alertRoutes().stream()
         .filter(each -> each.matches(alert.labels()))
         .findFirst()
         .orElse(null);

@@ -28,7 +28,7 @@ record Filter(
     return new Filter(
         exchange.scope() != null
             ? List.of(exchange.namespace())
-            : List.copyOf(exchange.coordinator().catalog().state().namespaces().keySet()),
+            : List.copyOf(exchange.catalog().namespaces().keySet()),
         statuses,
         fields.has("runbook") ? fields.text("runbook", Names.NAME) : null,
         fields.has("since") ? Math.max(0, fields.epochMillis("since")) : 0,
