@@ -33,6 +33,7 @@ class TenancyTest {
     }
     tenant.delete("/runbooks/r").expect(403);
     tenant.delete("/tools/spare").expect(403);
+    tenant.put("/tools/spare", "{'effect': 'read', 'url': 'http://127.0.0.1:9'}").expect(403);
     assertThat(root.get("/controls").expect(200).findValuesAsText("reason"))
         .containsExactly("abuse", "abuse", "abuse");
   }

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.runbook.ToolEffect;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,10 @@ public record Authority(CatalogState catalog) {
                               || (setting != null && loosens(rule, level, setting)));
           case Change.DeleteRunbook(var in, var name) -> allAt(Level.runbook(in, name));
           case Change.DeleteTool(var in, var name) -> allAt(Level.tool(in, name));
+          // As a read, a held tool would be called.
+          case Change.PutTool put when put.effect() != ToolEffect.WRITE && isWrite(put) ->
+              catalog.holds().stream()
+                  .filter(hold -> hold.level().covers(Level.tool(put.namespace(), put.name())));
           default -> Stream.of();
         };
     return touched
@@ -46,6 +51,11 @@ public record Authority(CatalogState catalog) {
                         control.level(),
                         control.by()))
         .orElse(null);
+  }
+
+  private boolean isWrite(Change.PutTool put) {
+    Namespace in = catalog.namespaces().get(put.namespace());
+    return in != null && in.effects().get(put.name()) == ToolEffect.WRITE;
   }
 
   private Stream<Hold> holdsAt(Level level) {
