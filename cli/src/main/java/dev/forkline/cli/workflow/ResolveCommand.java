@@ -97,9 +97,14 @@ public final class ResolveCommand extends WorkflowCommand {
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
     }
-    // A null may be passed on or tested, but selecting a field of it fails.
-    boolean needsFields = !state.at("/next_step/needed_output/0").asText().isEmpty();
-    if (applied && output == null && needsFields) {
+    JsonNode given = verdict.path("output");
+    boolean lacksFields =
+        state
+            .at("/next_step/needed_output")
+            .valueStream()
+            .anyMatch(needed -> given.at(needed.asText()).isMissingNode());
+    boolean insists = output != null && given.isNull();
+    if (applied && lacksFields && !insists) {
       throw new IllegalArgumentException(
           "The runbook goes on to read this of the write's output: %s. Give it with --output JSON, or give --output null, which may fail the workflow for good."
               .formatted(WorkflowView.neededOutput(state)));

@@ -58,6 +58,11 @@ class TruthTest extends Stage {
         .contains("Tool: page", key, "cart/errors", "Sent at: 2", "/incident/id");
     assertThat(cluster.forkline("resolve", "w", "--applied", "-n", namespace).printed())
         .contains("/incident/id", "--output");
+    assertThat(
+            cluster
+                .forkline("resolve", "w", "--applied", "--output", "{\"url\": 1}", "-n", namespace)
+                .printed())
+        .contains("/incident/id");
     visit("workflows/w");
 
     sees("Tool\npage", "Sent\n", key, "cart/errors");
