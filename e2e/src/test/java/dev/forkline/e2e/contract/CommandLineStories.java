@@ -1,5 +1,6 @@
 package dev.forkline.e2e.contract;
 
+import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Reply.ok;
 import static dev.forkline.e2e.rig.Terse.fill;
 import static dev.forkline.e2e.rig.Terse.json;
@@ -91,8 +92,12 @@ abstract class CommandLineStories extends Story {
   @Test
   void aCommandTakesAnAddressAndATokenInsteadOfADirectory() {
     String address = cluster.coordinators().getLast().api();
-    assertThat(
-            Command.forkline("status", "--address", address, "--token", cluster.token()).exits(0))
-        .contains("c0", "c1", "c2");
+    // On a busy machine a node can be late for one survey, and the command rightly says so.
+    Command status =
+        await("the cluster is well")
+            .until(
+                () -> Command.forkline("status", "--address", address, "--token", cluster.token()),
+                run -> run.exit() == 0);
+    assertThat(status.printed()).contains("c0", "c1", "c2");
   }
 }

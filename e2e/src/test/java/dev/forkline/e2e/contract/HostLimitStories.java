@@ -1,9 +1,11 @@
 package dev.forkline.e2e.contract;
 
+import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.e2e.rig.Answer;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.Patience;
@@ -40,12 +42,17 @@ abstract class HostLimitStories extends Story {
             "--dir",
             cluster.directory())
         .exits(0);
-    Api tenant =
-        api.withToken(
-            api.ask("POST", namespace + "/tokens", json("{name: '%s', role: 'admin'}", name))
-                .json()
-                .path("token")
-                .asText());
+    // A token whose answer was lost keeps its name, so each try needs a new one.
+    Answer token =
+        await("a token")
+            .until(
+                () ->
+                    api.ask(
+                        "POST",
+                        namespace + "/tokens",
+                        json("{name: '%s', role: 'admin'}", fresh("admin"))),
+                answer -> answer.status() == 201);
+    Api tenant = api.withToken(token.json().path("token").asText());
     try (var other = new RawServer(_ -> RawServer.reply(200, "{}"))) {
       String path = namespace + "/tools/t";
       tenant.ask("PUT", path, json("{effect: 'read', url: '%s'}", allowed.url())).isCreated();
