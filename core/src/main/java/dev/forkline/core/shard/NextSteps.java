@@ -55,6 +55,9 @@ final class NextSteps {
     if (usage != null && step.isForEach()) {
       usage = usage.part(Integer.toString(committed.items().size()));
     }
+    if (usage != null && step.continuesPerItem()) {
+      usage = usage.part("output");
+    }
     return usage == null ? List.of() : usage.leaves().stream().map(JsonPointer::toString).toList();
   }
 }

@@ -109,7 +109,7 @@ final class Evaluations {
   /** The fork that makes these calls; else the one for the calls that none has foreseen. */
   Prospect calledWith(@Nullable Json args) {
     for (Prospect prospect : prospects) {
-      if (prospect.demand != null && Guesser.argsOf(prospect.demand).equals(args)) {
+      if (prospect.demand != null && prospect.demand.args().equals(args)) {
         return prospect;
       }
     }

@@ -11,7 +11,6 @@ import dev.forkline.core.predictor.Question;
 import dev.forkline.core.speculation.Prospect.Chance;
 import dev.forkline.core.speculation.Prospect.Chances;
 import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
@@ -186,15 +185,8 @@ final class Guesser {
     return taught[step];
   }
 
-  /** The arguments as a step's record shows them: an object, or a list for a for_each step. */
-  static Json argsOf(Demand.Calls calls) {
-    return calls.forEach()
-        ? Json.array(calls.items().stream().map(Invocation::args).toList())
-        : calls.items().getFirst().args();
-  }
-
   private static @Nullable List<Clue> arguments(Demand.@Nullable Calls calls) {
-    return calls == null ? null : arguments(argsOf(calls));
+    return calls == null ? null : arguments(calls.args());
   }
 
   private static @Nullable List<Clue> arguments(@Nullable Json args) {

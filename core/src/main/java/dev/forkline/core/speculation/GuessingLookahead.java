@@ -92,7 +92,7 @@ final class GuessingLookahead implements Planner.Lookahead {
           && !view.isNull()
           && !guesser.hasTaught(index)
           && real.demand(step) instanceof Demand.Calls calls) {
-        guesser.teach(step, Guesser.argsOf(calls));
+        guesser.teach(step, calls.args());
       }
     }
   }
