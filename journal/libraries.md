@@ -45,10 +45,10 @@ The client is ours, on Netty's codec, so there is no pool, redirect or retry to 
 | Once a connection is closed, or its worker is dead, no more of a write is sent | `HttpCallsTest` | **Wrong.** The kernel goes on sending what it holds. In the test, a tool read a whole write after its worker had stopped. Across a partition, that could follow a person's `not_applied`. A write's socket now has `SO_LINGER` 0 until it is answered. |
 | Closing a TLS connection is immediate | `SslHandler` | **Wrong.** It goes on flushing for up to 3 s. An unanswered write now closes underneath it. No test forces this. |
 | "No connection" means that no byte left | `Exchange`, `Connection` | Holds: the stage changes before the first write. A client certificate that TLS 1.3 refuses late counts as unknown, which is the safe side. |
-| A reply that is cut short is no reply | `HttpObjectDecoder.decodeLast`; `HttpCallsTest` | Holds with a length or chunks. With neither, HTTP cannot tell. The JSON check then fails it, unless it is a bare number. |
+| A reply that is cut short is no reply | `HttpObjectDecoder.decodeLast`; `HttpCallsTest` | Holds with a length or chunks. With neither, HTTP cannot tell. [JSON that is cut off](reading-replies.md) is still refused; text and a bare number are not. |
 | Host names are checked | `Origins`, `Network`; `TlsCallsTest` | Holds: both ask for it by name. The replication port checks the authority, and then the node's id in its greeting. |
 | Stopping the threads closes their sockets | `NetworkTest` | **Wrong.** With no quiet period, a thread that is stopped in the middle of a task leaves them open. `Network` now closes its own first. |
-| Buffers are bounded | `Exchange`, `OpenLink`, `Frames` | Holds: 4 MiB a reply, 2 KiB before a handshake, 256 MiB of backlog a link. |
+| Buffers are bounded | `Exchange`, `OpenLink`, `Frames` | Holds: [a share of the heap](reading-replies.md#large-replies) for replies, 2 KiB before a handshake, 256 MiB of backlog a link. |
 
 ## Vert.x, as the API's server
 

@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -57,7 +59,7 @@ class NetworksTest {
     machine.variables.putAll(
         Map.of(
             "JAVA_TOOL_OPTIONS",
-            "-Djdk.net.hosts.file=" + hosts(""),
+            "-Xmx1g -Djdk.net.hosts.file=" + hosts(""),
             "http_proxy",
             url,
             "https_proxy",
@@ -108,7 +110,9 @@ class NetworksTest {
 
   @Test
   void secureCallsTunnelThroughItAndARefusedTunnelSendsNothing() throws Exception {
-    TlsFiles files = Authority.in(directory.resolve("pki")).issue("tool", List.of("secure.test"));
+    TlsFiles files =
+        Authority.in(directory.resolve("pki"))
+            .issue("tool", List.of("secure.test", "secure_tool.test"));
     int port = FreePorts.one();
     machine.serve(
         machine.command(
@@ -119,7 +123,9 @@ class NetworksTest {
           new Socket("127.0.0.1", port).close();
           return true;
         });
-    proxy.ports.put("secure.test", port);
+    for (String host : List.of("secure.test", "secure_tool.test", "other_tool.test")) {
+      proxy.ports.put(host, port);
+    }
     site.secret("CA", Files.readString(files.ca()));
     define("secure", "url: 'https://secure.test', tls: {ca: CA}");
     define("barred", "url: 'https://barred.test', retry_for: 1s");
@@ -133,6 +139,13 @@ class NetworksTest {
                 head.startsWith("CONNECT secure.test:443 ") && head.contains("Basic bWU6cEBzcw=="));
     assertThat(run("barred", "failed").at("/steps/0/error").asText())
         .contains("no connection", "403");
+
+    define("underscored", "url: 'https://secure_tool.test', tls: {ca: CA}, retry_for: 10s");
+    define("misnamed", "url: 'https://other_tool.test', tls: {ca: CA}, retry_for: 1s");
+    define("untrusted", "url: 'https://secure_tool.test', retry_for: 1s");
+    run("underscored", "completed");
+    assertThat(run("misnamed", "failed").toString()).contains("the certificate is not for");
+    assertThat(run("untrusted", "failed").toString()).contains("certification path");
   }
 
   @Test
@@ -142,19 +155,24 @@ class NetworksTest {
     var tool = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 100);
     machine.<AutoCloseable>own(() -> tool.stop(0));
     tool.setExecutor(Thread::startVirtualThread);
+    // No reply ends for a while, so a worker that took all that it is offered would hold them all.
+    var end = new CompletableFuture<Boolean>();
     tool.createContext(
         "/",
         exchange -> {
           try (exchange) {
             exchange.sendResponseHeaders(200, pods.length);
-            new ByteArrayInputStream(pods).transferTo(exchange.getResponseBody());
+            new ByteArrayInputStream(pods, 0, pods.length - 1)
+                .transferTo(exchange.getResponseBody());
+            end.completeOnTimeout(true, 30, TimeUnit.SECONDS).join();
+            exchange.getResponseBody().write('}');
           }
         });
     tool.start();
     machine.write(
         "definitions/large.yaml",
         """
-        {kind: tool, name: large, effect: read, url: 'http://127.0.0.1:%d', output: size(body.items), timeout: 5m, max_concurrency: 100}
+        {kind: tool, name: large, effect: read, url: 'http://127.0.0.1:%d', output: size(body.items), timeout: 2m, retry_for: 1s, max_concurrency: 100}
         ---
         {kind: runbook, name: large, steps: [{id: all, tool: large, for_each: %s, args: {n: '${{ item }}'}}]}
         """

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;
@@ -58,7 +59,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     addresses = List.of((InetSocketAddress) opened.remoteAddress());
     if (origin.tls() != null) {
       Address to = origin.address();
-      opened.pipeline().addLast(origin.tls().newHandler(opened.alloc(), to.host(), to.port()));
+      opened
+          .pipeline()
+          .addLast(
+              UnderscoredHosts.include(to.host())
+                  ? UnderscoredHosts.handler(origin.tls(), opened.alloc())
+                  : origin.tls().newHandler(opened.alloc(), to.host(), to.port()));
     }
     // Safe for a client that has one request open on a connection, and passes nothing on.
     var lenient =
@@ -138,10 +144,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
-      if (handshake.isSuccess()) {
-        becomeReady();
-      } else {
+      String host = origin.address().host();
+      if (!handshake.isSuccess()) {
         fail(handshake.cause());
+      } else if (UnderscoredHosts.include(host)
+          && !UnderscoredHosts.isCertified(
+              host, context.pipeline().get(SslHandler.class).engine().getSession())) {
+        fail("the certificate is not for " + host);
+      } else {
+        becomeReady();
       }
     }
   }
