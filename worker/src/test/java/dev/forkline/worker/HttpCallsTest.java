@@ -151,6 +151,21 @@ class HttpCallsTest extends Rig {
   }
 
   @Test
+  void aLaterPageThatIsLimitedIsAskedForAgainByItself() throws Exception {
+    server.script =
+        request -> {
+          switch (server.seen.size()) {
+            case 1 -> request.reply(200, "[1]", "Link: <?page=2>; rel=next");
+            case 2 -> request.reply(429, "");
+            default -> request.reply(200, "[2]");
+          }
+        };
+
+    assertThat(leader.read(tool("read", "pages: {max: 2}"), "{}")).isEqualTo(success("[1,2]"));
+    assertThat(server.seen.getLast().line()).isEqualTo("POST /tool?page=2 HTTP/1.1");
+  }
+
+  @Test
   void aRefusedConnectionAppliesNothing() throws Exception {
     server.close();
 

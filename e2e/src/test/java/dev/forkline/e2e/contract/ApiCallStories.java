@@ -11,7 +11,7 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import java.io.IOException;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Paths, redirects and pages. */
@@ -59,9 +59,9 @@ abstract class ApiCallStories extends Story {
                         : reply(200, "7"))) {
       assertAt(
           call(server, "effect: 'read', path: '/a'").ends("completed"), "/steps/0/output", "7");
+      assertThat(server.lines()).containsExactly("POST /a", "POST /b?q=%7Bx%7D", "GET /c");
       call(server, "effect: 'write', path: '/a'").stops("in_doubt");
-      assertThat(server.lines())
-          .containsExactly("POST /a", "POST /b?q=%7Bx%7D", "GET /c", "POST /a");
+      assertThat(server.heads()).filteredOn(head -> head.contains("Idempotency-Key")).hasSize(1);
     }
   }
 
@@ -110,17 +110,21 @@ abstract class ApiCallStories extends Story {
   }
 
   @Test
-  void aCursorGoesIntoTheNextRequestAndALimitedPageIsAskedForAgain() {
+  void aCursorGoesIntoTheNextRequestAndALimitedPageIsNotLost() {
+    var limited = new AtomicBoolean(true);
     Tool list =
-        tool("effect: 'read', output: 'body.items', pages: {max: 9, next: {cursor: '${{ body.?more }}'}}")
-            .answers(
-                ok("{items: ['a'], more: 'c1'}"),
-                Reply.status(429),
-                ok("{items: ['b'], more: ''}"));
+        tool(
+            "effect: 'read', output: 'body.items', pages: {max: 9, next: {cursor: '${{ body.?more }}'}}");
+    list.answers(
+        call -> {
+          if (!call.args().has("cursor")) {
+            return ok("{items: ['a'], more: 'c1'}");
+          }
+          return limited.getAndSet(false) ? Reply.status(429) : ok("{items: ['b'], more: ''}");
+        });
     assertAt(call(list).ends("completed"), "/steps/0/output", "['a', 'b']");
-    assertThat(list.calls().stream().map(Call::body))
-        .isEqualTo(
-            List.of("{\"n\":1}", "{\"cursor\":\"c1\",\"n\":1}", "{\"cursor\":\"c1\",\"n\":1}"));
+    assertThat(list.calls().stream().map(Call::body).distinct())
+        .containsExactly("{\"n\":1}", "{\"cursor\":\"c1\",\"n\":1}");
   }
 
   @Test

@@ -77,7 +77,7 @@ abstract class ReplyStories extends Story {
           "effect: 'write', outcome: 'has(body.error) ? \"failed\" : \"applied\"'",
           "in_doubt");
       assertAt(run(server, "effect: 'write'", "completed"), "/steps/0/output", "null");
-      assertThat(server.heads()).hasSize(3);
+      assertThat(server.heads()).filteredOn(head -> head.contains("Idempotency-Key")).hasSize(2);
     }
   }
 
@@ -113,11 +113,9 @@ abstract class ReplyStories extends Story {
             outcome: 'status == 404 ? "applied" : headers[?"Retry-After"].hasValue() ? "not_applied" : null'
             """)
             .answers(
-                Reply.status(403).with("Retry-After", 0),
-                Reply.status(404).with("X-Why", "gone"),
-                Reply.status(403));
+                Reply.status(403).with("Retry-After", 0), Reply.status(404).with("X-Why", "gone"));
     assertAt(call(lookup).ends("completed"), "/steps/0/output", "{n: 1, why: 'gone'}");
-    call(lookup).ends("failed");
+    call(lookup.answers(Reply.status(403))).ends("failed");
   }
 
   @Test

@@ -46,9 +46,14 @@ public final class RawServer implements AutoCloseable {
     return List.copyOf(heads);
   }
 
-  /** The method and target of each request. */
+  /**
+   * The methods and targets that were asked for. Each counts once, since a read may be repeated.
+   */
   public List<String> lines() {
-    return heads.stream().map(head -> head.substring(0, head.indexOf(" HTTP/"))).toList();
+    return heads.stream()
+        .map(head -> head.substring(0, head.indexOf(" HTTP/")))
+        .distinct()
+        .toList();
   }
 
   @Override
