@@ -138,7 +138,8 @@ final class Run {
     if (record.endsWorkflow() && isCancelled()) {
       endStopped();
     } else if (record.endsWorkflow()) {
-      fail(step.id(), "step " + step.id() + " failed: " + record.error());
+      String late = progress().stop() == null ? "" : ", and its deadline had passed";
+      fail(step.id(), "step " + step.id() + " failed: " + record.error() + late);
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
       fail(step.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
     }

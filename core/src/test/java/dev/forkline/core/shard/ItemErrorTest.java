@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,8 @@ class ItemErrorTest {
     story.pass(1000);
     story.endWrite(Story.success("'b'"));
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(((Phase.Ended) story.get("a").progress().phase()).error())
+        .contains("after 2 of 3 items", "deadline");
 
     story.ask(new Request.Resume(Story.key("a"), "test"));
     story.endWrite(Story.success("'c'"));

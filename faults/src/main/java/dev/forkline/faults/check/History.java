@@ -81,7 +81,7 @@ record History(
             .filter(
                 end ->
                     end.workflowStatus().equals("failed")
-                        && end.body().path("error").asText().contains("deadline"))
+                        && end.body().path("error").asText().equals("its deadline passed"))
             .isPresent();
   }
 
