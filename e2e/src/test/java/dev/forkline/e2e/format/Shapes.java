@@ -33,7 +33,7 @@ final class Shapes {
     roots.forEach(this::visit);
   }
 
-  /** Such as {@code Submission.runbook}, {@code Status.FAILED} and {@code Fact.KeyFreed}. */
+  /** Such as {@code Submission.runbook String}, {@code Status.FAILED} and {@code Fact.KeyFreed}. */
   SortedSet<String> names() {
     return names;
   }
@@ -98,7 +98,7 @@ final class Shapes {
   private void visitMembers(Class<?> type) {
     if (type.isRecord()) {
       for (RecordComponent component : type.getRecordComponents()) {
-        if (note(type, component, component.getName())) {
+        if (note(type, component, component.getName() + " " + nameOf(component.getGenericType()))) {
           visit(component.getGenericType());
         } else {
           added.add(component);
@@ -113,6 +113,10 @@ final class Shapes {
           .filter(kind -> note(type, kind, kind.getSimpleName()))
           .forEach(this::visit);
     }
+  }
+
+  private static String nameOf(Type type) {
+    return type.getTypeName().replaceAll("[\\w.$]*[.$]", "");
   }
 
   /** Returns whether the member belongs to the first format. */

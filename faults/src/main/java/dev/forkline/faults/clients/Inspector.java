@@ -26,6 +26,9 @@ public final class Inspector {
   /** A leader that breaks an invariant says this and resigns, so no answer need show it. */
   private static final String BUG = "met a bug";
 
+  /** Nor does any answer show that a node could not read another's message. */
+  private static final String UNREADABLE = "Dropped a message";
+
   private final Api api;
   private final Recorder recorder;
 
@@ -48,6 +51,7 @@ public final class Inspector {
         List<String> lines = Files.readAllLines(log, StandardCharsets.ISO_8859_1);
         scan(Rule.NO_GUESS_IN_LOGS, Tool.GUESSABLE, log.toString(), lines.stream());
         scan(Rule.NO_BUG_IN_LOGS, BUG, log.toString(), lines.stream());
+        scan(Rule.NO_BUG_IN_LOGS, UNREADABLE, log.toString(), lines.stream());
       }
     }
   }
