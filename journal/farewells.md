@@ -45,8 +45,8 @@ Five replicas do not fit the model's old grain, so it is coarser where it must b
 | Replicas | Farewell | What is bounded, besides two terms and one entry | Million states |
 | --- | --- | --- | --- |
 | 3 | No | Nothing. A poll asks one replica a step. | 2.9 |
-| 3 | Yes | A poll hears its replicas at one moment. One replica leaves farewells. | 2 |
-| 5 | No | The same polls, two candidates, and two restarts in all | 2 |
+| 3 | Yes | A poll hears its replicas at one moment. One replica leaves farewells. | 2.1 |
+| 5 | No | The same polls, two candidates, and two restarts in all | 2.7 |
 | 5 | Yes | The same, and both restarts are the leaver's | 4.8 |
 
 With polls in steps, three replicas with farewells had not ended after 14 million states. Five with farewells and any two restarts had not after 23 million.

@@ -86,6 +86,8 @@ A leader now keeps what a follower lacks, until the log is as large as the store
 The time is now flat, but **with the small store it is longer**. On loopback without TLS a snapshot moved at about 600 MB a second, which is quicker than applying the same bytes.
 A real network is slower, and the default budget is 20 GiB, so we kept the rule. It was not run on separate machines. These runs were stopped once the node was ready, with no audit.
 
+Followers have since come to keep the log too: see [catching up within the disk](catching-up.md).
+
 The first version purged through the follower's last entry. A request names the entry before its first, so the follower still got a snapshot if a segment ended there. Its test found that.
 
 ## Known limits
