@@ -158,6 +158,7 @@ class ReplacementTest extends ClusterStory {
   /** Nodes a and c have old disks, but only a is a member, so this is within the limit. */
   @Test
   void aReplacedReplicaDoesNotHelpAnOldDiskToResume() throws Exception {
+    cluster.electionMillis = 1_000; // An answer that comes later than this would not count anyway.
     cluster.found("a", "b", "c");
     cluster.kill("a", "c");
     Path old = cluster.copyDisk("a");
