@@ -56,8 +56,13 @@ public final class SyncTimer implements AutoCloseable {
 
   /** The median of the last few syncs, or the age of an unfinished one if that is more. */
   public synchronized long millis() {
-    long median = Arrays.stream(recentMillis).sorted().toArray()[SAMPLES / 2];
+    long median = usualMillis();
     return waitingSince == IDLE ? median : Math.max(median, clockMillis.getAsLong() - waitingSince);
+  }
+
+  /** The median alone, which one pause of the process does not move. */
+  public synchronized long usualMillis() {
+    return Arrays.stream(recentMillis).sorted().toArray()[SAMPLES / 2];
   }
 
   /** A sync that fails counts as unfinished until one succeeds. */

@@ -296,7 +296,7 @@ final class Supervisor implements Owner {
 
   @Override
   public long syncMillis() {
-    return syncs.millis();
+    return syncs.usualMillis();
   }
 
   @Override

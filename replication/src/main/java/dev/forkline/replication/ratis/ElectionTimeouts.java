@@ -9,17 +9,17 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.TimeDuration;
 
 /**
- * Ratis's time-outs, with an upper end that grows while a group has no leader. Each vote needs a
- * sync at the candidate and two at the voter, so no fixed time-out suits every disk. A replica that
- * knows its leader keeps the short one, and notices a dead leader as quickly as ever.
+ * Ratis's time-outs, with an upper end that grows while elections fail. Each vote needs a sync at
+ * the candidate and two at the voter, so no fixed time-out suits every disk. A replica that knows
+ * its leader keeps the short one, and notices a dead leader as quickly as ever.
  *
  * <p>The lower end stays, because Ratis reads the two ends one after the other.
  */
 final class ElectionTimeouts implements DivisionProperties {
   private static final long MAX_MILLIS = 20_000;
-  private static final int GROWTH = 3;
+  private static final int GROWTH = 2;
 
-  /** A replica with a slow disk also lets the quicker ones stand first. */
+  /** Enough that most draws outlast a vote, if the other disks are like this one. */
   private static final int OWN_SYNCS = 8;
 
   private final DivisionProperties fixed;
@@ -42,9 +42,11 @@ final class ElectionTimeouts implements DivisionProperties {
     seenTerm = term;
     if (info.getLeaderId() != null) {
       leaderlessTerms = 0;
+    }
+    if (leaderlessTerms == 0) {
       return fixed.maxRpcTimeout();
     }
-    double grown = fixed.maxRpcTimeoutMs() * Math.pow(GROWTH, Math.max(0, leaderlessTerms - 1));
+    double grown = fixed.maxRpcTimeoutMs() * Math.pow(GROWTH, leaderlessTerms - 1);
     long millis =
         (long) Math.min(MAX_MILLIS, grown + (double) (OWN_SYNCS * syncMillis.getAsLong()));
     return TimeDuration.valueOf(Math.max(fixed.maxRpcTimeoutMs(), millis), MILLISECONDS);

@@ -16,7 +16,7 @@ public interface Owner {
   /** Throws if the replica may not lead. Ratis elects a sole member without asking for votes. */
   void checkMayLead();
 
-  /** How long a sync takes on this node. Must not block. */
+  /** How long a sync usually takes on this node. Must not block. */
   long syncMillis();
 
   /** Whether catching up must take no more room on this node's disk. */

@@ -25,6 +25,7 @@ class SyncTimerTest {
         () -> {
           now += 5_000;
           assertThat(timer.millis()).isEqualTo(5_000);
+          assertThat(timer.usualMillis()).isZero();
         };
     timer.sample();
   }
