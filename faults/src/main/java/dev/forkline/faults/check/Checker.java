@@ -8,6 +8,7 @@ import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
 import dev.forkline.faults.record.Retention;
+import dev.forkline.faults.record.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +60,7 @@ public final class Checker {
       }
     }
     new RateRule(Cohort.only(Metered.class, clusterEntries).toList(), faults, verdict).check();
+    new StallRule(Cohort.only(Wait.class, clusterEntries).toList(), faults, verdict).check();
   }
 
   public static Verdict check(Path record) throws IOException {

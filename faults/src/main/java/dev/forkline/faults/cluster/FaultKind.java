@@ -30,7 +30,15 @@ public enum FaultKind {
   FULL_DISK,
   SLOW_DISK,
   /** Every coordinator dies, and loses what it had not synced. */
-  POWER_CUT;
+  POWER_CUT,
+  /** A coordinator runs for only a twentieth of the time, in slices too short to look dead. */
+  STARVED_CPU,
+  /** Every write waits, for long enough that a node which keeps its shards would stall them. */
+  CRAWLING_DISK,
+  /** Between two coordinators only: their links, their Raft connections, or both. */
+  LINK_PARTITION,
+  /** Between one worker and one coordinator only, which is no excuse for a doubt. */
+  WORKER_LINK_PARTITION;
 
   /** What some faults need of the machine, each named as the option that grants it. */
   public enum Need {
@@ -41,10 +49,15 @@ public enum FaultKind {
 
   public boolean isPossibleWith(Set<Need> granted) {
     return switch (this) {
-      case ISOLATE_COORDINATOR, ONE_WAY_PARTITION, FLAPPING_PARTITION, ISOLATE_WORKER ->
+      case ISOLATE_COORDINATOR,
+          ONE_WAY_PARTITION,
+          FLAPPING_PARTITION,
+          ISOLATE_WORKER,
+          LINK_PARTITION,
+          WORKER_LINK_PARTITION ->
           granted.contains(Need.PARTITIONS);
       case COORDINATOR_CLOCK, WORKER_CLOCK -> granted.contains(Need.CLOCKS);
-      case FULL_DISK, SLOW_DISK, POWER_CUT -> granted.contains(Need.DISKS);
+      case FULL_DISK, SLOW_DISK, CRAWLING_DISK, POWER_CUT -> granted.contains(Need.DISKS);
       default -> true;
     };
   }
@@ -52,7 +65,13 @@ public enum FaultKind {
   /** Whether it leaves the replicas alone, and so may overlap with a fault that does not. */
   boolean sparesReplicas() {
     return EnumSet.of(
-            KILL_WORKER, PAUSE_WORKER, STOP_WORKER, ISOLATE_WORKER, GUESSING_OFF, WORKER_CLOCK)
+            KILL_WORKER,
+            PAUSE_WORKER,
+            STOP_WORKER,
+            ISOLATE_WORKER,
+            GUESSING_OFF,
+            WORKER_CLOCK,
+            WORKER_LINK_PARTITION)
         .contains(this);
   }
 

@@ -18,6 +18,22 @@ final class Firewall {
     BOTH
   }
 
+  /** A coordinator takes three ports. The first is for clients, and these are the others. */
+  enum Ports {
+    LINKS,
+    RAFT,
+    BOTH;
+
+    String of(Node coordinator) {
+      int api = URI.create(coordinator.api()).getPort();
+      return switch (this) {
+        case LINKS -> "" + (api + 1);
+        case RAFT -> "" + (api + 2);
+        case BOTH -> (api + 1) + "," + (api + 2);
+      };
+    }
+  }
+
   private static final Pattern DROPPED = Pattern.compile("packets [1-9]");
 
   private final LocalCluster cluster;
@@ -31,15 +47,27 @@ final class Firewall {
     var rules = new StringBuilder();
     if (cut != Cut.ACCEPTED) {
       var others = cluster.coordinators().stream().filter(other -> !other.equals(node));
-      rules.append(
-          "meta skgid %d tcp dport {%s} counter drop; "
-              .formatted(
-                  node.group(), others.map(Firewall::ports).collect(Collectors.joining(","))));
+      rules.append(dialled(node, others.map(Ports.BOTH::of).collect(Collectors.joining(","))));
     }
     if (cut != Cut.DIALLED && node.isCoordinator()) {
       rules.append(
-          "tcp dport {%1$s} counter drop; tcp sport {%1$s} counter drop; ".formatted(ports(node)));
+          "tcp dport {%1$s} counter drop; tcp sport {%1$s} counter drop; "
+              .formatted(Ports.BOTH.of(node)));
     }
+    drop(node, rules.toString(), millis);
+  }
+
+  /** Cuts only what passes between a node and one coordinator. */
+  void cutLink(Node node, Node coordinator, Ports ports, long millis) {
+    String back = node.isCoordinator() ? dialled(coordinator, ports.of(node)) : "";
+    drop(node, dialled(node, ports.of(coordinator)) + back, millis);
+  }
+
+  private static String dialled(Node by, String ports) {
+    return "meta skgid %d tcp dport {%s} counter drop; ".formatted(by.group(), ports);
+  }
+
+  private static void drop(Node node, String rules, long millis) {
     String table = "inet cut_" + node.id();
     Shell.run(
         "nft",
@@ -55,11 +83,5 @@ final class Firewall {
     } finally {
       Shell.run("nft", "delete table " + table);
     }
-  }
-
-  /** A coordinator takes three ports. The first is for clients, and the others are for nodes. */
-  private static String ports(Node coordinator) {
-    int api = URI.create(coordinator.api()).getPort();
-    return (api + 1) + "," + (api + 2);
   }
 }

@@ -24,6 +24,9 @@ final class Injector {
   /** What a full disk has left: nothing, or just over the least that a replica wants. */
   private static final List<Long> SPARE_BYTES = List.of(0L, 17L << 20);
 
+  /** Longer than a lease, and than any stall may be, so that the cluster cannot just sit it out. */
+  private static final long LASTING_MILLIS = 10_000;
+
   private static final Duration MOVE_LIMIT = Duration.ofMinutes(4);
 
   private final LocalCluster cluster;
@@ -108,6 +111,14 @@ final class Injector {
       case SLOW_DISK -> {
         return node.id() + " " + slowDown(volumeOf(node), millis);
       }
+      case STARVED_CPU -> node.starve(LASTING_MILLIS + millis);
+      case CRAWLING_DISK -> volumeOf(node).crawl(LASTING_MILLIS + millis);
+      case LINK_PARTITION -> {
+        return cutLink(random.nextBoolean() ? metadataLeader() : node, millis);
+      }
+      case WORKER_LINK_PARTITION -> {
+        return cutLink(node, millis);
+      }
       case POWER_CUT -> {
         cutPower();
         return "all";
@@ -128,7 +139,9 @@ final class Injector {
 
   private Node victim(FaultKind kind) {
     List<Node> nodes = kind.sparesReplicas() ? cluster.workers() : cluster.coordinators();
-    if (kind == FaultKind.FULL_DISK || kind == FaultKind.SLOW_DISK) {
+    if (kind == FaultKind.FULL_DISK
+        || kind == FaultKind.SLOW_DISK
+        || kind == FaultKind.CRAWLING_DISK) {
       return anyOf(nodes.stream().filter(cluster.volumes()::containsKey).toList());
     }
     // Damage can lie unread for long. On several nodes, it could add up to a majority.
@@ -222,12 +235,36 @@ final class Injector {
   }
 
   private void cut(Node node, Firewall.Cut cut, long millis) {
+    ensureInGroup(node);
+    firewall.cut(node, cut, millis);
+  }
+
+  private String cutLink(Node one, long millis) {
+    Node other = anyOf(cluster.coordinators().stream().filter(node -> !node.equals(one)).toList());
+    var ports =
+        one.isCoordinator() ? anyOf(List.of(Firewall.Ports.values())) : Firewall.Ports.LINKS;
+    if (one.isCoordinator()) {
+      ensureInGroup(other);
+    }
+    ensureInGroup(one);
+    firewall.cutLink(one, other, ports, LASTING_MILLIS + millis);
+    return one.id() + " " + other.id() + " " + ports;
+  }
+
+  /** Or any coordinator, during an election. */
+  private Node metadataLeader() {
+    JsonNode status = api.get(api.nodes().getFirst(), "/v1/cluster").json();
+    return cluster
+        .find(status.path("metadata").path("leader").asText())
+        .orElse(cluster.coordinators().getFirst());
+  }
+
+  private void ensureInGroup(Node node) {
     if (!node.isInGroup()) {
       restart(node, node::terminate, 0);
       awaitReady.run();
       Clock.sleep(4000); // Time to be given shards to lead, or calls to make.
     }
-    firewall.cut(node, cut, millis);
   }
 
   private String moveShards() {

@@ -1,6 +1,7 @@
 package dev.forkline.faults.cluster;
 
 import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.clients.Stopwatch;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Recorder;
@@ -44,7 +45,8 @@ public final class Nemesis {
     long end = Clock.now() + Clock.micros(duration);
     var byLane =
         kinds.stream().sorted().collect(Collectors.partitioningBy(FaultKind::sparesReplicas));
-    try (var lanes = Executors.newFixedThreadPool(2)) {
+    try (var _ = new Stopwatch(api, recorder);
+        var lanes = Executors.newFixedThreadPool(2)) {
       lanes.execute(
           () ->
               reportFailure(

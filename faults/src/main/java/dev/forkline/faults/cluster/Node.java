@@ -124,6 +124,13 @@ final class Node {
     signal("CONT");
   }
 
+  /** One shell does it all, so the process runs again even if this one dies. */
+  void starve(long millis) {
+    String script =
+        "for i in $(seq $1); do kill -STOP $0; sleep 0.19; kill -CONT $0; sleep 0.01; done";
+    Shell.run("sh", "-c", script, "" + process.orElseThrow().pid(), "" + millis / 200);
+  }
+
   /** Whether the process has libfaketime loaded. The loader only warns if it cannot find it. */
   boolean obeysItsClock() {
     return proc("maps").contains("libfaketime");

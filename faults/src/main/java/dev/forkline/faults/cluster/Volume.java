@@ -50,6 +50,13 @@ final class Volume {
     Shell.run("sh", "-c", script, inside.toString(), "" + millis / 1000.0);
   }
 
+  /** Lets writes through only a few times a second. */
+  void crawl(long millis) {
+    for (long until = Clock.now() + 1000 * millis; Clock.now() < until; ) {
+      stall(400);
+    }
+  }
+
   /** From now on nothing reaches the image, so whatever was not synced is lost. */
   void cutPower() {
     Shell.run("xfs_io", "-x", "-c", "shutdown", inside.toString());

@@ -13,7 +13,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(Hold.class),
   @JsonSubTypes.Type(Metered.class),
   @JsonSubTypes.Type(Probe.class),
-  @JsonSubTypes.Type(Retention.class)
+  @JsonSubTypes.Type(Retention.class),
+  @JsonSubTypes.Type(Wait.class)
 })
 public sealed interface Entry
-    permits Call, Edition, Exchange, Fault, Hold, Metered, Probe, Retention {}
+    permits Call, Edition, Exchange, Fault, Hold, Metered, Probe, Retention, Wait {}

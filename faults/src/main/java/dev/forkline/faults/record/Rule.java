@@ -64,6 +64,7 @@ public enum Rule {
   ALL_ARE_READ("-", "After the faults, every workflow can be read"),
   NODES_STAY_UP("-", "No node exits unless it is told to"),
   NO_BUG_IN_LOGS("-", "No node logs that it met a bug"),
+  NO_STALL("-", "While a majority is well, no shard stands still for over 5 s"),
   NODES_RECOVER("-", "After each fault, the cluster becomes ready by itself");
 
   private final String promise;
@@ -94,6 +95,7 @@ public enum Rule {
             RETRY_AFTER,
             NODES_STAY_UP,
             NO_BUG_IN_LOGS,
+            NO_STALL,
             NODES_RECOVER)
         .contains(this);
   }

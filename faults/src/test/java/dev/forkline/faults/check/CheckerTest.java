@@ -11,6 +11,7 @@ import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Retention;
 import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.record.Wait;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.workload.Flood;
 import dev.forkline.faults.workload.Neighbour;
@@ -253,6 +254,7 @@ class CheckerTest {
           () -> record.copy(record.notices(), call -> call.put("key", "another"));
       case NOTICE_IS_SENT -> () -> record.remove(record.notices());
       case RATE_LIMIT -> () -> floodForAMinute(Flood.RATE * 1.2);
+      case NO_STALL -> () -> record.add(new Wait("tick", 0, 6_000_000));
       case RESOLVE_IS_FENCED ->
           () -> record.answers(Ask.MISRESOLVE).forEach(answer -> answer.put("status", 200));
       case DOUBT_HAS_CAUSE -> this::hideWhyWritesWereInDoubt;
