@@ -235,7 +235,7 @@ final class Parts {
   private void schedule(Pulse pulse) {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
-    pulse.every(Pulse.MILLIS, new Succession(host, mesh)::check);
+    pulse.every(Pulse.MILLIS, new Succession(host, mesh, this::hasSecondFormat)::check);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
 
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
@@ -251,9 +251,13 @@ final class Parts {
     pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
   }
 
+  private boolean hasSecondFormat() {
+    return format.get() >= Formats.SECOND;
+  }
+
   private Runnable inSecondFormat(Runnable job) {
     return () -> {
-      if (format.get() >= Formats.SECOND) {
+      if (hasSecondFormat()) {
         job.run();
       }
     };
@@ -343,7 +347,7 @@ final class Parts {
         metadataLog == null ? null : metadataLog.status(),
         shards.status(),
         shards.workers().status(),
-        format.get() >= Formats.SECOND ? health.finding() : null);
+        hasSecondFormat() ? health.finding() : null);
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

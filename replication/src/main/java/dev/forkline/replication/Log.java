@@ -30,6 +30,12 @@ public interface Log {
    */
   void standAgainst(String leader);
 
+  /**
+   * Stands for election now, if this replica follows {@code leader}, however well the others hear
+   * it. That ends its term even if nobody wins, so be sure that a majority is up without it.
+   */
+  void overthrow(String leader);
+
   /** Hands leadership to a member that has caught up. Only the leader can. */
   CompletableFuture<Void> transferLeadership(String nodeId);
 

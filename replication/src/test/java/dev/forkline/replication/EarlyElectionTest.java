@@ -38,6 +38,23 @@ class EarlyElectionTest extends ClusterStory {
     assertThat(stoodEarly).isEmpty();
   }
 
+  @Test
+  void aFollowerCanOverthrowALeaderThatEveryoneHearsAndNothingIsLost() throws Exception {
+    foundWithVotersThatSay(false);
+    String leader = cluster.leaders().getFirst();
+    String heir = leader.equals("b") ? "c" : "b";
+
+    cluster.await(
+        "the overthrow",
+        () -> {
+          cluster.ledger(heir).log.overthrow(leader);
+          return !cluster.leaders().isEmpty() && !cluster.leaders().contains(leader);
+        });
+
+    cluster.commit("after");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
   private void foundWithVotersThatSay(boolean granted) throws Exception {
     cluster.electionMillis = 500;
     cluster.found("a", "b", "c");

@@ -17,7 +17,7 @@ public record Load(
   private static final int LIGHT_WORKFLOWS = 250;
 
   /** With so little work, a delay comes from the machine, and refusing would not shorten it. */
-  boolean isLight() {
+  public boolean isLight() {
     return liveWorkflows < LIGHT_WORKFLOWS;
   }
 

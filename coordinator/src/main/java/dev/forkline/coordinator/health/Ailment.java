@@ -10,7 +10,7 @@ public enum Ailment {
   FULL_DISK(Shedding.ALL, "Its disk is nearly full."),
   STARVED_CPU(Shedding.ALL, "It waits much longer than its peers for a CPU that others are using."),
   FULL_HEAP(Shedding.SOME, "Its heap is nearly full, and its peers have room."),
-  BEHIND(Shedding.SOME, "Its work waits much longer than its peers' does, and they have room."),
+  BEHIND(Shedding.SOME, "Its work waits much longer than its peers' does, and one has room."),
   NO_LEASE(Shedding.ALL, "It does not reach the metadata group's leader."),
   NO_WORKERS(Shedding.ALL, "No worker reaches it, though they reach its peers.");
 

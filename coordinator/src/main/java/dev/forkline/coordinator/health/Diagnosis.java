@@ -43,13 +43,14 @@ record Diagnosis(Vitals own, Collection<Vitals> peers) {
             || (suspect && isCrowdedOut()))) {
       return Ailment.STARVED_CPU;
     }
-    if (!most(Vitals::hasRoom)) {
-      return null;
-    }
-    if (own.heapFull()) {
+    if (own.heapFull() && most(Vitals::hasRoom)) {
       return Ailment.FULL_HEAP;
     }
-    return behind ? Ailment.BEHIND : null;
+    return behind && !own.light() && anyHasRoom() ? Ailment.BEHIND : null;
+  }
+
+  boolean anyHasRoom() {
+    return peers.stream().anyMatch(Vitals::hasRoom);
   }
 
   /** A short wait alone says little: a healthy node that is busy has those too. */

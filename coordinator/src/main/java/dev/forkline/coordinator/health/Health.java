@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,11 @@ public final class Health implements AutoCloseable {
   public static final long TELL_EVERY_MILLIS = 400;
 
   private static final long CHECK_EVERY_MILLIS = 200;
+
+  /**
+   * A new leader loads its workflows and adopts their calls, perhaps with code not yet compiled.
+   */
+  private static final long WARMING_MILLIS = 3_000;
 
   /**
    * The last verdict.
@@ -54,10 +60,12 @@ public final class Health implements AutoCloseable {
   private volatile Shedding shedding = Shedding.NONE;
   private volatile Load load = Load.NONE;
   private volatile boolean excusesDelay;
+  private long shardsLed;
+  private long warmAt = Long.MIN_VALUE;
   private boolean wasLeased;
   private @Nullable Ailment logged;
   private volatile Finding finding =
-      new Finding(new Vitals(0, 0, 0, 0, 0, false, false, false, false, false), null, true);
+      new Finding(new Vitals(0, 0, 0, true, 0, 0, false, false, false, false, false), null, true);
 
   public Health(Peers peers, MetadataCopy metadata, Doorman doorman) {
     this.peers = peers;
@@ -83,7 +91,10 @@ public final class Health implements AutoCloseable {
     load = next;
   }
 
-  /** Whether a delay is about to be cured by giving shards away, so that nobody need be refused. */
+  /**
+   * Whether a delay is about to pass, or be cured by giving shards away, so that nobody need be
+   * refused.
+   */
   public boolean excusesDelay() {
     return excusesDelay;
   }
@@ -98,6 +109,7 @@ public final class Health implements AutoCloseable {
             syncMillis,
             cpu.waitMillis(),
             last.delayMillis(),
+            last.isLight(),
             (3 * finding.vitals().busyShare() + headroom.busyShare()) / 4,
             cpu.machineShare(),
             last.lacksDisk(),
@@ -105,8 +117,10 @@ public final class Health implements AutoCloseable {
             doorman.isStrained(),
             doorman.refusing() != null,
             metadata.isCurrent());
-    Ailment found = new Diagnosis(own, known).ailment(illness.isUnproven());
-    illness.read(found, ClusterClock.monotonicMillis());
+    var diagnosis = new Diagnosis(own, known);
+    Ailment found = diagnosis.ailment(illness.isUnproven());
+    long now = ClusterClock.monotonicMillis();
+    illness.read(found, now);
     wasLeased |= own.leased();
     Ailment ailment = illness.ailment();
     if (wasLeased && !own.leased() && isAloneWithoutLease(live, known)) {
@@ -120,7 +134,8 @@ public final class Health implements AutoCloseable {
     // A trial is a luxury that a cluster which refuses work cannot afford.
     boolean excused = known.stream().anyMatch(Vitals::refusing);
     conclude(new Finding(own, ailment, ailment == null && (excused || !illness.isUnproven())));
-    excusesDelay = illness.isSettingIn();
+    boolean warming = hasJustGainedAShard(now);
+    excusesDelay = illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
   }
 
   /** Every node must read {@link Formats#SECOND}. */
@@ -146,6 +161,19 @@ public final class Health implements AutoCloseable {
   public void close() {
     thread.close();
     cpu.close();
+  }
+
+  private boolean hasJustGainedAShard(long now) {
+    Topology topology = metadata.topology();
+    long before = shardsLed;
+    shardsLed =
+        topology == null
+            ? 0
+            : IntStream.range(0, topology.shards())
+                .filter(shard -> peers.self().equals(peers.leader(shard)))
+                .count();
+    warmAt = shardsLed > before ? now + WARMING_MILLIS : warmAt;
+    return now < warmAt;
   }
 
   /** Without a metadata leader no node has a lease, and none would lead any better. */

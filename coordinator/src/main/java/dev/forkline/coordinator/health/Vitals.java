@@ -10,6 +10,7 @@ import dev.forkline.core.codec.Since;
  * @param syncMillis how long its disk takes to sync a small write
  * @param cpuWaitMillis how long a small piece of work waits for a core
  * @param delayMillis how long its real work waits
+ * @param light whether it leads so little that giving some away would not shorten that delay
  * @param busyShare of its cores, which the process itself has used in the last second or so
  * @param machineShare of the cores, which all processes together have used
  * @param strained whether it has stopped guessing for lack of something
@@ -21,6 +22,7 @@ public record Vitals(
     long syncMillis,
     long cpuWaitMillis,
     long delayMillis,
+    boolean light,
     double busyShare,
     double machineShare,
     boolean diskFull,

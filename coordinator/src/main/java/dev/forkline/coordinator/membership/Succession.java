@@ -8,7 +8,9 @@ import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /** Has this node's replicas stand for election as soon as their leader's whole node is quiet. */
 public final class Succession {
@@ -18,30 +20,51 @@ public final class Succession {
   /** Heirs take turns, since two that stood at once would split the vote. */
   private static final int PULSES_PER_TURN = 3;
 
-  /** By then Raft has acted by itself, or else the leader is well and only this link is not. */
-  private static final int LAST_PULSE = Pulse.count(1_500);
+  /**
+   * A leader that no coordinator has heard for this long gets no request. If Raft still hears it,
+   * it is starved or half cut off, and cannot be counted on to step down.
+   */
+  private static final int OVERTHROW_PULSE = Pulse.count(1_200);
 
   private final Host host;
   private final Mesh mesh;
+  private final BooleanSupplier hasDetours;
 
-  public Succession(Host host, Mesh mesh) {
+  /** Without detours, a quiet leader may be well, and only this node's link to it is not. */
+  public Succession(Host host, Mesh mesh, BooleanSupplier hasDetours) {
     this.host = host;
     this.mesh = mesh;
+    this.hasDetours = hasDetours;
   }
 
   /** Called at every pulse. */
   public void check() {
-    Map<String, Integer> quiet = mesh.quietPulses(FIRST_PULSE, LAST_PULSE);
+    Map<String, Integer> quiet = mesh.quietPulses(FIRST_PULSE);
     if (quiet.isEmpty()) {
       return;
     }
     for (Log log : host.logs()) {
       GroupStatus status = log.status();
       String leader = status.leader();
-      if (leader != null && isTurnOf(mesh.self(), status, quiet.getOrDefault(leader, 0))) {
+      int pulses = leader == null ? 0 : quiet.getOrDefault(leader, 0);
+      if (leader == null || !isTurnOf(mesh.self(), status, pulses)) {
+        continue;
+      }
+      if (pulses < OVERTHROW_PULSE) {
         log.standAgainst(leader);
+      } else if (hasDetours.getAsBoolean() && hearsMajority(status, mesh.live(), quiet.keySet())) {
+        log.overthrow(leader);
       }
     }
+  }
+
+  static boolean hearsMajority(GroupStatus group, List<String> live, Set<String> quiet) {
+    long heard =
+        group.members().stream()
+            .map(Member::id)
+            .filter(id -> live.contains(id) && !quiet.contains(id))
+            .count();
+    return 2 * heard > group.members().size();
   }
 
   static boolean isTurnOf(String self, GroupStatus group, int quietPulses) {

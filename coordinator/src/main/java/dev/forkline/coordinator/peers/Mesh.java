@@ -110,11 +110,11 @@ public final class Mesh implements Peers, Link.Handler {
         });
   }
 
-  /** For how many pulses each coordinator has sent no beat, of those within these bounds. */
-  public Map<String, Integer> quietPulses(int least, int most) {
+  /** For how many pulses each coordinator has sent no beat, of those with at least so many. */
+  public Map<String, Integer> quietPulses(int least) {
     var quiet = new HashMap<String, Integer>();
     neighbours.forEach((id, neighbour) -> quiet.put(id, neighbour.silentPulses()));
-    quiet.values().removeIf(pulses -> pulses < least || pulses > most);
+    quiet.values().removeIf(pulses -> pulses < least);
     return quiet;
   }
 

@@ -23,6 +23,16 @@ class DiagnosisTest {
   }
 
   @Test
+  void aNodeWithLittleWorkIsNotBehind() {
+    assertThat(
+            among(
+                new Vitals(2, 0, 300, true, 0.2, 0.3, false, false, false, false, true),
+                WELL,
+                WELL))
+        .isNull();
+  }
+
+  @Test
   void whereAllAreSlowOrBusyNobodyIsSick() {
     Vitals slow = vitals(300, 70, 0, false);
     assertThat(among(slow, slow, slow)).isNull();
@@ -50,7 +60,7 @@ class DiagnosisTest {
 
   @Test
   void aNodeThatWasStarvedStaysSoWhileOthersFillItsMachineThoughItsOwnWorkHasLeft() {
-    var crowded = new Vitals(2, 8, 0, 0.1, 1, false, false, false, false, true);
+    var crowded = new Vitals(2, 8, 0, true, 0.1, 1, false, false, false, false, true);
     assertThat(new Diagnosis(crowded, List.of(WELL, WELL)).ailment(false)).isNull();
     assertThat(new Diagnosis(crowded, List.of(crowded, crowded)).ailment(true)).isNull();
     assertThat(new Diagnosis(crowded, List.of(WELL, WELL)).ailment(true))
@@ -59,8 +69,8 @@ class DiagnosisTest {
 
   @Test
   void aFullDiskOrHeapGivesShardsAwayBeforeItRefusesWork() {
-    var disk = new Vitals(2, 0, 0, 0, 0, true, true, true, true, true);
-    var heap = new Vitals(2, 0, 0, 0, 0, false, true, true, true, true);
+    var disk = new Vitals(2, 0, 0, false, 0, 0, true, true, true, true, true);
+    var heap = new Vitals(2, 0, 0, false, 0, 0, false, true, true, true, true);
     assertThat(among(disk, FULL, FULL)).isEqualTo(Ailment.FULL_DISK);
     assertThat(among(heap, WELL, WELL)).isEqualTo(Ailment.FULL_HEAP);
     assertThat(among(heap, FULL, FULL)).isNull();
@@ -76,6 +86,7 @@ class DiagnosisTest {
         syncMillis,
         cpuWaitMillis,
         delayMillis,
+        false,
         busy ? 0.9 : 0.2,
         busy ? 0.95 : 0.3,
         false,

@@ -6,6 +6,7 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Member;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -33,10 +34,22 @@ class SuccessionTest {
     assertThat(first.distinct()).hasSize(2);
   }
 
+  @Test
+  void onlyANodeThatStillHearsAMajorityMayOverthrow() {
+    assertThat(Succession.hearsMajority(status(0), List.of("b", "c"), Set.of("a"))).isTrue();
+    assertThat(Succession.hearsMajority(status(0), List.of("b", "c"), Set.of("a", "c"))).isFalse();
+    assertThat(Succession.hearsMajority(status(0), List.of("b", "other"), Set.of("a"))).isFalse();
+  }
+
   private static List<String> standing(int group, int quietPulses) {
+    return MEMBERS.stream()
+        .filter(id -> Succession.isTurnOf(id, status(group), quietPulses))
+        .toList();
+  }
+
+  private static GroupStatus status(int group) {
     List<Member> members = MEMBERS.stream().map(id -> new Member(id, "127.0.0.1:1")).toList();
-    var status =
-        new GroupStatus(group, GroupStatus.Role.FOLLOWER, "a", 1, 1, members, true, null, Map.of());
-    return MEMBERS.stream().filter(id -> Succession.isTurnOf(id, status, quietPulses)).toList();
+    return new GroupStatus(
+        group, GroupStatus.Role.FOLLOWER, "a", 1, 1, members, true, null, Map.of());
   }
 }

@@ -18,10 +18,10 @@ final class EarlyElection {
   private EarlyElection() {}
 
   /**
-   * Ratis skips the pre-vote when it is told to stand, so that is held here. A member grants it
-   * only if it has not heard the leader for a time-out either.
+   * Ratis skips the pre-vote when it is told to stand, so that is held here if {@code asksFirst}. A
+   * member grants it only if it has not heard the leader for a time-out either.
    */
-  static void against(String leader, String self, Gate gate) throws IOException {
+  static void against(String leader, String self, boolean asksFirst, Gate gate) throws IOException {
     Engine engine = gate.engine();
     if (!(gate.trust() instanceof Trust.Whole) || !follows(engine, leader)) {
       return;
@@ -30,7 +30,7 @@ final class EarlyElection {
     Set<String> willing = new HashSet<>(Set.of(self));
     for (Member voter : roster.all()) {
       boolean asked = !voter.id().equals(self) && !voter.id().equals(leader);
-      if (asked && !roster.quorum(willing::contains) && wouldVote(voter, gate)) {
+      if (asked && !roster.quorum(willing::contains) && (!asksFirst || wouldVote(voter, gate))) {
         willing.add(voter.id());
       }
     }

@@ -205,8 +205,17 @@ final class Replica implements Log {
 
   @Override
   public void standAgainst(String leader) {
+    stand(leader, true);
+  }
+
+  @Override
+  public void overthrow(String leader) {
+    stand(leader, false);
+  }
+
+  private void stand(String leader, boolean asksFirst) {
     if (standing.compareAndSet(false, true)) {
-      inBackground(() -> EarlyElection.against(leader, self, supervisor.running()))
+      inBackground(() -> EarlyElection.against(leader, self, asksFirst, supervisor.running()))
           .whenComplete((_, _) -> standing.set(false));
     }
   }
