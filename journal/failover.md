@@ -58,8 +58,8 @@ that run was lost to a wrong script.
 One more run at `371fe94`, which has the later changes to admission, had no 429 in 33,113 submissions. It was stopped before its audit. A node counted one 400 that the client
 did not report. Two connections broke during that run, so we take it for a body that was cut off.
 
-**A node that stops still answers its open long polls with 503.** We had taken those for leader changes, but a poll follows its leader, and no node that kept running gave one.
-An early 200 would break the promise of `wait`, and waiting for the polls would hold up each stop for as long as the longest. So we left it.
+**A node that stops still answered its open long polls with 503.** We had taken those for leader changes, but a poll follows its leader, and no node that kept running gave one.
+An early 200 would break the promise of `wait`, and waiting for the polls would hold up each stop for as long as the longest. So we left it, until [later](health.md#stopping).
 
 We also trained an ahead-of-time cache of 95 MB (`-XX:AOTCacheOutput`) under this load, and gave it to the old build. That run is void: the machine's load rose to 99, and the two nodes
 that had not restarted refused work too. So its gain is unknown. It would need a training run under load for each release and JDK.
