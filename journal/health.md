@@ -68,4 +68,22 @@ which is longer than 99% of `incident`'s workflows and shorter than Kubernetes's
 `bench incident` at 1,700 workflows a second, from three generators. There were 6 coordinators of 8 cores in 3 zones, 300 workers on 6 machines, TLS, and a `disk_budget` of 2 GiB. A software tunnel carried the traffic.
 Each column is one run of about ten minutes, with its own seeds and a later build. A figure is the p99 of the worst 10 s of arrivals, in seconds. The release's figures come from another day, and 600 workers.
 
-RESULTS
+| Fault | Release | First | With a client that leaves in a second | With the machine's load | Last |
+| --- | --- | --- | --- | --- | --- |
+| None | 17 | 18.3 | 18.3 | 17.0 | 17.8 |
+| A disk held to 100 operations a second, for 40 s | 87 | 18.4 | 19.4 | | 18.2 |
+| 32 busy loops, for 40 s | 62 | 18.5 | 18.3 | 17.2 | 18.9 |
+| A zone cut off for 60 s | 28 | 28.2 | 22.7 | 21.9 | 23.1 |
+| A coordinator paused for 10 or 15 s | | 21.0 | 20.1 | | 19.0 |
+| One restarted | | 18.7 | 19.1 | | |
+| One killed, and in the last two runs replaced | | 18.4 | | 17.9 | 18.4 |
+| The replaced one returns | | | | 33.1 | 19.2 |
+| Three of one coordinator's five links cut, for 30 s | | | 18.7 | | |
+| 100 workers cut off from one coordinator, for 20 s | | | 18.9 | | |
+| Answers of 429 | over 200,000 | 0 | 0 | 44,000 | 0 |
+
+Every workflow was checked, about a million in each run, and none had a mismatch. Only the lost zone, with its 100 workers, clearly added to the doubts that the workload's tools cause: by 900 to 1,000.
+The slowest node to be ready took 99 s from its start, which included being sent all its replicas again. Rebuilding a dead node's 12 replicas, 2 GiB in all, took about 50 s.
+
+The goal was 1.25 times the calm p99, and **the lost zone misses it**, at 1.24 to 1.30 in the last three runs. The median also rises by a quarter for half a minute, so we take it that four nodes at peak stop guessing.
+In the last run, a node that had just restarted was called behind three times in a minute. Each time it gave up only one or two shards. We have not run the hour with faults at random.

@@ -1668,6 +1668,7 @@ components:
         leaving: {type: boolean}
         waiting_for: {type: string}
         refusing: {type: string, description: Why it takes no new workflow.}
+        sick: {type: string, description: Why it gives its shards away.}
         replicas: {type: integer}
         leads: {type: integer}
         uptime_ms: {type: integer}
