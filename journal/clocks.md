@@ -41,4 +41,7 @@ A beat gives only a lower bound on its sender's clock. That proves that we are b
 | Ask the peers, stand still, and lead nothing while far ahead | Chosen. An answer was read after the question left, so it is an upper bound, whatever the delay. Nothing is asked while the beats look right. |
 
 In `ClusterClockTest`, a lead of 5 s is found in one round trip and gone in 5 s, and ten minutes of 0.6 s delays move no clock by a millisecond.
-What remains is the network's own uncertainty: with over 0.1 s each way, two clocks that drift apart can pass the bound unproved.
+What remains is the network's own uncertainty: with over 50 ms each way, two clocks that drift apart can pass the bound unproved.
+
+At first a clock jumped forward whenever it was 50 ms behind. On a starved machine, a `Retry-After` of 3 s then ended after 2.95 s. We take a jump for the cause,
+though it was not traced: every jump cuts the timers that are open. A clock now jumps only from 0.2 s behind, as before, and otherwise gains 1 ms a second.

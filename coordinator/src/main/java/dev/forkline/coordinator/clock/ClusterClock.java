@@ -17,8 +17,9 @@ import java.util.stream.Collectors;
  * <p>A node that starts takes the time of the running cluster. When all start together, they take
  * the median of their wall clocks. Either way, one wrong clock among three changes nothing.
  *
- * <p>A clock that is proved to be behind jumps forward. One that is proved to be ahead stands still
- * until the others reach it, and decides nothing while they are far off. A delay proves neither.
+ * <p>A clock that is proved to be behind runs a little fast, or jumps if it is far behind. One that
+ * is proved to be ahead stands still until the others reach it, and decides nothing while they are
+ * far off. A delay proves neither.
  */
 public final class ClusterClock {
   /** What timers and key windows allow for. The part beyond our own limits is for the network. */
@@ -28,7 +29,13 @@ public final class ClusterClock {
   private static final long CLOSE_MILLIS = 50;
 
   /** A clock that is further ahead than this decides nothing. */
-  private static final long MAX_LEAD_MILLIS = 150;
+  private static final long MAX_LEAD_MILLIS = 100;
+
+  /** A jump cuts this node's timers short, so a clock that is less far behind makes none. */
+  private static final long MAX_LAG_MILLIS = 200;
+
+  /** A clock that is a little behind gains one millisecond in this many. */
+  private static final long SLEW_MILLIS = 1_000;
 
   /** A wall clock this near to the others is kept at a start, since their readings come late. */
   private static final long NEAR_MILLIS = 200;
@@ -49,11 +56,13 @@ public final class ClusterClock {
   private final Map<String, Offsets> peers = new HashMap<>();
   private volatile long offset;
   private volatile boolean agreed;
+  private long slewedAt;
   private volatile long standsAt = Long.MIN_VALUE;
 
   public ClusterClock(long wallMillis, LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
     startedAt = monotonicMillis.getAsLong();
+    slewedAt = startedAt;
     offset = wallMillis - startedAt;
   }
 
@@ -94,7 +103,7 @@ public final class ClusterClock {
       offsets.recent().removeFirst();
     }
     offsets.recent().add(reading.millis() - monotonicMillis.getAsLong());
-    if (agreed && offsets.recent().getLast() - offset > CLOSE_MILLIS) {
+    if (agreed && offsets.recent().getLast() - offset > MAX_LAG_MILLIS) {
       catchUp(); // This machine may have been suspended, so the next pulse is too late.
     }
   }
@@ -159,8 +168,13 @@ public final class ClusterClock {
 
   private void catchUp() {
     long median = medianWithOwn(offsets(true));
-    if (median - offset > CLOSE_MILLIS) {
+    long own = offset;
+    long at = monotonicMillis.getAsLong();
+    if (median - own > MAX_LAG_MILLIS) {
       offset = median;
+    } else if (median - own > CLOSE_MILLIS && at - slewedAt >= SLEW_MILLIS) {
+      offset = own + 1;
+      slewedAt = at;
     }
   }
 

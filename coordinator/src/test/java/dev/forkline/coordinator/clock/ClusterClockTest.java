@@ -117,6 +117,18 @@ class ClusterClockTest {
     two.forEach(this::assertRight);
   }
 
+  @Test
+  void aClockThatIsALittleBehindCutsNoTimerShort() {
+    ClusterClock behind = start(-150);
+    List<ClusterClock> clocks = List.of(behind, start(0), start(0));
+
+    run(3_000, clocks);
+    assertThat(behind.now() - NOON - elapsed).isBetween(-150L, -147L);
+
+    run(120_000, clocks);
+    assertThat(behind.now() - NOON - elapsed).isBetween(-80L, 0L);
+  }
+
   private ClusterClock start(long error) {
     return new ClusterClock(NOON + elapsed + error, () -> elapsed);
   }
