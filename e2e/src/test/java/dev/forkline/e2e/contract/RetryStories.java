@@ -134,16 +134,20 @@ abstract class RetryStories extends Story {
 
   @Test
   void aReadThatStallsGetsASecondAttemptLongBeforeItsTimeOut() {
-    Tool tool = tool(READ + ", timeout: '10m'");
-    String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", tool);
-    Stream.generate(() -> start(runbook)).limit(40).toList().forEach(w -> w.stops("completed"));
-    var stalled = new AtomicBoolean();
-    tool.answers(_ -> stalled.getAndSet(true) ? DONE : Reply.SILENCE);
+    // On the shared server, the other stories' 429s and time-outs rightly hold every hedge back.
+    try (var server = new ToolServer(0)) {
+      Tool tool = define(server.tool(fresh("tool")), READ + ", timeout: '10m'");
+      String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", tool);
+      Stream.generate(() -> start(runbook)).limit(40).toList().forEach(w -> w.stops("completed"));
+      pause(3000); // Each coordinator hears from the others how long the step takes.
+      var stalled = new AtomicBoolean();
+      tool.answers(_ -> stalled.getAndSet(true) ? DONE : Reply.SILENCE);
 
-    Workflow workflow = start(runbook);
+      Workflow workflow = start(runbook);
 
-    assertAt(workflow.stops("completed"), "/steps/0/output", "{done: true}");
-    assertThat(tool.callsOf(workflow)).hasSize(2);
+      assertAt(workflow.stops("completed"), "/steps/0/output", "{done: true}");
+      assertThat(tool.callsOf(workflow)).hasSize(2);
+    }
   }
 
   @Test
