@@ -1,5 +1,7 @@
 # Finding a limit that nobody declared
 
+This is the first release's design, which [server windows](server-windows.md) have replaced.
+
 A tool that answers 429 says when it is full. One that queues says nothing: its calls just take longer, and they already
 vary by a factor of two. It may also be slower for reasons of its own.
 

@@ -7,7 +7,7 @@ public enum Throttle {
   QUEUE("Confirmed calls are waiting for the tool."),
   DECLARED_LIMIT("What is left of max_concurrency is kept for confirmed calls and better guesses."),
   RATE("What is left of max_rate is kept for confirmed calls."),
-  FOUND_LIMIT("The tool is near the load at which it slowed down or answered 429."),
+  FOUND_LIMIT("The tool's server has not shown that it has room for more calls."),
   BUDGET("The budget of wasted calls is spent."),
 
   /** Only a node of the first release reports this. */
