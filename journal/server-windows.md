@@ -22,6 +22,9 @@ The congestion window grew by a quarter for each round of answers in their usual
 its target delay. It needs a usual time, which it can only learn by stopping guesses now and then. That cost 9% on `chain`, and at a server that was already full it learned the queue as usual.
 The fit needs no such time: it asks only whether latency follows load.
 
+On 500 new seeds (10001 on, `28a0cdc`) the median was within 1.05 times in 496 runs. **The goals for the tail and for doubts were missed**: p99 was over 1.3 times in 15 runs, and 18 runs had more doubts than `parallel`.
+Eleven of the 15 are servers that drop calls, where a handful of lost calls is enough to move a p99. Most of the 18 are bursts, which meet guesses that cannot be taken back. We have no figure for how often chance alone gives such a difference.
+
 ## The bend
 
 Every possible size is fitted to the replies, and the smallest that they do not refute is used. Samples enter in the order in which calls were sent, or a rising load would show its quick calls first.
@@ -33,7 +36,7 @@ The research note's third rule, a cap from replies that overtake older calls, wa
 | A server that became twice as slow got no guesses for minutes, since it looked like one long queue. | Comparing each call only with the last 5 rounds, and not 60. Guesses were back in 40 s. But 4 of 40 servers that share a processor were then harmed, one 3.9 times; with 15 rounds, 2; with 60, none. | No. Instead the comparison starts afresh after 15 rounds of unbroken overload, and no size is refuted beyond a bound. |
 | A cold, saturated server of 27 slots was sized at 204, and its median wait was 1.8 times `parallel`'s. | Load is counted with errors, so latency is seen to rise less than in step with it. A slope of 1 then fits best with its bend in the middle of the data. Slopes of 1, 0.7 and 0.5 harmed 4, 0 and 1 runs, and saved 20%, 20% and 19%. | 0.7 |
 
-The price is that a busy server which has simply become slower gets its guesses back late. The old finder took a minute; this takes from two to over seven. We chose the side on which real work is safe.
+The price is that a busy server which has simply become slower gets its guesses back late. The old finder took a minute; this takes from two to about fifteen. We chose the side on which real work is safe.
 A second weakness is left: callers who hold the load exactly constant give no evidence but noise, so after minutes the size can drift up to that load, and guesses then add a tenth to it.
 
 ## The brim
@@ -43,6 +46,8 @@ A call that is three standard deviations late counts as failed, which finds a se
 
 At first every failure also taught the usual share. A server that dropped one call in nine then made that normal, and lost 567 calls in 90 s. With only the unexplained failures counted, and a lower bar for "full", it lost 38.
 Later a healthy path got no hedge on a test server whose other paths failed on purpose. So a path that fails over and over no longer speaks for its server, and one that has answered at twice the brim is let past it.
+
+The old finder also let confirmed calls wait for 10 s after a chance 429. That went with it: a burst of confirmed calls at a nearly full tool now gets about 250 429s in the test that allowed 180, and they are retried.
 
 ## Writes
 

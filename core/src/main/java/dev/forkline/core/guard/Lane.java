@@ -37,6 +37,14 @@ final class Lane {
             : new Mail.Unused(unused.tokens() + count, Math.min(unused.since(), since));
   }
 
+  /** Keeps what was given back for a later report, since the next one will not be heard. */
+  void deferReturned() {
+    if (returned > 0) {
+      giveBack(returned, leasedAt);
+      returned = 0;
+    }
+  }
+
   void dropTokens() {
     if (tokens > 0) {
       giveBack(tokens, leasedAt);

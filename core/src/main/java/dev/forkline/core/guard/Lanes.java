@@ -112,6 +112,10 @@ final class Lanes {
     lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer, now);
   }
 
+  void deferReturned() {
+    lanes.values().forEach(Lane::deferReturned);
+  }
+
   void dropTokens() {
     lanes.values().forEach(Lane::dropTokens);
   }

@@ -382,6 +382,9 @@ final class ToolGate {
     busy = false;
     // An idle node keeps a share too, so that its first calls and guesses need not ask for one.
     double weight = seated ? 1 + demand.get(now) : 0;
+    if (!tenancy.isKeptBy(keeper)) {
+      lanes.deferReturned();
+    }
     var signs = new Mail.Signs(guessesHeld, List.of());
     guessesHeld = 0;
     return new Report(

@@ -160,7 +160,8 @@ final class Context {
   }
 
   void endLeases() {
-    List.copyOf(leases).forEach(lease -> lease.end(null, 0));
+    List.copyOf(leases)
+        .forEach(lease -> lease.end(lease.undispatched ? new Outcome.NotSent() : null, 0));
   }
 
   /** A place in the gate's queue, until it is used or given up. */

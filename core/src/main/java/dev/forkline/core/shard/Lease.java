@@ -18,6 +18,9 @@ final class Lease {
   private final Alarms.Alarm expiry;
   private boolean ended;
 
+  /** Set while it is a write whose order has not left this leader. */
+  boolean undispatched;
+
   /** {@code place} is null for a call that an earlier leader may have made. */
   Lease(Context context, Gate.Permit permit, Allowances.@Nullable Place place, Runnable onExpiry) {
     this.context = context;

@@ -60,6 +60,7 @@ final class Senders {
   void expect(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
     // A write waits for its intent in any case, and the allowance is logged with that.
     context.allowances.allow(count(attempt, withinMillis, permit), withinMillis);
+    setDispatched(attempt.call(), false);
   }
 
   private Allowances.Place count(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
@@ -76,7 +77,15 @@ final class Senders {
     watch(attempt.call(), context.now());
   }
 
+  private void setDispatched(CallId call, boolean dispatched) {
+    Contact contact = contacts.get(call);
+    if (contact != null) {
+      contact.lease.undispatched = !dispatched;
+    }
+  }
+
   void onDispatched(CallId call) {
+    setDispatched(call, true);
     watch(call, context.now() + ASK_EVERY_MILLIS);
     onOpen(call);
   }
