@@ -35,7 +35,15 @@ Three coordinators with three shards, each on a tmpfs of 2 GiB with a `disk_budg
 paused while a fixed amount was written, as workflows with 300 KB of input, and every tenth was read back. The machine was busy with other work, so we give no times.
 An earlier attempt with `bench incident` and large replies overloaded its cores in both builds, and is void.
 
-AWAY
+| Missed, one run each | Build | Snapshots begun | Least free at the returning node | At the others |
+| --- | --- | --- | --- | --- |
+| 480 MB | First release | 8 | 34 MiB | 603 MiB |
+| | New, `b5f8bb0` | 0 | 668 MiB | 500 MiB |
+| 1,440 MB, more than the store | First release | 25 | 11 MiB, and a replica stopped twice | 539 MiB |
+| | New | 3 | 577 MiB | 514 MiB |
+
+No answer was wrong. The new build's nodes held at most 1.25 GiB once all had caught up, which sizing.md's sum covers. Its figure for an absence is the 3 MB
+a second that a shard [logs at peak](storage.md#catching-up-from-the-log), times twelve replicas.
 
 On loopback, the old build got out of its full disk by luck, when one transfer of three ended. We did not reproduce the four minutes, and did not run on separate machines.
 `FullDiskTest` forces the cases that these runs do not reach: a snapshot that fits only in place of the store, and one that does not fit.

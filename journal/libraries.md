@@ -16,13 +16,17 @@ others no source jar could be had, so we read the nearest source that could, and
 | --- | --- | --- |
 | An entry is synced before it counts | `SegmentedRaftLogWorker.flushIfNecessary`, `BufferedWriteChannel.flush`; `SyncTest` | Holds. Unsafe and asynchronous flushing are off by default. |
 | A leader commits nothing that its own disk lacks | `RaftLogBase.updateCommitIndex` | Holds. |
-| A new segment's name is synced | `StartLogSegment` | It is not. We already did that ourselves. |
+| A new segment's name is synced | `StartLogSegment` | It is not, so we sync it. Ratis reports a truncation when it queues it, not when it runs it, so we tell a new segment by its inode: `LogFilesTest`. |
 | A vote is synced before it is given | `AtomicFileOutputStream.close` | **Wrong.** The bytes are synced, the rename is not. Recovery's poll hides most of that, but a replica could count as whole on a term that a power cut then took back, which the model forbids. A voter now syncs the directory, and so does a replica before it counts as whole. A candidate's own vote is synced with its first entry, before it commits anything. The price is a second sync within each election's time-out. |
 | A failed sync stops the replica | `FinalizeLogSegment` | **Not always.** When a segment is closed, an error is only logged. If that sync fails and the next succeeds, the replica is short of data, as with any damaged disk. Syncing each entry would close this, and would leave a slow follower no way to catch up. Left. |
 | A truncation outlasts a power cut | `TruncateLog`, `SegmentedRaftLogInputStream` | It is not synced, but the segment's new name is, and the reader stops at the end that the name gives. Holds. |
 | Only we purge the log | `StateMachineUpdater.takeSnapshot` | Holds. Ratis asks for a snapshot at each stop, gets -1, and purges nothing. We purge to the snapshot before the last synced one. |
 | A sole member waits to be told | Its election code, through `checkMayLead` | It elects itself. So an old disk is now judged [before Ratis starts](safe-recovery.md#a-replica-that-seems-to-be-alone). |
 | No append is retried, and no read uses a lease | `Engine.append`, `RaftServerConfigKeys` | Holds: we use no Ratis client, and leases are off. Our dialer repeats a call once after a stale connection, and each replication message is safe to repeat. |
+| A newcomer takes no part in elections, and its vote file can be written beside it | `RaftServerImpl.requestVote`; `ReplacementTest` | Holds, so we [vote for it](replacing-a-replica.md). |
+| A leader elected in mid-change names the new members alone | `StartupLogEntry`; `aRemovalThatNeverCommittedSparesNoAnswer` | It does, so a poll does not believe that entry yet. |
+| Time-outs are read again for each election | `getRandomElectionTimeout`; `SlowDiskTest` | Holds, but for the first election, which we declare over. |
+| A request's call id is only echoed | `appendEntriesAsync`; `CatchUpTest` | Holds. It carries how far every replica's log goes. |
 | All that we append fits an entry's 64 MiB | Our own callers | **Wrong.** A restore appended the whole catalog, which may hold 128 MiB, and that cluster never started. It now starts from a snapshot. |
 
 ## RocksDB

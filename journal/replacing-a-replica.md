@@ -60,6 +60,9 @@ A candidate waits 0.5 to 0.75 s for its votes, and each voter syncs twice. The v
 Only the upper end grows. Ratis reads the two ends one after the other, and a lower end that grew in between would kill its timer's thread.
 The draw is therefore sometimes too short, and the next term tries again.
 
+Our first version tripled the time-out, added the age of an unfinished sync, and did so as soon as the leader was lost. Two of four replacements with a pause of 2 s then stalled for
+about 8 s, where the first release took 3. We take a long draw for the cause, but did not log the draws. Now nothing grows before an election has begun, and only the median sync counts.
+
 ## A leader whose disk hangs
 
 Ratis can hand over without its disk, since its senders read from memory. Our own code could not: it waited for the lock of the machine, which
@@ -71,3 +74,17 @@ alive. See [catching up](catching-up.md).
 
 For placement, each node times a small sync of its own five times a second, as TiKV does. The logs' own syncs say nothing on a node that is idle,
 or that has given its shards away.
+
+## Measured
+
+Real processes on four cores of a busy machine, with ten submissions a second, each read back. A preloaded library delayed `fsync`. The first release and `5bfa6e6` ran alternately, so
+the new figures are from before the time-outs were tamed.
+
+| Three coordinators, six shards | First release | New |
+| --- | --- | --- |
+| One node's syncs hang for 20 s: the slowest submission | 17.5, 18.4, 17.5 s | 3.5, 3.4, 3.2 s |
+| Every sync takes 0.4 s, and a node is killed: until every shard answers | over 30 s, three times | 7.8, 7.6, 7.9 s |
+| One is dead and another [restarts cleanly](farewells.md): from its start until every shard answers | over 30 s, three times | 3.9, 4.0, 4.5 s |
+
+We also replaced one of four coordinators, and paused another for 2 s meanwhile. The slowest submission took 3.5, 3.4 and 2.9 s with the first release, and 3.3, 3.1, 3.9 and 3.1 s with
+the final time-outs. So these few tries did not meet the 23 s stall; only the scripted stories show its possible causes gone.
