@@ -65,6 +65,23 @@ Seed 41, 5% of peak, 180 s of warm-up, one run each. "Now" is `ff236e4`, which a
 | `incident` | 2.207 / 1.975 at 1.527 | 2.199 / 1.982 at 1.461 |
 | `outage` | 1.238 / 1.041 at 1.125 | 1.208 / 1.042 at 1.119 |
 
+With three coordinators and less data (seed 7002, 1.5% of peak), `incident` lost more: 2.149 at 1.431, against 2.203 at 1.556. `steady` had 0.34% hedges, `churn` 1.007 times the tool time, and p99 on `stalls` was 39% shorter for 2% more calls.
+
+In two profiles of the lab for each side, the planner had 54% and 50% of the samples in the release, and 50% and 53% now.
+
+## Real processes did not confirm it
+
+`forkline bench NAME --modes speculative --share 0.015 --time-scale 0.25 --warmup 160 --measure 130 --workers 3` ran alternately on seeds 7001 to 7003, with 8 cores for each cluster. Every workflow was right. The cores were about two thirds busy and a step took 2.5 to 3 ms of CPU, so these are no figures for a calm cluster.
+
+| | The release | `ff236e4` |
+| --- | --- | --- |
+| `incident`, p50 in s | 2.15, 2.15, 2.13 | 2.28, 2.51, 2.64 |
+| `incident`, calls for each workflow | 15.5, 14.8, 15.5 | 12.4, 11.4, 11.0 |
+| `chain`, p50 in s | 3.17, 3.26, 3.43 | 3.40, 3.66, 3.73 |
+| `stalls`, p99 in s | 8.24, 8.14, 7.82 | 5.40, 7.82, 7.86 |
+
+Far fewer guesses were sent than in the lab, on the same seed. `ff236e4` also has the new limits on servers, and on a cluster that was short of CPU, `/statistics` showed those holding guesses back at all four read tools, though the tools had room. That is the likely cause, but the planner was not run by itself on real processes to prove it.
+
 ## Budgets
 
 A budget is still the hard bound on wasted calls at each tool. The planner no longer aims at a share of it, so a small one is used more fully. `chain` with `--budget 0.5` went from 1.55 at 1.21 times the calls to 1.75 at 1.39. The last of a budget goes to the best bids; that was reasoned, and not measured by itself. The gate's own check on odds went, since the calibration stops a predictor that is sure and wrong within fifteen runs.
