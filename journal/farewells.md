@@ -55,3 +55,8 @@ rules for five: asking voters twice, and needing the leader and whole witnesses.
 
 `forkline recover --accept-loss` is a way back that asks no keeper. Its instructions say to stop the silent node first, which ends that node's memory. If that is
 not done, a disk that is ahead of the farewell still refuses it.
+
+## What the model could not see
+
+A keeper's answer is a second kind of report, and two older readers of reports knew only the first. A founder that stopped cleanly and got its disk from when it was alone
+took that answer for no objection, and ran alone. A leader took its living keeper for dead, and removed it first. A review found both, and each is now a story in `FarewellTest`.

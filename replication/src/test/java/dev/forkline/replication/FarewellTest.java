@@ -144,6 +144,37 @@ class FarewellTest extends ClusterStory {
     assertBWaitsForC();
   }
 
+  @Test
+  void aKeeperStillTellsAFounderThatItsDiskIsFromWhenItWasAlone() throws Exception {
+    cluster.found("a");
+    cluster.commit("alone");
+    cluster.kill("a");
+    Path alone = cluster.copyDisk("a");
+    cluster.witnesses = new String[] {"b"};
+    cluster.start("a", "b");
+    cluster.changeMembers("a", "b");
+    cluster.assertNothingLost("a", "b");
+
+    cluster.stop("a");
+    cluster.rollBack("a", alone);
+    cluster.start("a");
+
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
+  void aKeeperThatIsReplacedIsNotTakenForDead() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.stop("b");
+    cluster.start("b", "d");
+    cluster.lead("b");
+    cluster.kill("c");
+
+    cluster.changeMembers("b", "c", "d");
+
+    cluster.assertNothingLost("b", "d");
+  }
+
   private void assertBWaitsForC() throws Exception {
     cluster.awaitWaiting("b", "an answer from c");
     cluster.assertStays("b is suspect", () -> !cluster.isPastSuspicion("b"));

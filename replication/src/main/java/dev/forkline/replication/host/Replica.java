@@ -292,8 +292,8 @@ final class Replica implements Log {
     var silent = new ArrayList<>(members);
     silent.removeIf(member -> member.id().equals(self));
     for (Message.Reply reply : peers.callAll(silent, probe)) {
-      if (reply instanceof Message.Report(Standing standing)) {
-        silent.removeIf(member -> member.id().equals(standing.id()));
+      if (reply instanceof Message.Reporting answer) {
+        silent.removeIf(member -> member.id().equals(answer.standing().id()));
       }
     }
     return silent;

@@ -39,9 +39,9 @@ record Solitude(String self, Peers peers, Witnesses witnesses, Tip tip, Position
       List<Message.Reply> reply = peers.callAll(List.of(node), new Message.Probe(own, false));
       if (reply.isEmpty()) {
         obstacle = "an answer from " + node.id();
-      } else if (reply.getFirst() instanceof Message.Report(Standing other)
-          && !tip.last().reaches(other.last())
-          && !other.roster().isOnly(self)) {
+      } else if (reply.getFirst() instanceof Message.Reporting other
+          && !tip.last().reaches(other.standing().last())
+          && !other.standing().roster().isOnly(self)) {
         throw outgrown();
       }
     }

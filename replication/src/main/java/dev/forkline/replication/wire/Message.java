@@ -68,10 +68,15 @@ public sealed interface Message {
 
   record Ballot(boolean granted, long term, long incarnation) implements Reply {}
 
-  record Report(Standing standing) implements Reply {}
+  /** A replica's answer to a {@link Probe}. Match on this, since any probe may meet a farewell. */
+  sealed interface Reporting extends Reply {
+    Standing standing();
+  }
+
+  record Report(Standing standing) implements Reporting {}
 
   /** A report to a replica that left this farewell here, and so reads the second format. */
-  record ReportWithFarewell(Standing standing, Farewell farewell) implements Reply {}
+  record ReportWithFarewell(Standing standing, Farewell farewell) implements Reporting {}
 
   /** The answer to {@link Leaving}. */
   record Ticket(Standing keeper, long number) implements Reply {}
