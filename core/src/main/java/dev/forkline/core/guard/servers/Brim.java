@@ -30,6 +30,10 @@ final class Brim {
   private double calls = 1 / HEALTHY;
   private double failures = 0.2;
   private int load;
+
+  /** The failures that the brim rests on. */
+  private int support;
+
   private long keptMillis;
   private long until;
 
@@ -41,9 +45,26 @@ final class Brim {
     calls += 1 - calls / USUAL_CALLS;
     failures -= failures / USUAL_CALLS;
     if (load > 0 && open >= load && refutes(load)) {
-      load = 0;
-      keptMillis = 0;
+      forget();
     }
+  }
+
+  /** Takes back failures that were only late answers, as after a pause of some process. */
+  void retract(int answeredLate) {
+    if (support > 0 && answeredLate > 0) {
+      support -= answeredLate;
+      if (support <= 0) {
+        forget();
+        Arrays.fill(scores, 0);
+      }
+    }
+  }
+
+  private void forget() {
+    load = 0;
+    support = 0;
+    keptMillis = 0;
+    until = 0;
   }
 
   /** Returns whether the failure is put down to load. */
@@ -61,6 +82,7 @@ final class Brim {
       failures++;
       return false;
     }
+    support++;
     int found = (int) Math.ceil(Scale.load(from));
     load = load(now) > 0 ? Math.min(load, found) : found;
     keptMillis = Math.clamp(2 * keptMillis, FIRST_KEPT_MILLIS, LONGEST_KEPT_MILLIS);

@@ -21,6 +21,9 @@ final class PathCalls {
   int open;
   int openAtView;
 
+  /** Calls that were reported as overdue, and have since been answered. */
+  int answeredLate;
+
   /** Sent since the last view, which will say how many calls the other nodes had open then. */
   private final List<Visit> unplaced = new ArrayList<>(0);
 
@@ -88,7 +91,8 @@ final class PathCalls {
         timed.add(new Timed(visit.load, millis, visit.tookMillis != Visit.OPEN));
       }
     }
-    var calls = new Calls(open, List.copyOf(sent), List.copyOf(failed), timed);
+    var calls = new Calls(open, List.copyOf(sent), List.copyOf(failed), timed, answeredLate);
+    answeredLate = 0;
     sent.clear();
     failed.clear();
     return calls;

@@ -174,6 +174,8 @@ public final class ServerGate {
         visit.path.failed(visit);
       }
       reportWithin(fails || !waitingWrites.isEmpty() ? Rhythm.URGENT_MILLIS : Rhythm.BUSY_MILLIS);
+    } else if (visit.sampled && outcome instanceof Outcome.Succeeded) {
+      visit.path.answeredLate++;
     }
   }
 

@@ -7,6 +7,7 @@ import dev.forkline.core.guard.servers.ServerMail.Report;
 import dev.forkline.core.guard.servers.ServerMail.Timed;
 import dev.forkline.core.guard.servers.ServerMail.View;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -125,6 +126,9 @@ final class ServerLedger {
       if (++path.failuresInARow <= BROKEN_AFTER && whole.brim.failed(load.server(), now)) {
         onlyFailing = first || path.equals(onlyFailing) ? path : null;
       }
+    }
+    for (Gauge gauge : List.of(path.own, path.amongAll, whole)) {
+      gauge.brim.retract(calls.answeredLate());
     }
     for (Timed call : calls.timed()) {
       path.own.timed(call.load().path(), call.millis(), round, now);

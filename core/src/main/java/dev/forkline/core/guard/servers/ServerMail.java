@@ -25,7 +25,8 @@ public record ServerMail(List<Report> reports, List<View> views) {
 
   /** The calls that a gate has open at one path, and what it has seen there since it last said. */
   @Since(Formats.SECOND)
-  public record Calls(int open, List<Load> sent, List<Load> failed, List<Timed> timed) {}
+  public record Calls(
+      int open, List<Load> sent, List<Load> failed, List<Timed> timed, int answeredLate) {}
 
   /** How many calls the cluster had open as one was sent, that one included. */
   @Since(Formats.SECOND)
