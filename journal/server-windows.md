@@ -47,6 +47,9 @@ A call that is three standard deviations late counts as failed, which finds a se
 At first every failure also taught the usual share. A server that dropped one call in nine then made that normal, and lost 567 calls in 90 s. With only the unexplained failures counted, and a lower bar for "full", it lost 38.
 Later a healthy path got no hedge on a test server whose other paths failed on purpose. So a path that fails over and over no longer speaks for its server, and one that has answered at twice the brim is let past it.
 
+The lab has no pauses, and hid a fault. On real processes that were short of CPU, `chain` waited 7.5 s against the release's 5.3 s. We suspect that a pause made many quick calls overdue at once, and set a brim
+for up to an hour. A brim is now taken back when its overdue calls are answered. On a quiet machine the waits were then 5.44 s and 5.27 s, in one run. The run that was short of CPU has not been repeated, so the cause is unproven.
+
 The old finder also let confirmed calls wait for 10 s after a chance 429. That went with it: a burst of confirmed calls at a nearly full tool now gets about 250 429s in the test that allowed 180, and they are retried.
 
 ## Writes
