@@ -34,6 +34,9 @@ final class Brim {
   /** The failures that the brim rests on. */
   private int support;
 
+  /** Whether some of those were more than late. */
+  private boolean refused;
+
   private long keptMillis;
   private long until;
 
@@ -49,26 +52,34 @@ final class Brim {
     }
   }
 
-  /** Takes back failures that were only late answers, as after a pause of some process. */
-  void retract(int answeredLate) {
-    if (support > 0 && answeredLate > 0) {
-      support -= answeredLate;
-      if (support <= 0) {
-        forget();
-        Arrays.fill(scores, 0);
-      }
+  /**
+   * Takes back failures that were only late answers, as after a pause of some process. If the
+   * server {@code queues}, they were late for a reason, and the brim stays for its shortest time.
+   */
+  void retract(int answeredLate, boolean queues, long now) {
+    if (refused || support <= 0 || answeredLate == 0) {
+      return;
+    }
+    support -= answeredLate;
+    if (support <= 0 && queues) {
+      keptMillis = 0;
+      until = Math.min(until, now + FIRST_KEPT_MILLIS);
+    } else if (support <= 0) {
+      forget();
+      Arrays.fill(scores, 0);
     }
   }
 
   private void forget() {
     load = 0;
     support = 0;
+    refused = false;
     keptMillis = 0;
     until = 0;
   }
 
   /** Returns whether the failure is put down to load. */
-  boolean failed(int open, long now) {
+  boolean failed(int open, boolean onlyLate, long now) {
     score(open, StrictMath.log(FULL / Math.clamp(failures / calls, 1.0 / USUAL_CALLS, HEALTHY)));
     double sum = 0;
     double highest = SURE;
@@ -83,6 +94,7 @@ final class Brim {
       return false;
     }
     support++;
+    refused |= !onlyLate;
     int found = (int) Math.ceil(Scale.load(from));
     load = load(now) > 0 ? Math.min(load, found) : found;
     keptMillis = Math.clamp(2 * keptMillis, FIRST_KEPT_MILLIS, LONGEST_KEPT_MILLIS);

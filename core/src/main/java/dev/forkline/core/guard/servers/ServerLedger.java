@@ -118,17 +118,20 @@ final class ServerLedger {
       path.amongAll.sent(load.server(), round, now);
       whole.sent(load.server(), roundMillis, now);
     }
+    boolean onlyLate =
+        calls.failed().size() <= calls.timed().stream().filter(call -> !call.answered()).count();
     for (Load load : calls.failed()) {
-      path.own.brim.failed(load.path(), now);
-      path.amongAll.brim.failed(load.server(), now);
+      path.own.brim.failed(load.path(), onlyLate, now);
+      path.amongAll.brim.failed(load.server(), onlyLate, now);
       boolean first = whole.brim.load(now) == 0;
       path.answered = 0;
-      if (++path.failuresInARow <= BROKEN_AFTER && whole.brim.failed(load.server(), now)) {
+      if (++path.failuresInARow <= BROKEN_AFTER
+          && whole.brim.failed(load.server(), onlyLate, now)) {
         onlyFailing = first || path.equals(onlyFailing) ? path : null;
       }
     }
     for (Gauge gauge : List.of(path.own, path.amongAll, whole)) {
-      gauge.brim.retract(calls.answeredLate());
+      gauge.brim.retract(calls.answeredLate(), gauge.bend.isSeen(), now);
     }
     for (Timed call : calls.timed()) {
       path.own.timed(call.load().path(), call.millis(), round, now);
