@@ -11,6 +11,7 @@ import dev.forkline.coordinator.format.Upgrade;
 import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
+import dev.forkline.coordinator.limits.CapacityFile;
 import dev.forkline.coordinator.limits.Limiter;
 import dev.forkline.coordinator.membership.Allegiance;
 import dev.forkline.coordinator.membership.Bystanders;
@@ -163,6 +164,7 @@ final class Parts {
     var seeds = new Seeds(mesh, config.coordinators());
     var metadataReplica = own(new MetadataReplica(mesh, seeds, duties.replaceAfterMillis()));
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
+    own(new CapacityFile(limiter.guard().servers(), data.capacity()));
     limiter.start();
 
     follow(founding);
