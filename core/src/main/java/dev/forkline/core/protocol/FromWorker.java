@@ -42,8 +42,18 @@ public sealed interface FromWorker {
    * A write's attempt has ended. It is repeated until acknowledged. A success may follow a time-out
    * of the same attempt; no other outcome ever changes.
    */
-  record WriteEnded(CallId call, WriteId write, Outcome outcome, long tookMillis)
+  record WriteEnded(
+      CallId call,
+      WriteId write,
+      Outcome outcome,
+      long tookMillis,
+      @Since(Formats.SECOND) @Nullable Long ageMillis)
       implements FromWorker {
+    /** Of a write that was not asked for its {@link ToolCall#wantsAge age}. */
+    public WriteEnded(CallId call, WriteId write, Outcome outcome, long tookMillis) {
+      this(call, write, outcome, tookMillis, null);
+    }
+
     @Override
     public int shard() {
       return call.shard();

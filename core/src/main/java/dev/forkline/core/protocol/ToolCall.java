@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey set for writes
  * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
  * @param refusal if it is set, the worker sends nothing, and the call fails for this reason
+ * @param wantsAge if it is set, each report of a write's outcome says how old that is
  */
 public record ToolCall(
     CallId id,
@@ -26,7 +27,8 @@ public record ToolCall(
     @Nullable String idempotencyKey,
     @Nullable String traceParent,
     @Since(Formats.SECOND) @Nullable Long overdueMillis,
-    @Since(Formats.SECOND) @Nullable String refusal) {
+    @Since(Formats.SECOND) @Nullable String refusal,
+    @Since(Formats.SECOND) @Nullable Boolean wantsAge) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -36,7 +38,8 @@ public record ToolCall(
       boolean speculative,
       @Nullable String idempotencyKey,
       @Nullable String traceParent) {
-    this(id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null, null);
+    this(
+        id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null, null, null);
   }
 
   public ToolCall refused(String why) {
@@ -50,7 +53,23 @@ public record ToolCall(
         idempotencyKey,
         traceParent,
         overdueMillis,
-        why);
+        why,
+        wantsAge);
+  }
+
+  public ToolCall wantingAge() {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        true);
   }
 
   @Override

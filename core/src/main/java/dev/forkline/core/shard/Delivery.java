@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.KeyMessage;
@@ -94,12 +95,14 @@ final class Delivery {
     onChange = listener;
   }
 
-  void onOutcome(CallId call, Outcome outcome, long tookMillis) {
+  void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
     if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
       lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
     }
     senders.onEnded(call, outcome, tookMillis);
-    change(machine -> machine.onOutcome(call, outcome, context.now()));
+    // A shared key's window runs from the reply, which may have waited out an outage at its worker.
+    long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
+    change(machine -> machine.onOutcome(call, outcome, at));
   }
 
   Senders senders() {
@@ -259,7 +262,7 @@ final class Delivery {
     change(machine -> machine.release(attempt, now));
     senders.expect(attempt, within, permit);
     WriteId id = order.id();
-    var call =
+    var plain =
         new ToolCall(
             attempt.call(),
             id.workflow(),
@@ -269,6 +272,8 @@ final class Delivery {
             false,
             order.idempotencyKey(),
             order.traceParent());
+    boolean dated = order.sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
+    ToolCall call = dated ? plain.wantingAge() : plain;
     context.journal.then(() -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
   }
 

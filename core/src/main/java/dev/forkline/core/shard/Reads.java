@@ -112,6 +112,7 @@ final class Reads {
             null,
             submission.traceParent(),
             attempt.call.overdueMillis(),
+            null,
             null);
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {

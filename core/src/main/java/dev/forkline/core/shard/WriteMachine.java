@@ -188,7 +188,7 @@ final class WriteMachine {
     switch (outcome) {
       case Outcome.Succeeded(var output, var error) -> {
         long sentAt = stage instanceof Write.Stage.Released r ? r.at() : firstAt;
-        stage = new Write.Stage.Applied(output, error, sentAt, now);
+        stage = new Write.Stage.Applied(output, error, sentAt, Math.max(sentAt, now));
       }
       case Outcome.Unknown(var reason, long pause) when first -> {
         maybeApplied = true;

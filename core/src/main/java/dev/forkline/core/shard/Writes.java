@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -88,7 +89,11 @@ final class Writes {
   void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {
     Delivery delivery = deliveries.get(ended.write());
     if (delivery != null) {
-      delivery.onOutcome(ended.call(), ended.outcome(), ended.tookMillis());
+      delivery.onOutcome(
+          ended.call(),
+          ended.outcome(),
+          ended.tookMillis(),
+          requireNonNullElse(ended.ageMillis(), 0L));
     }
     // Until this, the worker is the only one who knows, and a new leader will ask it.
     var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);

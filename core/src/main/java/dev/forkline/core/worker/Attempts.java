@@ -56,7 +56,9 @@ final class Attempts {
       inquired(from, new ToWorker.Inquire(call, release.write(), release.deadline()), now);
       return;
     }
-    attempts.put(call, new Attempt(call, release.write(), release.deadline(), from, now));
+    var attempt = new Attempt(call, release.write(), release.deadline(), from, now);
+    attempt.tellsAge = release.call().wantsAge() != null;
+    attempts.put(call, attempt);
     open++;
     effects.accept(new DeskEffect.SendWrite(release.call(), release.deadline()));
   }
@@ -113,14 +115,14 @@ final class Attempts {
       if (attempt.outcome != null && !attempt.acknowledged && now >= attempt.repeatAt) {
         // The last to ask may be deposed, and its successor may never have spoken to this worker.
         attempt.repeatAt = now + REPEAT_MILLIS;
-        effects.accept(new DeskEffect.TellAll(attempt.report()));
+        effects.accept(new DeskEffect.TellAll(attempt.report(now)));
       }
     }
   }
 
   private void tellAsker(Attempt attempt, long now) {
     attempt.repeatAt = now + REPEAT_MILLIS;
-    effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report()));
+    effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report(now)));
   }
 
   private static final class Attempt {
@@ -133,6 +135,7 @@ final class Attempts {
     long tookMillis;
     long repeatAt;
     boolean acknowledged;
+    boolean tellsAge;
 
     Attempt(CallId call, WriteId write, long deadline, String asker, long heardAt) {
       this.call = call;
@@ -142,10 +145,11 @@ final class Attempts {
       this.heardAt = heardAt;
     }
 
-    FromWorker report() {
+    FromWorker report(long now) {
       return outcome == null
           ? new FromWorker.WriteOpen(call, write)
-          : new FromWorker.WriteEnded(call, write, outcome, tookMillis);
+          : new FromWorker.WriteEnded(
+              call, write, outcome, tookMillis, tellsAge ? now - heardAt - tookMillis : null);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
@@ -133,6 +134,21 @@ class SharedKeyTest {
 
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'free'}");
     assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("free");
+  }
+
+  @Test
+  void anOutageDoesNotLengthenTheWindow() {
+    Story story = twoPagers("");
+    var sent = story.writes.getLast();
+    assertThat(sent.call().wantsAge()).isTrue();
+    story.pass(5_000);
+    story.report(
+        new FromWorker.WriteEnded(sent.call().id(), sent.write(), Story.success("{}"), 1, 4_999L));
+
+    story.pass(6_000);
+    story.submit("late");
+
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'late'}");
   }
 
   @Test

@@ -54,7 +54,8 @@ class DeskTest {
   void anOverdueReadIsReportedUntilItIsForgottenAndStaysOpen() {
     var overdue = new Tell("c0", new FromWorker.ReadOverdue(CALL));
     var call =
-        new ToolCall(CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null);
+        new ToolCall(
+            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null);
     from("c0", new ToWorker.Read(call, VERSION), 0);
     assertThat(desk.nextWakeAt()).isEqualTo(200);
     assertThat(tick(199)).isEmpty();
@@ -71,6 +72,15 @@ class DeskTest {
     assertThat(from("c0", new ToWorker.Read(call(CALL), VERSION, DEADLINE), DEADLINE + 1))
         .containsExactly(new Tell("c0", new FromWorker.ReadEnded(CALL, NOT_SENT, 0)));
     assertThat(desk.openCalls()).isZero();
+  }
+
+  @Test
+  void aRepeatedOutcomeSaysHowOldItIsIfThatWasAskedFor() {
+    from("c0", new ToWorker.Release(call(CALL).wantingAge(), WRITE, DEADLINE), 0);
+    end(CALL, PAGED, 40);
+
+    assertThat(tick(30_040))
+        .contains(new DeskEffect.TellAll(new WriteEnded(CALL, WRITE, PAGED, 40, 30_000L)));
   }
 
   @Test
