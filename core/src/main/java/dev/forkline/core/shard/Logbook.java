@@ -87,6 +87,11 @@ final class Logbook {
     return new Phase.Doubting(step, doubt.plus(numbering.offset()));
   }
 
+  /** After a restore, a later item of the same step can still show a doubt. */
+  void carryOnPast(Doubt doubt) {
+    numbering = Progress.Numbering.past(numbering, doubt);
+  }
+
   void enter(Phase phase) {
     if (!phase.equals(progress.phase())) {
       update(progress.committed(), phase, progress.items(), progress.stop());

@@ -238,6 +238,7 @@ final class WriteTurn implements Turn {
     if (awaitsDecision || !step.continuesOnDoubt()) {
       return new Verdict.Pending(run.logbook().doubting(step.id(), doubt));
     }
+    run.logbook().carryOnPast(doubt);
     return new Verdict.Confirmed(
         entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));
   }

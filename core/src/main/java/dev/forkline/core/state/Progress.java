@@ -44,6 +44,12 @@ public record Progress(
       int offset = last != null && last.write.equals(doubt.write()) ? last.offset : highest;
       return new Numbering(doubt.write(), offset, Math.max(highest, offset + doubt.attempt()));
     }
+
+    /** Sets aside the number under which a doubt can be resolved once its step has carried on. */
+    public static Numbering past(@Nullable Numbering last, Doubt doubt) {
+      int highest = last == null ? 0 : last.highest;
+      return new Numbering(doubt.write(), 0, Math.max(highest, doubt.attemptOnceCarriedOn()));
+    }
   }
 
   /** The doubt that is shown, with its attempt as the write itself counts it. */

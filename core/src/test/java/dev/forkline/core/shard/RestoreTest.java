@@ -51,6 +51,23 @@ class RestoreTest {
   }
 
   @Test
+  void aDoubtThatWasCarriedOnFromKeepsItsNumberToItself() {
+    var story = new Story("steps: [{id: act, tool: page, for_each: [1, 2], on_doubt: continue}]");
+    story.submit("a");
+    story.restore(story.batches.size());
+    story.stage.workerStopped = true;
+    story.pass(10_000);
+    story.resolve("a", "act", story.doubt("a").attempt(), null, false);
+
+    story.endWrite(new Outcome.Unknown("gone", 0));
+    story.pass(1000);
+
+    // The first item's second attempt is number 2, and a word about it must not send the next.
+    assertThat(story.doubt("a").write().item()).isEqualTo(1);
+    assertThat(story.doubt("a").attempt()).isGreaterThan(2);
+  }
+
+  @Test
   void writeWhoseBytesAreInTheBackupKeepsItsKeyAndIsNotResentUnasked() {
     var story = new Story("steps: [{id: act, tool: ticket}]");
     story.submit("a");
