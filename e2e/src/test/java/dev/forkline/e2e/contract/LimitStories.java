@@ -40,7 +40,7 @@ abstract class LimitStories extends Story {
   @ParameterizedTest
   @CsvSource({"read,1", "read,2", "read,5", "write,1"})
   void noMoreCallsAreOpenThanMaxConcurrency(String effect, int limit) {
-    Tool tool = tool("effect: '%s', max_concurrency: %d", effect, limit).hold();
+    Tool tool = tool("effect: '%s', max_concurrency: %d, timeout: '5m'", effect, limit).hold();
     List<Workflow> workflows = startMany(tool, 12, 12);
     tool.awaitCalls(limit);
     pause(1500);
@@ -60,7 +60,10 @@ abstract class LimitStories extends Story {
       var workflows = new ArrayList<Workflow>();
       for (String fields : List.of("'read'", "'read', max_concurrency: 2", "'write'")) {
         String name = fresh("tool");
-        api.put("/tools/" + name, json("{url: '%s', effect: %s}", behind.url(), fields)).is(201);
+        api.put(
+                "/tools/" + name,
+                json("{url: '%s', effect: %s, timeout: '5m'}", behind.url(), fields))
+            .is(201);
         String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", name);
         IntStream.range(0, 4).forEach(_ -> workflows.add(start(runbook)));
       }
