@@ -83,8 +83,7 @@ final class Parts {
   final NodeConfig config;
   private final Deque<AutoCloseable> started;
   private final long startedAt = ClusterClock.monotonicMillis();
-  final ClusterClock clock =
-      new ClusterClock(System.currentTimeMillis(), ClusterClock::monotonicMillis);
+  final ClusterClock clock = ClusterClock.ofThisMachine();
   private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
   private final DataDirectory data;
   private final Preloader preloader;

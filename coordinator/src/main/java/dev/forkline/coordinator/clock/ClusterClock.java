@@ -66,6 +66,12 @@ public final class ClusterClock {
     offset = wallMillis - startedAt;
   }
 
+  /** Reads this machine's two clocks together: time that passed between them would be lost. */
+  public static ClusterClock ofThisMachine() {
+    LongSupplier monotonic = ClusterClock::monotonicMillis;
+    return new ClusterClock(System.currentTimeMillis(), monotonic);
+  }
+
   /** This machine's monotonic clock, for time-outs and leases. */
   public static long monotonicMillis() {
     return Math.floorDiv(System.nanoTime(), 1_000_000);
