@@ -314,9 +314,13 @@ final class Delivery {
         });
   }
 
-  /** Whether neither a step nor a shared key depends on it any more. */
+  /**
+   * Whether neither a step nor a shared key depends on it any more. Nor may a limit: only from the
+   * log can a new leader learn that a write is still at its tool.
+   */
   private boolean isSpent() {
     return state.detached()
+        && !senders.holdPlaces()
         && switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _ -> false;
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;

@@ -45,6 +45,11 @@ final class Lease {
     expiry.ringBy(orderedAt + timeoutMillis + Math.max(withinMillis, REPORT_GRACE_MILLIS));
   }
 
+  /** Whether it still counts against a declared limit. */
+  boolean isCounted() {
+    return !ended && place != null && place.counted();
+  }
+
   void end(@Nullable Outcome outcome, long tookMillis) {
     if (!ended) {
       ended = true;

@@ -67,7 +67,7 @@ final class Senders {
     var place = context.allowances.place(write.workflow().namespace(), tool, attempt.worker());
     contacts.put(
         attempt.call(),
-        new Contact(attempt, new Lease(context, permit, place, () -> {}), withinMillis));
+        new Contact(attempt, new Lease(context, permit, place, wake), withinMillis));
     return place;
   }
 
@@ -120,7 +120,13 @@ final class Senders {
     Contact contact = contacts.remove(call);
     if (contact != null) {
       contact.lease.end(outcome, tookMillis);
+      wake.run();
     }
+  }
+
+  /** Whether an attempt that may be at the tool counts against a declared limit. */
+  boolean holdPlaces() {
+    return contacts.values().stream().anyMatch(contact -> contact.lease.isCounted());
   }
 
   void onLost(WorkerId worker) {

@@ -137,6 +137,22 @@ class StepLimitsTest {
   }
 
   @Test
+  void aWriteThatWasCarriedOnFromKeepsItsPlaceUnderANewLeader() {
+    var story = new Story("steps: [{id: wake, tool: page, timeout: 1s, on_doubt: continue}]");
+    story.stage.redefine("page", "max_concurrency", 1);
+    story.submit("a");
+    story.pass(1000);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+
+    story.failOver();
+    story.pass(1000);
+    assertThat(story.permits.open).isEqualTo(1);
+
+    story.endWrite(Story.success("'paged'"));
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
   void neitherASlowLogNorANewLeaderUsesUpAWritesTimeout() {
     var story = new Story("steps: [{id: look, tool: logs}, {id: wake, tool: page, timeout: 1s}]");
     story.submit("a");
