@@ -9,6 +9,24 @@
   <artifactId>forkline-e2e</artifactId>
   <description>Tests of the built product, and of its architecture.</description>
 
+  <properties>
+    <!-- How many stories run at once. They mostly wait, so bin/test allows several for each core. -->
+    <stories>8</stories>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <junit.jupiter.execution.parallel.config.fixed.parallelism>${stories}</junit.jupiter.execution.parallel.config.fixed.parallelism>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+
   <dependencies>
     <dependency>
       <groupId>dev.forkline</groupId>
