@@ -19,6 +19,7 @@ class InspectorTest {
     Files.writeString(logs.resolve("c0.log"), "all is well\n");
     Files.writeString(logs.resolve("c1.log"), "no owner " + Tool.GUESSABLE + "culprit-1-0\n");
     Files.writeString(logs.resolve("c2.log"), "ERROR Shard 3 met a bug\n");
+    Files.writeString(logs.resolve("c3.log"), "WARN Dropped a message about limits from c1\n");
     try (var recorder = new Recorder(directory);
         var api = new Api(List::of, "", null)) {
       new Inspector(api, recorder).scanLogs(logs);
@@ -28,10 +29,11 @@ class InspectorTest {
             .map(Probe.class::cast)
             .toList();
     assertThat(probes)
-        .hasSize(6)
+        .hasSize(12)
         .filteredOn(probe -> !probe.held())
         .satisfiesExactlyInAnyOrder(
             probe -> assertThat(probe).asString().contains("NO_GUESS_IN_LOGS", "c1.log"),
-            probe -> assertThat(probe).asString().contains("NO_BUG_IN_LOGS", "c2.log"));
+            probe -> assertThat(probe).asString().contains("NO_BUG_IN_LOGS", "c2.log"),
+            probe -> assertThat(probe).asString().contains("NO_BUG_IN_LOGS", "c3.log"));
   }
 }
