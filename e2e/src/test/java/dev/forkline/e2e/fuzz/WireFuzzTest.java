@@ -11,6 +11,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -84,6 +85,7 @@ class WireFuzzTest extends NodeFuzz {
     for (String field : List.of("fuzzer-" + role, role, "zone", "incarnation")) {
       out.writeUTF(field);
     }
+    out.writeInt(Formats.NEWEST);
     return bytes.toByteArray();
   }
 
