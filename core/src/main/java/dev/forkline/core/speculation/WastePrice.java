@@ -5,8 +5,8 @@ package dev.forkline.core.speculation;
  *
  * <p>Guessing has to pay its way: for each percent that it adds to the tools' time, workflows must
  * get a percent faster than in {@code parallel}. The price rises while the waste is more than that
- * allows, and falls while it is less. That takes a workflow's life to show, so after a fall the
- * price also follows the accuracy of guesses, which shows at once.
+ * allows, and falls while it is less. That takes a workflow's life to show, so the price also
+ * follows the accuracy of guesses, which shows at once.
  */
 final class WastePrice {
   static final double LOWEST = 0.07;
@@ -53,14 +53,8 @@ final class WastePrice {
     return level * surcharge();
   }
 
-  /**
-   * Grows with the wrong guesses that each right one takes. Until the first fall, poor accuracy is
-   * that of a predictor which is still learning, and whose low odds already allow for it.
-   */
+  /** Grows with the wrong guesses that each right one takes. */
   private double surcharge() {
-    if (calibration.era() == 0) {
-      return 1;
-    }
     double accuracy = calibration.accuracy();
     return Math.max(1, (1 - accuracy) / accuracy * FAIR_ACCURACY / (1 - FAIR_ACCURACY));
   }

@@ -23,9 +23,6 @@ public final class ServerGate {
   /** A busier path has only so many of its calls in each round measured. */
   private static final int SAMPLES = 200;
 
-  /** Above this load, writes go a quarter further than has been answered, as guesses do. */
-  private static final int BUSY_CALLS = 100;
-
   private static final long LONGEST_WRITE_WAIT_MILLIS = 3_000;
 
   /**
@@ -136,19 +133,11 @@ public final class ServerGate {
       return false;
     }
     int brim = view.capacity().brim();
-    int shown = Math.min(trusted(view.answered()), brim == 0 ? Integer.MAX_VALUE : brim - 1);
+    int shown = Math.min(view.answered(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
     // The others' count is a moment old.
     int room = Math.max(Capacity.FIRST_WINDOW, view.elsewhere() > 0 ? shown - 1 : shown);
     int load = here + view.elsewhere();
     return load >= room && load - guesses - view.guessesElsewhere() < room;
-  }
-
-  /**
-   * At a busy server some write is always about to leave. If each stopped the guesses at the load
-   * that has been answered, that load could hardly grow.
-   */
-  private static int trusted(int answered) {
-    return answered + Math.max(0, answered - BUSY_CALLS) / 4;
   }
 
   /** Lets go the writes that have room, or have waited long enough. Returns what to run. */
