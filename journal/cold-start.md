@@ -1,0 +1,41 @@
+# The slower cold start
+
+With [server windows](server-windows.md) and [one price](one-price.md), the lab's waits were within 3% of the release's, but real processes on busy machines were much slower.
+We suspected that pauses made roomy tools look full. So we ran both on a quiet machine, where [the benchmark](../docs/benchmarks.md#the-operators-wait) found `chain` 16% to 22% slower
+after 50 s of warm-up. CPU for each step was within a tenth of the release's. **This is not fixed.**
+
+## Where the time goes
+
+Pauses are not needed to explain it. The lab has none, and shows the same loss once its warm-up is as short. Its earlier comparisons had discarded the first minutes.
+These are times shorter than serial at p50, from one run each of `forkline lab chain --share 0.03 --coordinators 3 --seed 5 --set warmup=15 --set measure=60 --every 15`. The variants were temporary switches.
+
+| Arrivals from | 15 s | 30 s | 45 s | 60 s |
+| --- | --- | --- | --- | --- |
+| The release | 1.32 | 1.68 | 1.78 | 1.82 |
+| No windows, and no write waits | 1.15 | 1.34 | 1.53 | 1.71 |
+| Windows, and writes that wait less | 1.07 | 1.25 | 1.50 | 1.65 |
+| The same, with the price's level held at its lowest | 1.07 | 1.26 | 1.54 | 1.80 |
+
+We had blamed the windows, but most of the loss remains without them, so it is the planner's. Part of it is intended: in the first two columns the release made 1.52 and 1.71 times the calls,
+which is more than it gained. The calibration may also keep the misses of an untrained predictor for too long. We did not test that.
+
+The guard adds to the loss in two ways, which we saw by counting its refusals on a real cluster that was short of CPU. A path's own window takes tens of seconds to pass the confirmed load.
+And a waiting write stops every guess at its server. On a busy server some write is always about to leave, so the load can hardly grow past what has been answered.
+For 15 s, that was the reason for about nine refusals in ten. Without those waits, the lab's gain after 50 s was 1.62 instead of 1.52.
+
+That cluster also found bends and brims at tools that had no limit, so a shortage of CPU does mislead the windows. `chain` at 2% of peak waited 18.4 s there, and the release 15.0 s.
+Its four cores were overloaded, so those are no figures to publish. On `incident` the same cores had workflows that outlasted the benchmark's patience of 90 s: 1 at 3% of peak, where the release had none, and 3,163 at 5%.
+
+## A fix that did not pay
+
+The commit "Guess sooner after a cold start" dropped the surcharge for poor accuracy until the first fall. It also let writes pass the answered load by a quarter of what that has over 100 calls.
+The next commit takes it back. These are lab runs on seeds 62001 to 62003; the first seed's cold runs were cut off by our time limit.
+
+| | Before | With it |
+| --- | --- | --- |
+| `chain` after 50 s, times shorter at p50 | 1.58, 1.56 | 1.58, 1.62 |
+| `incident` after 50 s | 2.07, 2.09 | 2.09, 2.10 |
+| `churn` in its first minute, tool time | 1.005, 1.006, 1.006 | 1.038, 1.034, 1.031 |
+| 34 small servers: worst p50 against `parallel`; doubts | 1.00; 6 | 1.08; 7 |
+
+The next things to try are a calibration that forgets faster while the predictor is learning, and taking the worker's own lag out of the latencies that the windows see.
