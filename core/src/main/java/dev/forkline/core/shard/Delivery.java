@@ -207,13 +207,10 @@ final class Delivery {
 
   private void checkTimeout() {
     CallLimits step = limits;
-    if (step != null && state.stage() instanceof Write.Stage.Released released) {
-      long endsAt = senders.overdueAt(released.attempt().call(), step.timeoutMillis());
-      if (context.now() >= endsAt) {
-        change(machine -> machine.onOverdue(step.timeoutReason(), context.now()));
-      } else {
-        alarm.ringBy(endsAt);
-      }
+    if (step != null
+        && state.stage() instanceof Write.Stage.Released released
+        && senders.isOverdue(released.attempt().call(), step.timeoutMillis(), alarm)) {
+      change(machine -> machine.onOverdue(step.timeoutReason(), context.now()));
     }
   }
 

@@ -33,8 +33,13 @@ final class Senders {
     long askAt = Alarms.NEVER;
     int unanswered;
 
-    /** From when this leader knows that it is open. An inherited one may have its reply already. */
+    long askedAt = Long.MIN_VALUE;
+
+    /** When its worker first said that it is open. */
     long openFrom = Alarms.NEVER;
+
+    /** When the last question left that was answered with "open". */
+    long stillOpenAt = Long.MIN_VALUE;
 
     Contact(Write.Attempt attempt, Lease lease, long withinMillis) {
       this.attempt = attempt;
@@ -87,15 +92,25 @@ final class Senders {
   void onDispatched(CallId call) {
     setDispatched(call, true);
     watch(call, context.now() + ASK_EVERY_MILLIS);
-    onOpen(call);
+    wake.run();
   }
 
-  /** When an attempt will have been open for so long, as far as this leader can be sure. */
-  long overdueAt(CallId call, long timeoutMillis) {
+  /**
+   * Whether its worker has had an attempt open for so long, and otherwise asks when that is due. By
+   * this clock alone, a pause of this node would be blamed on the tool.
+   */
+  boolean isOverdue(CallId call, long timeoutMillis, Alarms.Alarm alarm) {
     Contact contact = contacts.get(call);
-    return contact == null || contact.openFrom == Alarms.NEVER
-        ? Alarms.NEVER
-        : contact.openFrom + timeoutMillis;
+    if (contact == null || contact.askAt == Alarms.NEVER) {
+      return false;
+    }
+    boolean timed = contact.openFrom != Alarms.NEVER;
+    long dueAt = timed ? contact.openFrom + timeoutMillis : context.now();
+    if (timed ? contact.askedAt < dueAt : contact.askedAt == Long.MIN_VALUE) {
+      contact.askAt = Math.min(contact.askAt, dueAt);
+      alarm.ringBy(contact.askAt);
+    }
+    return timed && contact.stillOpenAt >= dueAt;
   }
 
   private void watch(CallId call, long askAt) {
@@ -112,6 +127,7 @@ final class Senders {
       contact.unanswered = 0;
       contact.askAt = context.now() + ASK_EVERY_MILLIS;
       contact.openFrom = Math.min(contact.openFrom, context.now());
+      contact.stillOpenAt = contact.askedAt;
       wake.run();
     }
   }
@@ -151,6 +167,7 @@ final class Senders {
       }
       context.send(
           attempt.worker(), new ToWorker.Inquire(attempt.call(), write, attempt.deadline()));
+      contact.askedAt = context.now();
       boolean counts = !context.node.workers().isCutOff();
       contact.unanswered = counts ? Math.min(contact.unanswered, UNANSWERED_LIMIT) + 1 : 1;
       contact.askAt = context.now() + ASK_AGAIN_MILLIS;

@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StepLimitsTest {
@@ -125,9 +126,9 @@ class StepLimitsTest {
   @Test
   void aWritePastItsStepsTimeoutIsInDoubtUntilItsReply() {
     var story = started("tool: page, timeout: 1s");
-    story.pass(999);
+    passWithWritesOpen(story, 999);
     assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-    story.pass(1);
+    passWithWritesOpen(story, 2);
     assertThat(story.doubt("a").senderStopped()).isFalse();
     assertThat(story.permits.open).isEqualTo(1);
 
@@ -141,7 +142,7 @@ class StepLimitsTest {
     var story = new Story("steps: [{id: wake, tool: page, timeout: 1s, on_doubt: continue}]");
     story.stage.redefine("page", "max_concurrency", 1);
     story.submit("a");
-    story.pass(1000);
+    passWithWritesOpen(story, 1001);
     assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
 
     story.failOver();
@@ -167,18 +168,44 @@ class StepLimitsTest {
 
     ToWorker.Release write = story.writes.getFirst();
     story.report(new FromWorker.WriteOpen(write.call().id(), write.write()));
-    story.pass(1000);
+    passWithWritesOpen(story, 1000);
     assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test
   void aDeduplicatedWriteIsResentOnlyForItsStepsRetryTime() {
     var story = started("tool: ticket, timeout: 1s, retry_for: 2s");
-    story.pass(3500);
+    passWithWritesOpen(story, 3500);
 
     assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.writes).hasSize(2);
     assertThat(story.writes.stream().map(w -> w.call().idempotencyKey()).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aPausedLeaderDoesNotBlameTheTool() {
+    var story = started("tool: page, timeout: 1s, on_doubt: continue");
+    passWithWritesOpen(story, 10);
+
+    story.passUnnoticed(3000);
+    story.pass(1);
+    story.endWrite(Story.success("'paged'"));
+
+    assertThat(story.get("a").steps().getFirst().output()).isEqualTo(Story.json("'paged'"));
+  }
+
+  /** The worker answers each question about a write with "still open". */
+  private static void passWithWritesOpen(Story story, long millis) {
+    for (long passed = 0; passed < millis; passed++) {
+      int known = story.otherOrders.size();
+      story.pass(1);
+      for (ToWorker order :
+          List.copyOf(story.otherOrders.subList(known, story.otherOrders.size()))) {
+        if (order instanceof ToWorker.Inquire(var call, var write, _)) {
+          story.report(new FromWorker.WriteOpen(call, write));
+        }
+      }
+    }
   }
 
   @Test

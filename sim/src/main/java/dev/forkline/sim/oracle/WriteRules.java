@@ -59,7 +59,15 @@ final class WriteRules {
     boolean impatient =
         step >= 0
             && course.script.steps().get(step).action() instanceof ScriptStep.Use use
-            && use.timeoutMillis() > 0;
+            && use.timeoutMillis() > 0
+            && history.deeds.values().stream()
+                .filter(deed -> deed.course.root() == course.root())
+                .flatMap(deed -> deed.sent.stream())
+                .anyMatch(
+                    sent ->
+                        sent.step == step
+                            && Math.min(sent.answeredAt, world.now()) - sent.sentAt
+                                >= use.timeoutMillis() - 50);
     require(
         impatient || !world.mix().harmsOnlyCoordinators(),
         "losing coordinators puts no write in doubt",
