@@ -108,3 +108,17 @@ A second reading held the code against the source of Ratis, RocksDB, Netty, Vert
 | Definitions and tokens were acknowledged while the metadata had one replica. | The loss of one disk lost them. |
 | A leader's exception halted its node. | One bad workflow in a log, or one bad proposal, would have stopped every coordinator in turn. |
 | Programs were never dropped from a store. | Each version of each runbook stayed for good. |
+
+## Second round: what the checks found in new code
+
+| Fault | Found by | Cure |
+| --- | --- | --- |
+| A restarted coordinator answered a routed alert with 200 and `no_route`, 144 times in one run. The first release read its catalog that way on purpose, so that an alert need not wait for an election. | A checker written from the documents | 503 unless the catalog is current. A lease outlasts an election anyway. |
+| An outage lengthened a shared key's window: a key of 5 s swallowed five pages 31 to 34 s after its write. | The same checker | The worker says how old its outcome is. A bound worked out from the send time needed no new field, but a suspended worker would then have freed a key early. |
+| A new coordinator dropped an old one's leases, because a list's element type had changed. | The same checker, in the logs | `ShapesTest` compares types too, and a fault run fails on a dropped message. |
+| A founder that stopped cleanly, and came back with its first disk, led alone. Only one of three readers knew the reply that carries a farewell. | A second reader of the change | One interface for both replies. |
+| After a restore, a repeated resolve about one item of a `for_each` sent the next item's write. | Simulator seed 7706 | A doubt that is carried on from keeps its number. |
+| A write that its step had given up on was forgotten while still at its tool, so a new leader passed `max_concurrency`. | Seed 29636 | It stays in the log while it holds a place. |
+| A paused leader took its own pause for a step's time-out, and doubted a write that took 38 ms. | Seeds 74160, 94093 and 98803, once the oracle stopped excusing every write with a time-out of its own | The time-out runs between two answers of the worker. |
+
+Runs of 2,000 to 40,000 seeds had passed before each of the last three was found.
