@@ -26,6 +26,12 @@ For 15 s, that was the reason for about nine refusals in ten. Without those wait
 That cluster also found bends and brims at tools that had no limit, so a shortage of CPU does mislead the windows. `chain` at 2% of peak waited 18.4 s there, and the release 15.0 s.
 Its four cores were overloaded, so those are no figures to publish. On `incident` the same cores had workflows that outlasted the benchmark's patience of 90 s: 1 at 3% of peak, where the release had none, and 3,163 at 5%.
 
+## After a longer warm-up
+
+After 160 s, `chain` was within 1% of the release, so its loss is one of starting. `incident` was 8% slower, with 12.5 calls for each workflow against 13.5, which is a larger loss than two of the three short runs had.
+So something else holds its guesses back, and the lab does not show it. We suspect a brim or a bend found by chance, since `incident` has failures and `chain` has none, but we did not read that cluster's statistics.
+This is one seed. The other failed its checks on all four clusters at once, the release's too, which suggests a fault of the machine. We kept too little of its output to know.
+
 ## A fix that did not pay
 
 The commit "Guess sooner after a cold start" dropped the surcharge for poor accuracy until the first fall. It also let writes pass the answered load by a quarter of what that has over 100 calls.
