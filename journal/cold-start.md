@@ -24,7 +24,7 @@ And a waiting write stops every guess at its server. On a busy server some write
 For 15 s, that was the reason for about nine refusals in ten. Without those waits, the lab's gain after 50 s was 1.62 instead of 1.52.
 
 That cluster also found bends and brims at tools that had no limit, so a shortage of CPU does mislead the windows. `chain` at 2% of peak waited 18.4 s there, and the release 15.0 s.
-Its four cores were overloaded, so those are no figures to publish. On `incident` the same cores had workflows that outlasted the benchmark's patience of 90 s: 1 at 3% of peak, where the release had none, and 3,163 at 5%.
+Its four cores were overloaded, so those are no figures to publish. On `incident`, the same cores failed the checks. At 3% of peak one workflow was reported as still running, where the release had no mismatch. At 5% there were 3,163 mismatches, of which the three that we read were 503s from a shard whose leader did not answer.
 
 ## After a longer warm-up
 
