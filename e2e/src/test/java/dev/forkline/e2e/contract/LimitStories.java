@@ -63,7 +63,7 @@ abstract class LimitStories extends Story {
         api.put(
                 "/tools/" + name,
                 json("{url: '%s', effect: %s, timeout: '5m'}", behind.url(), fields))
-            .is(201);
+            .isCreated();
         String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", name);
         IntStream.range(0, 4).forEach(_ -> workflows.add(start(runbook)));
       }
