@@ -100,3 +100,10 @@ which a review showed could pass the size of a log entry.
 
 The price is in small limits. When a coordinator and a worker die together, each of its shards holds its recent peak, which can add up to
 more than that coordinator's share.
+
+## A token can still be lost
+
+Five ways to lose a token of `max_rate` were found by reading, and closed. On two cores, `aWholeBurstNeedsNoWait` still failed in one of two runs of `bin/test` at
+7556937: the seventh call of a burst of seven never left. In that run each coordinator gave its shards away at least once, so the keeper probably changed. A new keeper counts every
+token that was handed out as spent until a node says otherwise, and a grant or a return that is lost in between says nothing. That errs on the tool's side, and costs one token's time.
+The cure that we would try is a running count of the tokens that each node has spent in its life, so that no single message matters.
