@@ -31,18 +31,25 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   private static final int MAX_DISCARDS_KEPT = 100;
 
-  private final Run run;
   private final Context context;
   private final Attempts attempts;
-  private final Prefix prefix;
   private final Map<Version, Call> calls = new LinkedHashMap<>(4);
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
+  private ReadsOwner owner;
+  private Prefix prefix;
 
-  Reads(Run run, Services services, Prefix prefix) {
-    this.run = run;
+  Reads(ReadsOwner owner, Services services, Prefix prefix) {
+    this.owner = owner;
     this.context = services.context();
     this.attempts = services.attempts();
     this.prefix = prefix;
+  }
+
+  /** From now on its calls, open ones too, work for another owner with the same runbook. */
+  Reads passTo(ReadsOwner heir, Prefix heirsPrefix) {
+    owner = heir;
+    prefix = heirsPrefix;
+    return this;
   }
 
   Call call(Step step, Version version) {
@@ -88,7 +95,7 @@ final class Reads {
 
   /** A read is sent only after its barrier is committed, whoever asks for it. */
   boolean maySend(Version version) {
-    return !attempts.isAdopting() && run.logbook().awaitCommit(version.after());
+    return !attempts.isAdopting() && owner.awaitCommit(version.after());
   }
 
   void dispatch(Attempt attempt, Step step, Tool tool) {
@@ -210,15 +217,15 @@ final class Reads {
   }
 
   long turnAt() {
-    return run.turnAt();
+    return owner.turnAt();
   }
 
   void wake() {
-    run.wake();
+    owner.wake();
   }
 
   void wakeAt(long time) {
-    run.wakeAt(time);
+    owner.wakeAt(time);
   }
 
   List<Phase.Discarded> discarded() {

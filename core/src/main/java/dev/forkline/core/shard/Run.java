@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * waits for that step's {@link Turn} to settle, logs it, and goes on. Speculation only means that a
  * turn's results are often there already.
  */
-final class Run {
+final class Run implements ReadsOwner {
   private static final long MAX_HISTORY_BYTES = 192 << 20;
 
   private final Services services;
@@ -60,16 +60,22 @@ final class Run {
     lookahead = context.node.planner().open(new RunOutlook(prefix, reads));
   }
 
-  /** Has the workflow look at itself again before this event is over. */
-  void wake() {
+  @Override
+  public void wake() {
     if (!awake) {
       awake = true;
       context.soon(this::advance);
     }
   }
 
-  void wakeAt(long time) {
+  @Override
+  public void wakeAt(long time) {
     alarm.ringBy(time);
+  }
+
+  @Override
+  public boolean awaitCommit(int step) {
+    return logbook.awaitCommit(step);
   }
 
   private void advance() {
@@ -276,7 +282,8 @@ final class Run {
     return over;
   }
 
-  long turnAt() {
+  @Override
+  public long turnAt() {
     return turnAt;
   }
 
