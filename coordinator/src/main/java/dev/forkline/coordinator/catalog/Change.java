@@ -44,6 +44,9 @@ public sealed interface Change {
   @Since(Formats.SECOND)
   record LimitHosts(String namespace, @Nullable HostLimit limit) implements Change {}
 
+  @Since(Formats.SECOND)
+  record SetQuota(String namespace, NamespaceQuota quota) implements Change {}
+
   record CreateToken(String hash, String name, @Nullable String namespace, Role role)
       implements Change {}
 

@@ -30,7 +30,11 @@ final class Definitions {
         new ToolEntry(
             next(old == null ? null : old.current(), put.source(), command), put.effect());
     return new Namespace(
-        Copies.with(in.tools(), put.name(), tool), in.runbooks(), in.alertRoutes(), in.hosts());
+        Copies.with(in.tools(), put.name(), tool),
+        in.runbooks(),
+        in.alertRoutes(),
+        in.hosts(),
+        in.quota());
   }
 
   static Namespace deleteTool(Namespace in, String name) {
@@ -43,7 +47,11 @@ final class Definitions {
           "Runbooks %s call tool %s. Change or delete them first.".formatted(callers, name));
     }
     return new Namespace(
-        Copies.with(in.tools(), name, null), in.runbooks(), in.alertRoutes(), in.hosts());
+        Copies.with(in.tools(), name, null),
+        in.runbooks(),
+        in.alertRoutes(),
+        in.hosts(),
+        in.quota());
   }
 
   static Namespace putRunbook(Namespace in, Change.PutRunbook put, Command command) {
@@ -64,7 +72,11 @@ final class Definitions {
                 CatalogLimits.KEPT_VERSIONS),
             put.tools().keySet().stream().sorted().toList());
     return new Namespace(
-        in.tools(), Copies.with(in.runbooks(), put.name(), runbook), in.alertRoutes(), in.hosts());
+        in.tools(),
+        Copies.with(in.runbooks(), put.name(), runbook),
+        in.alertRoutes(),
+        in.hosts(),
+        in.quota());
   }
 
   static Namespace deleteRunbook(Namespace in, String name) {
@@ -76,7 +88,11 @@ final class Definitions {
           "An alert route starts runbook %s. Remove the route first.".formatted(name));
     }
     return new Namespace(
-        in.tools(), Copies.with(in.runbooks(), name, null), in.alertRoutes(), in.hosts());
+        in.tools(),
+        Copies.with(in.runbooks(), name, null),
+        in.alertRoutes(),
+        in.hosts(),
+        in.quota());
   }
 
   static Namespace putAlertRoutes(Namespace in, List<AlertRoute> routes) {
@@ -86,7 +102,7 @@ final class Definitions {
             "There is no runbook %s. Define it before its route.".formatted(route.runbook()));
       }
     }
-    return new Namespace(in.tools(), in.runbooks(), routes, in.hosts());
+    return new Namespace(in.tools(), in.runbooks(), routes, in.hosts(), in.quota());
   }
 
   private static Definition next(@Nullable Definition old, Json source, Command command) {

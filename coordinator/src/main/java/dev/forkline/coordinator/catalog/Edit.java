@@ -92,6 +92,8 @@ final class Edit {
               in,
               namespace(in).limitedTo(limit),
               limit == null ? "allowed every host" : "allowed only the hosts " + limit.allow());
+      case Change.SetQuota(var in, var quota) ->
+          define(in, namespace(in).withQuota(quota), "allowed " + quota.describe());
       case Change.RememberAlerts(var workflows) -> rememberAlerts(workflows);
       case Change.CreateToken create -> createToken(create);
       case Change.RevokeToken(var name, var in) -> revokeToken(name, in);

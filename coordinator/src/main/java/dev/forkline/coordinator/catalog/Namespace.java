@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  * One tenant's definitions.
  *
  * @param hosts null if its tools may call any
+ * @param quota null if it has none
  */
 public record Namespace(
     Map<String, ToolEntry> tools,
     Map<String, RunbookEntry> runbooks,
     List<AlertRoute> alertRoutes,
-    @Since(Formats.SECOND) @Nullable HostLimit hosts) {
+    @Since(Formats.SECOND) @Nullable HostLimit hosts,
+    @Since(Formats.SECOND) @Nullable NamespaceQuota quota) {
   public static final String DEFAULT = "default";
-  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null);
+  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null, null);
 
   /** A tool's current definition. */
   public record ToolEntry(Definition current, ToolEffect effect) {}
@@ -55,7 +57,12 @@ public record Namespace(
   }
 
   Namespace limitedTo(@Nullable HostLimit limit) {
-    return new Namespace(tools, runbooks, alertRoutes, limit);
+    return new Namespace(tools, runbooks, alertRoutes, limit, quota);
+  }
+
+  Namespace withQuota(NamespaceQuota next) {
+    return new Namespace(
+        tools, runbooks, alertRoutes, hosts, next.equals(NamespaceQuota.NONE) ? null : next);
   }
 
   /** All that a runbook's validity depends on, beside its own text. */
