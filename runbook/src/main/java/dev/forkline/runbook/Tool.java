@@ -20,6 +20,7 @@ public final class Tool extends Definition {
           "effect",
           "url",
           "fresh_for",
+          "share_for",
           "timeout",
           "retry_for",
           "max_concurrency",
@@ -46,6 +47,7 @@ public final class Tool extends Definition {
           "tls",
           "mcp");
   private static final int MAX_COUNT = 1_000_000_000;
+  private static final long UNSHARED = -1;
   private static final SourceCache<Tool> CACHE = new SourceCache<>(Tool::compile);
 
   /** Names of secrets that hold PEM text: the CA to trust, and the client's certificate and key. */
@@ -53,6 +55,7 @@ public final class Tool extends Definition {
 
   private final ToolEffect effect;
   private final long freshForMillis;
+  private final long shareForMillis;
   private final long timeoutMillis;
   private final long retryForMillis;
   private final long deduplicatesMillis;
@@ -71,6 +74,7 @@ public final class Tool extends Definition {
     effect = declared == null ? ToolEffect.WRITE : declared;
 
     freshForMillis = tool.get("fresh_for").millis(60_000);
+    shareForMillis = tool.get("share_for").millis(UNSHARED);
     timeoutMillis = tool.get("timeout").positiveMillis(30_000);
     retryForMillis = tool.get("retry_for").millis(600_000);
     deduplicatesMillis = tool.get("deduplicates").positiveMillis(0);
@@ -128,6 +132,9 @@ public final class Tool extends Definition {
     } else if (effect != null) {
       tool.forbid("is for writes only", "deduplicates", "not_applied", "affects");
     }
+    if (effect != null && effect != ToolEffect.READ) {
+      tool.forbid("is only for a tool with effect: read", "share_for");
+    }
     return effect;
   }
 
@@ -153,6 +160,16 @@ public final class Tool extends Definition {
 
   public long freshForMillis() {
     return freshForMillis;
+  }
+
+  /** Whether workflows may use one another's calls of it. */
+  public boolean isShared() {
+    return shareForMillis != UNSHARED;
+  }
+
+  /** For how long a reply may be given to other workflows, if it {@link #isShared is shared}. */
+  public long shareForMillis() {
+    return shareForMillis;
   }
 
   public long timeoutMillis() {

@@ -104,6 +104,8 @@ class SchemaTest {
         "{kind: tool, name: t, effect: read, url: 'http://h', mcp: {tool: x}, path: /x}",
         "{kind: tool, name: t, effect: read, url: 'https://h', tls: {cert: C}}",
         "{kind: tool, name: t, effect: write, url: 'http://h', fresh_for: 1s}",
+        "{kind: tool, name: t, effect: write, url: 'http://h', share_for: 1s}",
+        "{kind: tool, name: t, effect: live-read, url: 'http://h', share_for: 1s}",
         "{kind: tool, name: t, effect: write, url: 'http://h', not_applied: [200]}",
         "{kind: runbook, name: r, steps: []}",
         "{kind: runbook, name: r, steps: [7]}",
