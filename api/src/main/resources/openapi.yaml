@@ -1133,6 +1133,10 @@ components:
     Time: {type: string, format: date-time}
     Status: {enum: [running, waiting, in_doubt, completed, failed, cancelled]}
     Mode: {enum: [speculative, parallel, serial], default: speculative}
+    Priority:
+      description: Orders calls at a full tool, and refusals under overload, among one namespace's workflows. A state leaves out `normal`.
+      enum: [high, normal, low]
+      default: normal
     Role: {enum: [read, run, approve, admin]}
     Empty: {type: object, additionalProperties: false}
     Health:
@@ -1170,6 +1174,7 @@ components:
         runbook: {$ref: "#/components/schemas/Name"}
         input: {default: {}}
         mode: {$ref: "#/components/schemas/Mode"}
+        priority: {$ref: "#/components/schemas/Priority"}
         dry_run: {type: boolean, description: "Make the reads, and stop at the first write."}
     Workflow:
       type: object
@@ -1180,6 +1185,7 @@ components:
         runbook: {$ref: "#/components/schemas/Name"}
         input: {}
         mode: {$ref: "#/components/schemas/Mode"}
+        priority: {$ref: "#/components/schemas/Priority"}
         dry_run: {const: true}
         status: {$ref: "#/components/schemas/Status"}
         started_at: {$ref: "#/components/schemas/Time"}
@@ -1460,6 +1466,7 @@ components:
                 type: object
                 additionalProperties: {type: string}
               mode: {$ref: "#/components/schemas/Mode"}
+              priority: {$ref: "#/components/schemas/Priority"}
     Alerts:
       description: Alertmanager's payload, version 4. Other fields are ignored.
       type: object

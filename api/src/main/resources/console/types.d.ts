@@ -67,6 +67,7 @@ interface Workflow extends Summary {
   started_by: string;
   input: Payload;
   steps?: Step[];
+  priority?: string;
   dry_run?: true;
   resumed_from?: string;
   trace_id?: string;

@@ -84,10 +84,11 @@ export function workflowPage(visit, id) {
 }
 
 /** @param {Workflow} workflow */
-function facts({ namespace, runbook, mode, dry_run, started_at, started_by, resumed_from, trace_id }) {
+function facts({ namespace, runbook, mode, priority, dry_run, started_at, started_by, resumed_from, trace_id }) {
   return factList({
     Runbook: link(sectionLink(namespace, "workflows", { runbook }), runbook),
     Mode: dry_run ? `${mode}, dry run` : mode,
+    Priority: priority,
     Started: `${dateAndClock(started_at)} by ${started_by}`,
     "Resumed from": resumed_from && link(workflowLink(namespace, resumed_from), resumed_from),
     Trace: trace_id,

@@ -35,7 +35,10 @@ public final class Workflows {
     return submit(id, object().put("runbook", runbook).set("input", input));
   }
 
-  /** The same with a whole submission, which may hold {@code mode} and {@code dry_run}. */
+  /**
+   * The same with a whole submission, which may hold {@code mode}, {@code priority} and {@code
+   * dry_run}.
+   */
   public JsonNode submit(String id, ObjectNode submission) throws InterruptedException {
     return cluster.send(all.under(id).put(submission));
   }

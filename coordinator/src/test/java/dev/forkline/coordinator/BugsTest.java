@@ -79,7 +79,19 @@ class BugsTest {
   private static Batch workflowWithoutItsProgram(String id) {
     var submission =
         new Submission(
-            key(id), "n", "page", "lost", Json.NULL, Mode.SERIAL, false, 1, "test", null, null, 0);
+            key(id),
+            "n",
+            "page",
+            "lost",
+            Json.NULL,
+            Mode.SERIAL,
+            false,
+            1,
+            "test",
+            null,
+            null,
+            0,
+            null);
     var progress = new Progress("request", 0, Phase.RUNNING, List.of(), null);
     return new Batch(
         List.of(new Fact.Started(submission), new Fact.Advanced(key(id), "page", 1, progress)));

@@ -42,7 +42,8 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             "me",
             null,
             null,
-            0);
+            0,
+            null);
     return new Batch(List.of(new Fact.Started(submission), advanced(0, Phase.RUNNING)));
   }
 

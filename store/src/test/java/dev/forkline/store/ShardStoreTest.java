@@ -133,7 +133,7 @@ class ShardStoreTest extends StoreFixture {
     var id = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);
     var write =
         new Write(
-            new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1),
+            new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null),
             new Write.State(
                 new Write.Stage.Withdrawn(),
                 0,

@@ -6,6 +6,7 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Names;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ public final class AlertRoutes {
   }
 
   private static AlertRoute read(Fields route) {
-    route.only("match", "runbook", "input", "mode");
+    route.only("match", "runbook", "input", "mode", "priority");
     Map<String, String> input = route.texts("input");
     input.forEach(
         (field, part) -> {
@@ -44,6 +45,7 @@ public final class AlertRoutes {
         route.texts("match"),
         route.text("runbook", Names.NAME),
         route.has("input") ? input : null,
-        route.has("mode") ? route.choice("mode", Mode.class) : Mode.SPECULATIVE);
+        route.choice("mode", Mode.SPECULATIVE),
+        route.choice("priority", Priority.NORMAL).recorded());
   }
 }

@@ -13,6 +13,7 @@ import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
@@ -110,13 +111,14 @@ public final class Webhook {
     }
     var submit =
         new Request.Submit(
-            key,
-            route.runbook(),
-            alert.input(route, Runbook.of(program.runbook()).inputNames()),
-            route.mode(),
-            false,
-            exchange.token().name(),
-            tracing.begin(key, exchange.header("traceparent")));
+                key,
+                route.runbook(),
+                alert.input(route, Runbook.of(program.runbook()).inputNames()),
+                route.mode(),
+                false,
+                exchange.token().name(),
+                tracing.begin(key, exchange.header("traceparent")))
+            .withPriority(Priority.of(route.priority()));
     // The cluster of the backup may have answered this firing, and this one cannot know.
     Restore restore = exchange.coordinator().catalog().restore();
     if (restore != null && startsAt < restore.at()) {

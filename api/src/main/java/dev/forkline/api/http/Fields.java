@@ -129,6 +129,10 @@ public final class Fields {
         : ApiLimits.DEFAULT_PAGE_ITEMS;
   }
 
+  public <E extends Enum<E>> E choice(String name, E otherwise) {
+    return has(name) ? choice(name, otherwise.getDeclaringClass()) : otherwise;
+  }
+
   public <E extends Enum<E>> E choice(String name, Class<E> type) {
     String text = text(name);
     for (E constant : type.getEnumConstants()) {

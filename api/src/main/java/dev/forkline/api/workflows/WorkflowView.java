@@ -4,6 +4,7 @@ import dev.forkline.api.observe.TraceParent;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
@@ -19,6 +20,7 @@ record WorkflowView(
     String runbook,
     Status status,
     Mode mode,
+    @Nullable Priority priority,
     @Nullable Boolean dryRun,
     Instant startedAt,
     String startedBy,
@@ -64,6 +66,7 @@ record WorkflowView(
         submission.runbook(),
         status,
         submission.mode(),
+        submission.priority(),
         submission.dryRun() ? true : null,
         Instant.ofEpochMilli(submission.startedAt()),
         submission.by(),

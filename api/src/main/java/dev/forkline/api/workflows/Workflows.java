@@ -4,10 +4,13 @@ import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -27,17 +30,22 @@ public final class Workflows {
 
   public CompletableFuture<Answer> submit(Exchange exchange) {
     WorkflowKey key = key(exchange);
-    Fields body = exchange.body().only("runbook", "input", "mode", "dry_run");
+    Fields body = exchange.body().only("runbook", "input", "mode", "dry_run", "priority");
+    Priority priority = body.choice("priority", Priority.NORMAL);
+    if (priority != Priority.NORMAL && exchange.coordinator().catalog().format() < Formats.SECOND) {
+      throw new ProblemException(503, Formats.needsUpgrade("A priority"));
+    }
     return ask(
         exchange,
         new Request.Submit(
-            key,
-            body.text("runbook", Names.NAME),
-            body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
-            body.has("mode") ? body.choice("mode", Mode.class) : Mode.SPECULATIVE,
-            body.flag("dry_run", false),
-            exchange.token().name(),
-            tracing.begin(key, exchange.header("traceparent"))));
+                key,
+                body.text("runbook", Names.NAME),
+                body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
+                body.choice("mode", Mode.SPECULATIVE),
+                body.flag("dry_run", false),
+                exchange.token().name(),
+                tracing.begin(key, exchange.header("traceparent")))
+            .withPriority(priority));
   }
 
   public static CompletableFuture<Answer> get(Exchange exchange) {
@@ -49,7 +57,7 @@ public final class Workflows {
             query.has("wait")
                 ? Math.min(query.durationMillis("wait"), ApiLimits.MAX_WAIT_MILLIS)
                 : 0,
-            query.has("while") ? query.choice("while", Status.class) : Status.RUNNING,
+            query.choice("while", Status.RUNNING),
             query.has("after") ? query.integer("after", 0, Integer.MAX_VALUE) : Integer.MAX_VALUE);
     if (get.waitMillis() == 0) {
       return ask(exchange, get);

@@ -77,7 +77,8 @@ class OtlpTracingTest {
               "root",
               first.begin(KEY, header),
               null,
-              0);
+              0,
+              null);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =
           new StepRecord(

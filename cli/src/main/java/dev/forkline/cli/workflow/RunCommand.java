@@ -8,6 +8,7 @@ import dev.forkline.cli.remote.Inputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.file.Documents;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,6 +65,12 @@ public final class RunCommand extends WorkflowCommand {
       description = "speculative (the default), parallel or serial.")
   Mode mode = Mode.SPECULATIVE;
 
+  @Option(
+      names = "--priority",
+      paramLabel = "PRIORITY",
+      description = "high, normal (the default) or low.")
+  Priority priority = Priority.NORMAL;
+
   @Option(names = "--dry-run", description = "Make the reads, and stop at the first write.")
   boolean dryRun;
 
@@ -77,6 +84,9 @@ public final class RunCommand extends WorkflowCommand {
     ObjectNode submission =
         object().put("runbook", runbook).put("mode", mode.name().toLowerCase(Locale.ROOT));
     submission.set("input", input());
+    if (priority != Priority.NORMAL) {
+      submission.put("priority", priority.name().toLowerCase(Locale.ROOT));
+    }
     if (dryRun) {
       submission.put("dry_run", true);
     }

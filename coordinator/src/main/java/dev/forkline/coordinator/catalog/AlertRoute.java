@@ -1,6 +1,9 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  *     fill them by their names
  */
 public record AlertRoute(
-    Map<String, String> match, String runbook, @Nullable Map<String, String> input, Mode mode) {
+    Map<String, String> match,
+    String runbook,
+    @Nullable Map<String, String> input,
+    Mode mode,
+    @Since(Formats.SECOND) @Nullable Priority priority) {
 
   /** As in Alertmanager, a missing label equals an empty one. */
   public boolean matches(Map<String, String> labels) {

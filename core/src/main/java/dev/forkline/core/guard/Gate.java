@@ -1,6 +1,7 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.Set;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public interface Gate {
   /**
    * Asks for a confirmed call, which is never refused. If the permit is not granted at once, it
-   * queues, oldest workflow first, and {@code onGrant} runs later, on any thread.
+   * queues, by priority and then by age, and {@code onGrant} runs later, on any thread.
    */
   Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now);
 
@@ -57,12 +58,17 @@ public interface Gate {
   default void resigned(int shard, long now) {}
 
   /** Why a new workflow that calls these tools must be refused for now, or null. */
-  default @Nullable String refusal(String namespace, Set<String> tools, long now) {
+  default @Nullable String refusal(
+      String namespace, Set<String> tools, Priority priority, long now) {
     return null;
   }
 
   /** The call that is asked for. */
-  record Target(String namespace, String runbook, Tool tool, Json args) {}
+  record Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
+    public Target(String namespace, String runbook, Tool tool, Json args) {
+      this(namespace, runbook, tool, args, Priority.NORMAL);
+    }
+  }
 
   /**
    * What a speculative call is worth.

@@ -2,10 +2,12 @@ package dev.forkline.core.guard;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.guard.servers.Servers;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -66,11 +68,12 @@ public final class Guard implements Gate {
     Route route = route(gate, target);
     ToolGate server = serverGate(gate, target.tool());
     if (server == null) {
-      return gate.confirmed(route, bucket, guessing, workflowStartedAt, onGrant, now);
+      return gate.confirmed(route, bucket, guessing, target, workflowStartedAt, onGrant, now);
     }
     return new StackedPermit(
-        gate.confirmed(null, bucket, guessing, workflowStartedAt, onGrant, now),
-        at -> server.confirmed(route, Lane.COMMON, guessing, workflowStartedAt, onGrant, at));
+        gate.confirmed(null, bucket, guessing, target, workflowStartedAt, onGrant, now),
+        at ->
+            server.confirmed(route, Lane.COMMON, guessing, target, workflowStartedAt, onGrant, at));
   }
 
   @Override
@@ -247,24 +250,24 @@ public final class Guard implements Gate {
 
   /** Only the runbooks that call the tool are refused, so one hung tool holds up no other. */
   @Override
-  public @Nullable String refusal(String namespace, Set<String> tools, long now) {
+  public @Nullable String refusal(
+      String namespace, Set<String> tools, Priority priority, long now) {
     for (String name : tools) {
       ToolGate gate = gates.get(new ToolId(namespace, name));
-      if (gate != null && (isBehind(gate, now) || isServerBehind(gate, now))) {
+      Backlog backlog = gate == null ? Backlog.NONE : backlog(gate, priority);
+      if (backlog.calls() >= BACKLOG_CALLS && backlog.since() < now - BACKLOG_MILLIS) {
         return "Tool " + name + " is minutes behind with the workflows that are already accepted.";
       }
     }
     return null;
   }
 
-  private boolean isServerBehind(ToolGate gate, long now) {
-    Tool tool = catalog.tool(gate.id.namespace(), gate.id.name());
+  private Backlog backlog(ToolGate gate, Priority priority) {
+    String namespace = gate.id.namespace();
+    Tool tool = catalog.tool(namespace, gate.id.name());
     ToolGate server = tool == null ? null : serverGate(gate, tool);
-    return server != null && isBehind(server, now);
-  }
-
-  private static boolean isBehind(ToolGate gate, long now) {
-    return gate.isBehind(BACKLOG_CALLS, now - BACKLOG_MILLIS);
+    Backlog own = gate.ahead(namespace, priority);
+    return server == null ? own : own.plus(server.ahead(namespace, priority));
   }
 
   /** The tools that have been called, in order. */

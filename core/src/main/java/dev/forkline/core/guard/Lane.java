@@ -1,7 +1,6 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Need;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The confirmed calls that wait for one token bucket, and this node's tokens of it. */
@@ -12,7 +11,7 @@ final class Lane {
   /** A lane that is not used for this long gives its tokens back, and is then forgotten. */
   private static final long IDLE_MILLIS = 10_000;
 
-  final TreeSet<Pass> waiting = new TreeSet<>(Pass.OLDEST_FIRST);
+  final WaitingCalls waiting = new WaitingCalls();
   int tokens;
   int reserve;
 
@@ -60,12 +59,13 @@ final class Lane {
     reserve = transfer.reserve();
   }
 
-  long oldest() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().workflowStartedAt;
+  /** Of the call that goes next. */
+  long rank(long now) {
+    return waiting.isEmpty() ? Long.MAX_VALUE : WaitingCalls.rank(waiting.first(now), now);
   }
 
   Mail.Tokens report(double weight, boolean withUnused, long now) {
-    var need = new Need(0, waiting.size(), oldest(), isIdle(now) ? 0 : weight);
+    var need = new Need(0, waiting.size(), rank(now), isIdle(now) ? 0 : weight);
     var report = new Mail.Tokens(key, tokens, returned, need, withUnused ? unused : null);
     returned = 0;
     unused = withUnused ? null : unused;

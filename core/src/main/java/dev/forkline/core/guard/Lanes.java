@@ -1,6 +1,8 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Need;
+import dev.forkline.core.guard.WaitingCalls.Backlog;
+import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,43 +71,55 @@ final class Lanes {
     }
   }
 
-  /** Takes out the oldest call that has a token, and spends that. */
-  @Nullable Pass next() {
-    Lane oldest = null;
-    for (Lane lane : lanes.values()) {
-      if (hasToken(lane) && lane.oldest() < (oldest == null ? Long.MAX_VALUE : oldest.oldest())) {
-        oldest = lane;
-      }
-    }
-    if (oldest == null) {
+  /** Takes out the first call that has a token, and spends that. */
+  @Nullable Pass next(long now) {
+    Lane first = first(now);
+    if (first == null) {
       return null;
     }
-    Pass pass = oldest.waiting.first();
-    spend(oldest, pass);
+    Pass pass = first.waiting.first(now);
+    spend(first, pass);
     leave(pass);
     return pass;
   }
 
-  /** The need for slots, which leaves out the calls that could not use one yet. */
-  Need need(int open, double weight) {
+  private @Nullable Lane first(long now) {
+    Lane first = null;
+    long least = Long.MAX_VALUE;
+    for (Lane lane : lanes.values()) {
+      long rank = hasToken(lane) ? lane.rank(now) : Long.MAX_VALUE;
+      if (rank < least) {
+        first = lane;
+        least = rank;
+      }
+    }
+    return first;
+  }
+
+  /**
+   * The need for slots, which leaves out the calls that could not use one yet.
+   *
+   * @param ofOneNamespace false if other nodes' calls may be of others, which priority cannot pass
+   */
+  Need need(int open, double weight, boolean ofOneNamespace, long now) {
     int ready = 0;
-    long oldest = Long.MAX_VALUE;
     for (Lane lane : lanes.values()) {
       if (hasToken(lane)) {
         ready += metered ? Math.min(lane.tokens, lane.waiting.size()) : lane.waiting.size();
-        oldest = Math.min(oldest, lane.oldest());
       }
     }
-    return new Need(open, ready, oldest, weight);
+    Lane first = first(now);
+    if (first == null) {
+      return new Need(open, ready, Long.MAX_VALUE, weight);
+    }
+    long rank = ofOneNamespace ? first.rank(now) : first.waiting.first(now).workflowStartedAt;
+    return new Need(open, ready, rank, weight);
   }
 
-  /** When the oldest workflow in the queue started. */
-  long waitingSince() {
+  Backlog ahead(String namespace, Priority priority) {
     return lanes.values().stream()
-        .filter(lane -> !lane.waiting.isEmpty())
-        .mapToLong(lane -> lane.waiting.first().workflowStartedAt)
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .map(lane -> lane.waiting.ahead(namespace, priority))
+        .reduce(Backlog.NONE, Backlog::plus);
   }
 
   void take(Mail.Transfer transfer, long now) {

@@ -62,7 +62,7 @@ public record Mail(
    * What a gate wants of a limit.
    *
    * @param used what it cannot give back yet
-   * @param oldest when the oldest workflow in its queue started
+   * @param oldest the rank of its next call: for a normal priority, when that workflow started
    * @param weight how much it has been asked for lately, guesses included
    */
   public record Need(int used, int queued, long oldest, double weight) {

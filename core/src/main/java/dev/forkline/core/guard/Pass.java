@@ -2,17 +2,15 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.servers.Visit;
 import dev.forkline.core.protocol.Outcome;
-import java.util.Comparator;
+import dev.forkline.core.state.Priority;
 import org.jspecify.annotations.Nullable;
 
 /** The permit of one call. Its gate's lock guards every field that changes. */
 final class Pass implements Gate.Permit {
-  static final Comparator<Pass> OLDEST_FIRST =
-      Comparator.<Pass>comparingLong(pass -> pass.workflowStartedAt)
-          .thenComparingLong(pass -> pass.number);
-
   private final ToolGate gate;
   final long number;
+  String namespace = "";
+  Priority priority = Priority.NORMAL;
   long workflowStartedAt;
   Runnable onGrant = () -> {};
 

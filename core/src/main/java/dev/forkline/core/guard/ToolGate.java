@@ -5,9 +5,11 @@ import dev.forkline.core.guard.Gate.Bid;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Report;
+import dev.forkline.core.guard.WaitingCalls.Backlog;
 import dev.forkline.core.guard.servers.ServerGate.Room;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
@@ -81,11 +83,14 @@ final class ToolGate {
       @Nullable Route route,
       String bucket,
       Guessing guessing,
+      Gate.Target target,
       long workflowStartedAt,
       Runnable onGrant,
       long now) {
     Pass pass = ask(route, now);
     pass.budget = purse.budget(guessing);
+    pass.namespace = target.namespace();
+    pass.priority = target.priority();
     pass.workflowStartedAt = workflowStartedAt;
     pass.onGrant = onGrant;
     Lane lane = lanes.open(bucket, now);
@@ -304,7 +309,7 @@ final class ToolGate {
     endLapsedLease(now);
     var callbacks = new ArrayList<Runnable>();
     Pass next;
-    while (open() < slots(now) && (next = lanes.next()) != null) {
+    while (open() < slots(now) && (next = lanes.next(now)) != null) {
       grant(next, now);
       callbacks.add(next.onGrant);
     }
@@ -393,7 +398,7 @@ final class ToolGate {
         numbers++,
         tenancy.obeyed(),
         tenancy.slots(quota),
-        lanes.need(open(), weight),
+        lanes.need(open(), weight, !id.namesServer(), now),
         lanes.report(weight, format >= Formats.SECOND && tenancy.isKeptBy(keeper), now),
         signs);
   }
@@ -410,9 +415,8 @@ final class ToolGate {
     return open() == 0 && lanes.queued() == 0;
   }
 
-  /** Whether at least so many calls wait, some for a workflow that started before {@code time}. */
-  synchronized boolean isBehind(int queued, long time) {
-    return lanes.queued() >= queued && lanes.waitingSince() < time;
+  synchronized Backlog ahead(String namespace, Priority priority) {
+    return lanes.ahead(namespace, priority);
   }
 
   synchronized Map<String, Long> fullAt() {

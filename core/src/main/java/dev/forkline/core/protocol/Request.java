@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -32,7 +33,8 @@ public sealed interface Request {
       String by,
       @Nullable String traceParent,
       long ticket,
-      @Since(Formats.SECOND) @Nullable Boolean possibleRepeat)
+      @Since(Formats.SECOND) @Nullable Boolean possibleRepeat,
+      @Since(Formats.SECOND) @Nullable Priority priority)
       implements Request {
     public Submit(
         WorkflowKey key,
@@ -42,17 +44,32 @@ public sealed interface Request {
         boolean dryRun,
         String by,
         @Nullable String traceParent) {
-      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null);
+      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null, null);
     }
 
     /** The workflow keeps the ticket, so a sender that had to ask twice can tell who started it. */
     public Submit withTicket(long mark) {
-      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, mark, possibleRepeat);
+      return new Submit(
+          key, runbook, input, mode, dryRun, by, traceParent, mark, possibleRepeat, priority);
     }
 
     /** For a restored cluster only. Each of its writes waits for a person. */
     public Submit asPossibleRepeat() {
-      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, ticket, true);
+      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, ticket, true, priority);
+    }
+
+    public Submit withPriority(Priority chosen) {
+      return new Submit(
+          key,
+          runbook,
+          input,
+          mode,
+          dryRun,
+          by,
+          traceParent,
+          ticket,
+          possibleRepeat,
+          chosen.recorded());
     }
   }
 

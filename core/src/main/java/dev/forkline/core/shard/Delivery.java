@@ -14,6 +14,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -349,6 +350,11 @@ final class Delivery {
   }
 
   private Gate.Target target() {
-    return new Gate.Target(order.id().workflow().namespace(), order.runbook(), tool, order.args());
+    return new Gate.Target(
+        order.id().workflow().namespace(),
+        order.runbook(),
+        tool,
+        order.args(),
+        Priority.of(order.priority()));
   }
 }

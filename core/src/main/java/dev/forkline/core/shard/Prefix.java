@@ -153,7 +153,8 @@ final class Prefix {
         Digests.of(key.toString(), nonce, step, Integer.toString(item)),
         shared == null ? null : new KeyId(key.namespace(), tool.name(), Digests.of(shared)),
         submission.traceParent(),
-        submission.startedAt());
+        submission.startedAt(),
+        submission.priority());
   }
 
   Submission submission() {

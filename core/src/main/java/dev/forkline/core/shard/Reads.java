@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Step;
@@ -209,7 +210,11 @@ final class Reads {
 
   Gate.Target target(Tool tool, Version version) {
     return new Gate.Target(
-        version.workflow().namespace(), prefix.submission().runbook(), tool, version.args());
+        version.workflow().namespace(),
+        prefix.submission().runbook(),
+        tool,
+        version.args(),
+        Priority.of(prefix.submission().priority()));
   }
 
   long startedAt() {

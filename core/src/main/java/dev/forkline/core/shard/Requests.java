@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
@@ -93,6 +94,9 @@ final class Requests {
             submit.mode().name(),
             Boolean.toString(submit.dryRun()),
             inherit == null ? "" : inherit.from().nonce());
+    if (submit.priority() != null) {
+      request = Digests.of(request, submit.priority().name());
+    }
     if (existing != null) {
       return existing.request().equals(request)
           ? null
@@ -122,7 +126,14 @@ final class Requests {
             .refusal(key.namespace(), runs.countIn(key.namespace()), runs.count());
     if (refusal == null) {
       refusal =
-          context.node.gate().refusal(key.namespace(), program.tools().keySet(), context.now());
+          context
+              .node
+              .gate()
+              .refusal(
+                  key.namespace(),
+                  program.tools().keySet(),
+                  Priority.of(submit.priority()),
+                  context.now());
     }
     if (refusal != null) {
       return new Reply.Refused(Reply.Cause.OVERLOADED, refusal);
@@ -140,7 +151,8 @@ final class Requests {
             submit.by(),
             submit.traceParent(),
             inherit == null ? null : inherit.from().key().id(),
-            submit.ticket());
+            submit.ticket(),
+            submit.priority());
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
       runs.start(submission, program, request, List.of(), List.of(), cleared);

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -47,13 +48,14 @@ final class Resumption {
     }
     var submit =
         new Request.Submit(
-            new WorkflowKey(from.key().namespace(), nextId(from)),
-            from.runbook(),
-            from.input(),
-            from.mode(),
-            from.dryRun(),
-            resume.by(),
-            from.traceParent());
+                new WorkflowKey(from.key().namespace(), nextId(from)),
+                from.runbook(),
+                from.input(),
+                from.mode(),
+                from.dryRun(),
+                resume.by(),
+                from.traceParent())
+            .withPriority(Priority.of(from.priority()));
 
     // The cluster of a backup may have resumed it too.
     return new Reply.Elsewhere(

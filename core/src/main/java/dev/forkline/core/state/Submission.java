@@ -1,5 +1,7 @@
 package dev.forkline.core.state;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +27,5 @@ public record Submission(
     String by,
     @Nullable String traceParent,
     @Nullable String resumedFrom,
-    long ticket) {}
+    long ticket,
+    @Since(Formats.SECOND) @Nullable Priority priority) {}

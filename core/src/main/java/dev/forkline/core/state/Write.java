@@ -35,7 +35,8 @@ public record Write(Order order, State state) {
       String idempotencyKey,
       @Nullable KeyId sharedKey,
       @Nullable String traceParent,
-      long workflowStartedAt) {}
+      long workflowStartedAt,
+      @Since(Formats.SECOND) @Nullable Priority priority) {}
 
   /**
    * How far it has got.

@@ -3,6 +3,8 @@ package dev.forkline.core.guard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.port.Catalog.Guessing;
+import dev.forkline.core.state.Priority;
+import dev.forkline.runbook.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +114,11 @@ class DeclaredLimitTest {
 
     gate.obey("keeper", new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 
-    assertThat(gate.confirmed(null, Lane.COMMON, Guessing.DEFAULT, 0, () -> {}, 2_000).isGranted())
+    var target =
+        new Gate.Target("default", "triage", new Site(1, "'max_concurrency':1", 1).tool, Json.NULL);
+    assertThat(
+            gate.confirmed(null, Lane.COMMON, Guessing.DEFAULT, target, 0, () -> {}, 2_000)
+                .isGranted())
         .isFalse();
   }
 
@@ -210,13 +216,15 @@ class DeclaredLimitTest {
     site.latency = _ -> 29_000;
     Guard guard = site.leaderOf(0).guard;
     site.run(10_000, 300, site::confirmed);
-    assertThat(guard.refusal("default", Set.of("logs"), site.now)).isNull();
+    assertThat(guard.refusal("default", Set.of("logs"), Priority.NORMAL, site.now)).isNull();
 
     site.run(120_000);
 
-    assertThat(guard.refusal("default", Set.of("logs"), site.now)).contains("logs");
-    assertThat(guard.refusal("default", Set.of("page"), site.now)).isNull();
-    assertThat(guard.refusal("other", Set.of("logs"), site.now)).isNull();
+    assertThat(guard.refusal("default", Set.of("logs"), Priority.NORMAL, site.now))
+        .contains("logs");
+    assertThat(guard.refusal("default", Set.of("page"), Priority.NORMAL, site.now)).isNull();
+    assertThat(guard.refusal("default", Set.of("logs"), Priority.HIGH, site.now)).isNull();
+    assertThat(guard.refusal("other", Set.of("logs"), Priority.NORMAL, site.now)).isNull();
   }
 
   @Test

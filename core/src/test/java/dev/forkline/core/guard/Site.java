@@ -6,6 +6,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -36,6 +37,7 @@ final class Site implements Catalog, Exchange.Cluster {
     final int shard;
     final String subject;
     final long askedAt = now;
+    Priority priority = Priority.NORMAL;
     long sentAt = -1;
     Gate.@Nullable Permit permit;
 
@@ -122,7 +124,7 @@ final class Site implements Catalog, Exchange.Cluster {
       Tool.of(
           Json.parse(
               "{\"kind\":\"tool\",\"name\":\"logs\",\"effect\":\"read\",\"url\":\"http://127.0.0.1/b\"}"));
-  private Tool tool;
+  Tool tool;
   private long numbers;
 
   /** {@code limits} are more fields of the tool's document, in JSON. */
@@ -252,11 +254,20 @@ final class Site implements Catalog, Exchange.Cluster {
   }
 
   Call confirmed() {
-    return confirmed(random.nextInt(SHARDS), "checkout");
+    return confirmed(Priority.NORMAL);
+  }
+
+  Call confirmed(Priority priority) {
+    return confirmed(random.nextInt(SHARDS), "checkout", priority);
   }
 
   Call confirmed(int shard, String subject) {
+    return confirmed(shard, subject, Priority.NORMAL);
+  }
+
+  Call confirmed(int shard, String subject, Priority priority) {
     var call = new Call(shard, subject);
+    call.priority = priority;
     queued.add(call);
     ask(call);
     return call;
@@ -349,7 +360,8 @@ final class Site implements Catalog, Exchange.Cluster {
         call.shard % namespaces == 0 ? "default" : "team-" + call.shard % namespaces,
         "triage",
         ownPaths && call.shard % namespaces > 0 ? otherPath : tool,
-        Json.parse("{\"service\":\"" + call.subject + "\"}"));
+        Json.parse("{\"service\":\"" + call.subject + "\"}"),
+        call.priority);
   }
 
   @Override

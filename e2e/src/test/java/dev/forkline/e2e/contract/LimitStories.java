@@ -112,6 +112,29 @@ abstract class LimitStories extends Story {
     assertPaced(tool.calls(), started, rate, burst);
   }
 
+  @ParameterizedTest
+  @CsvSource({"read", "write"})
+  void aFullToolServesByPriority(String effect) {
+    Tool tool = tool("effect: '%s', max_concurrency: 1, timeout: '5m'", effect).hold();
+    String runbook = runbook("steps: [{id: 'a', tool: '%s'}]", tool);
+    Workflow first = start(runbook);
+    tool.awaitCalls(1);
+    Workflow low = start(runbook, "priority: 'low'");
+    Workflow normal = start(runbook, "priority: 'normal'");
+    Workflow high = start(runbook, "priority: 'high'");
+    pause(1500);
+
+    tool.release();
+
+    assertAt(low.ends("completed"), "/priority", "'low'");
+    assertThat(tool.awaitCalls(4))
+        .extracting(Call::workflow)
+        .containsExactly(first.id(), high.id(), normal.id(), low.id());
+    api.put(high.path(), json("{runbook: '%s', priority: 'high'}", runbook)).is(200);
+    api.put(high.path(), json("{runbook: '%s'}", runbook)).is(409);
+    api.put(high.path(), json("{runbook: '%s', priority: 'urgent'}", runbook)).is(400);
+  }
+
   @Test
   void aWholeBurstNeedsNoWait() {
     Tool tool = tool("effect: 'read', max_rate: 0.001, max_burst: 7");

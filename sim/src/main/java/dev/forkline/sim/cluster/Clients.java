@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
@@ -49,13 +50,14 @@ public final class Clients {
 
   private Request.Submit submission(int number) {
     return new Request.Submit(
-        new WorkflowKey(dice.among(cluster.setting.namespaces()), "i" + number),
-        dice.among(cluster.setting.scripts()).name(),
-        input(dice.oneOf("a", "a", "a", "c", ScriptStep.RARE)),
-        dice.chance(0.8) ? Mode.SPECULATIVE : dice.oneOf(Mode.SERIAL, Mode.PARALLEL),
-        dice.chance(0.05),
-        People.NAME,
-        null);
+            new WorkflowKey(dice.among(cluster.setting.namespaces()), "i" + number),
+            dice.among(cluster.setting.scripts()).name(),
+            input(dice.oneOf("a", "a", "a", "c", ScriptStep.RARE)),
+            dice.chance(0.8) ? Mode.SPECULATIVE : dice.oneOf(Mode.SERIAL, Mode.PARALLEL),
+            dice.chance(0.05),
+            People.NAME,
+            null)
+        .withPriority(dice.oneOf(Priority.values()));
   }
 
   private static Json input(String service) {

@@ -6,6 +6,7 @@ import dev.forkline.core.guard.Gate;
 import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
@@ -82,8 +83,9 @@ final class CountedGate implements Gate {
   }
 
   @Override
-  public @Nullable String refusal(String namespace, Set<String> tools, long now) {
-    return gate.refusal(namespace, tools, now);
+  public @Nullable String refusal(
+      String namespace, Set<String> tools, Priority priority, long now) {
+    return gate.refusal(namespace, tools, priority, now);
   }
 
   private final class Counted implements Permit {
