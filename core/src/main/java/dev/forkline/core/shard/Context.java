@@ -36,9 +36,11 @@ final class Context {
 
   final Map<KeyId, KeyQueue> keyQueues = new HashMap<>();
   final Allowances allowances;
+  final Agenda agenda;
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
+  private final Map<Long, Runnable> afterAside = new HashMap<>();
   private List<Effect> effects = new ArrayList<>();
   private final long seatedAt;
   private long now;
@@ -51,6 +53,7 @@ final class Context {
     this.now = now;
     seatedAt = now;
     allowances = new Allowances(this);
+    agenda = new Agenda(this);
   }
 
   long now() {
@@ -111,6 +114,23 @@ final class Context {
       chore.run();
       journal.boundary();
     }
+  }
+
+  /** Has another thread run {@code job}, and runs {@code then} in a later event. */
+  void aside(String namespace, Runnable job, Runnable then) {
+    long ticket = numbers++;
+    afterAside.put(ticket, then);
+    node.timeshare()
+        .aside(
+            namespace,
+            () -> {
+              job.run();
+              node.post().accept(new Event.RanAside(ticket));
+            });
+  }
+
+  void ranAside(long ticket) {
+    Objects.requireNonNull(afterAside.remove(ticket)).run();
   }
 
   List<Effect> takeEffects() {

@@ -32,6 +32,9 @@ public sealed interface Event {
   /** A worker's link broke or fell silent. The worker may still be running. */
   record WorkerLost(WorkerId worker) implements Event {}
 
+  /** A job that the leader put aside has been run. */
+  record RanAside(long ticket) implements Event {}
+
   /** The gate has granted a permit that was queued. */
   record Admitted(long ticket) implements Event {}
 }

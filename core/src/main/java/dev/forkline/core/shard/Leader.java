@@ -79,6 +79,7 @@ public final class Leader {
       case Event.Reported(var worker, var message) -> onReport(worker, message);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);
+      case Event.RanAside(long ticket) -> context.ranAside(ticket);
       case Event.WorkerJoined(var worker) -> adoption.onJoined(worker);
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);

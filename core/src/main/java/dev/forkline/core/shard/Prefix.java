@@ -191,9 +191,12 @@ final class Prefix {
     return earlyOutput != null || length == runbook.steps().size();
   }
 
-  /** The workflow's output, once it is whole. */
-  Evaluated output() {
-    return earlyOutput != null ? Evaluated.of(earlyOutput) : runbook.output(scope);
+  /** The workflow's output, once it is whole; null while it is being worked out. */
+  @Nullable Evaluated output(Errands errands) {
+    Scope whole = scope;
+    return earlyOutput != null
+        ? Evaluated.of(earlyOutput)
+        : errands.get(length, runbook, Evaluated.class, () -> runbook.output(whole));
   }
 
   /** The step whose turn it is. */

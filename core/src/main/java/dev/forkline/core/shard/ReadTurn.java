@@ -11,6 +11,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Poll;
 import dev.forkline.runbook.Roster;
+import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -131,7 +132,14 @@ final class ReadTurn implements Turn {
   private Verdict onOutput(Json output, List<Call> calls) {
     Poll poll = step.poll();
     if (poll != null) {
-      Evaluated done = poll.done(run.prefix().scope(), output);
+      Scope scope = run.prefix().scope();
+      Evaluated done =
+          run.reads()
+              .errands()
+              .get(step.index(), output, Evaluated.class, () -> poll.done(scope, output));
+      if (done == null) {
+        return Verdict.RUNNING;
+      }
       if (done.value() == null) {
         return failed(requireNonNull(done.error()), calls);
       }

@@ -36,6 +36,7 @@ final class Reads {
   private final Attempts attempts;
   private final Map<Version, Call> calls = new LinkedHashMap<>(4);
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
+  private final Errands errands;
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -44,6 +45,11 @@ final class Reads {
     this.context = services.context();
     this.attempts = services.attempts();
     this.prefix = prefix;
+    errands = new Errands(context, prefix.submission().key().namespace(), this::wake);
+  }
+
+  Errands errands() {
+    return errands;
   }
 
   /** From now on its calls, open ones too, work for another owner with the same runbook. */
@@ -182,6 +188,7 @@ final class Reads {
 
   /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */
   void retire(int step, List<Call> used) {
+    errands.forget(step);
     var spent = new ArrayList<Attempt>();
     var needed = new HashSet<>(used);
     for (Iterator<Call> each = calls.values().iterator(); each.hasNext(); ) {

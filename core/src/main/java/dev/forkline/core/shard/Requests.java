@@ -43,6 +43,9 @@ final class Requests {
       watchers.watch(id, get);
       return;
     }
+    if (request instanceof Request.Resolve || request instanceof Request.ResolveShared) {
+      runs.caughtUp(key);
+    }
     Progress before = runs.progress(key);
     Reply other = act(request, before);
     if (other == null) {

@@ -14,6 +14,7 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Run implements ReadsOwner {
   private static final long MAX_HISTORY_BYTES = 192 << 20;
 
+  /** A move looks at every open call, so a wide step takes its replies in batches. */
+  private static final int CALLS_PER_REST_MILLI = 50;
+
   private final Services services;
   private final Context context;
   private final Prefix prefix;
@@ -34,6 +38,7 @@ final class Run implements ReadsOwner {
   private final Reads reads;
   private final Warming warming;
   private final Planner.Lookahead lookahead;
+  private final Agenda.Claimant claimant;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
 
@@ -41,7 +46,10 @@ final class Run implements ReadsOwner {
   private @Nullable Doubt noticed;
 
   private long turnAt;
+  private long advancedAt;
   private boolean awake;
+  private boolean queued;
+  private boolean begun;
 
   private boolean over;
 
@@ -57,14 +65,47 @@ final class Run implements ReadsOwner {
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
     reads = new Reads(this, services, prefix);
-    lookahead = context.node.planner().open(new RunOutlook(prefix, reads));
+    lookahead = new RationedLookahead(context, prefix, reads);
+    claimant = context.agenda.enter(prefix.submission().key().namespace());
   }
 
   @Override
   public void wake() {
     if (!awake) {
       awake = true;
-      context.soon(this::advance);
+      context.soon(this::move);
+    }
+  }
+
+  /** What a person or a write has just settled is logged in the same event. Reads can wait. */
+  private void move() {
+    awake = false;
+    long restUntil = advancedAt + reads.count() / CALLS_PER_REST_MILLI;
+    if (over) {
+      return;
+    } else if (!isReading() || progress().stop() != null) {
+      claimant.insist(this::advance);
+    } else if (context.now() < restUntil) {
+      wakeAt(restUntil);
+    } else if (!queued) {
+      queued = true;
+      claimant.offer(
+          () -> {
+            queued = false;
+            advance();
+          });
+    }
+  }
+
+  private boolean isReading() {
+    return turn == null || turn instanceof ReadTurn;
+  }
+
+  /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
+  void catchUp() {
+    if (!begun && !over && !prefix.isWhole()) {
+      begin(prefix.next().evaluate(prefix.scope()));
+      claimant.insist(this::advance);
     }
   }
 
@@ -79,7 +120,7 @@ final class Run implements ReadsOwner {
   }
 
   private void advance() {
-    awake = false;
+    advancedAt = context.now();
     alarm.clear();
     while (!over && takeTurn()) {
       context.journal.boundary();
@@ -101,24 +142,41 @@ final class Run implements ReadsOwner {
       finish();
       return false;
     }
-    if (turn == null) {
-      turn = begin(new Entry(context, prefix));
+    Turn current = turn != null ? turn : tryToBegin();
+    if (current == null) {
+      return false;
     }
-    switch (progress().stop() == null ? turn.poll() : turn.stop()) {
+    switch (progress().stop() == null ? current.poll() : current.stop()) {
       case Turn.Verdict.Pending(Phase phase) -> logbook.enter(phase);
       case Turn.Verdict.Abandoned() -> endStopped();
       case Turn.Verdict.Confirmed(StepRecord record, List<Call> calls) -> {
-        confirm(record, calls);
-        return true;
+        if (!record.endsWorkflow() || mayFail(prefix.next().id(), failure(record))) {
+          confirm(record, calls);
+          return true;
+        }
       }
     }
     return false;
   }
 
-  private Turn begin(Entry entry) {
-    turnAt = entry.turnAt();
+  private @Nullable Turn tryToBegin() {
+    Step step = prefix.next();
+    Scope scope = prefix.scope();
+    Demand demand =
+        reads.errands().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
+    return demand == null ? null : begin(demand);
+  }
+
+  private Turn begin(Demand demand) {
+    begun = true;
+    turnAt = context.now();
+    turn = turnFor(demand, new Entry(context, prefix));
+    return turn;
+  }
+
+  private Turn turnFor(Demand demand, Entry entry) {
     Step step = entry.step();
-    return switch (step.evaluate(prefix.scope())) {
+    return switch (demand) {
       case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
       case Demand.Invalid(String error) ->
           () -> new Turn.Verdict.Confirmed(entry.failed(null, error, entry.timing()));
@@ -144,10 +202,28 @@ final class Run implements ReadsOwner {
     if (record.endsWorkflow() && isCancelled()) {
       endStopped();
     } else if (record.endsWorkflow()) {
-      String late = progress().stop() == null ? "" : ", and its deadline had passed";
-      fail(step.id(), "step " + step.id() + " failed: " + record.error() + late);
+      fail(step.id(), failure(record));
     } else if (prefix.bytes() > MAX_HISTORY_BYTES) {
       fail(step.id(), "its steps hold more than " + MAX_HISTORY_BYTES + " bytes together");
+    }
+  }
+
+  private String failure(StepRecord record) {
+    String late = progress().stop() == null ? "" : ", and its deadline had passed";
+    return "step " + record.id() + " failed: " + record.error() + late;
+  }
+
+  /** A failure waits for its notice's arguments, unless its turn would not give it again. */
+  private boolean mayFail(String step, String error) {
+    return turn instanceof WriteTurn
+        || turn instanceof ApprovalTurn
+        || isCancelled()
+        || Notices.isReady(prefix, reads.errands(), prefix.runbook().onFailure(), step, error);
+  }
+
+  private void failOnceReady(String step, String error) {
+    if (mayFail(step, error)) {
+      fail(step, error);
     }
   }
 
@@ -188,7 +264,8 @@ final class Run implements ReadsOwner {
       // Its own write is in doubt for what this cluster did. Another's may have been told of
       // before.
       boolean cleared = isCleared() || doubt.write().workflow().equals(prefix.submission().key());
-      Notices.send(services, prefix, prefix.runbook().onDoubt(), step, doubt.reason(), cleared);
+      Notices.send(
+          services, prefix, null, prefix.runbook().onDoubt(), step, doubt.reason(), cleared);
     }
   }
 
@@ -206,9 +283,12 @@ final class Run implements ReadsOwner {
       endStopped();
       return;
     }
-    Evaluated output = prefix.output();
+    Evaluated output = prefix.output(reads.errands());
+    if (output == null) {
+      return;
+    }
     if (output.value() == null) {
-      fail("output", "output failed: " + output.error());
+      failOnceReady("output", "output failed: " + output.error());
     } else {
       end(Status.COMPLETED, output.value(), null);
     }
@@ -218,7 +298,7 @@ final class Run implements ReadsOwner {
     if (isCancelled()) {
       end(Status.CANCELLED, null, null);
     } else {
-      fail(prefix.next().id(), "its deadline passed");
+      failOnceReady(prefix.next().id(), "its deadline passed");
     }
   }
 
@@ -230,7 +310,8 @@ final class Run implements ReadsOwner {
   }
 
   private void fail(String step, String error) {
-    Notices.send(services, prefix, prefix.runbook().onFailure(), step, error, isCleared());
+    Notices.send(
+        services, prefix, reads.errands(), prefix.runbook().onFailure(), step, error, isCleared());
     end(
         Status.FAILED,
         null,
@@ -248,6 +329,7 @@ final class Run implements ReadsOwner {
   void letGo() {
     if (!over) {
       over = true;
+      claimant.leave();
       turn = null;
       alarm.clear();
       lookahead.close(context.now());
@@ -256,6 +338,7 @@ final class Run implements ReadsOwner {
   }
 
   boolean decide(Request.Decide decision) {
+    catchUp();
     checkDeadline(); // Its alarm may be late, and would drop a decision that we had accepted.
     return progress().stop() == null
         && turn instanceof ApprovalTurn approval

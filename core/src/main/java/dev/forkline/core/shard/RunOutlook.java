@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.state.Submission;
@@ -9,10 +10,41 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a planner one workflow, and lets it change nothing. */
-record RunOutlook(Prefix prefix, Reads reads) implements Outlook {
+final class RunOutlook implements Outlook {
+  private final Context context;
+  private final Prefix prefix;
+  private final Reads reads;
+  private boolean tooDear;
+
+  RunOutlook(Context context, Prefix prefix, Reads reads) {
+    this.context = context;
+    this.prefix = prefix;
+    this.reads = reads;
+  }
+
+  void markTooDear() {
+    tooDear = true;
+  }
+
+  @Override
+  public boolean isTooDear() {
+    return tooDear;
+  }
+
+  @Override
+  public Admission.Luxury luxury() {
+    return context.node.admission().luxury(prefix.submission());
+  }
+
+  @Override
+  public <T> @Nullable T workOut(Step step, Object what, Class<T> type, Supplier<T> work) {
+    return reads.errands().get(step.index(), what, type, work);
+  }
+
   @Override
   public Submission submission() {
     return prefix.submission();

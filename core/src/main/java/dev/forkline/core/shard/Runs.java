@@ -99,9 +99,18 @@ final class Runs {
     return run != null ? run.progress() : context.store.progress(key);
   }
 
+  /** The workflow, with the turn begun that an earlier leader may have told others of. */
+  @Nullable Run caughtUp(WorkflowKey key) {
+    Run run = live.get(key);
+    if (run != null) {
+      run.catchUp();
+    }
+    return run;
+  }
+
   /** The claim that this write is waiting on now. */
   Optional<KeyClaim> claimOf(WriteId write) {
-    return Optional.ofNullable(live.get(write.workflow()))
+    return Optional.ofNullable(caughtUp(write.workflow()))
         .map(Run::claim)
         .filter(claim -> claim.claimant().equals(write));
   }

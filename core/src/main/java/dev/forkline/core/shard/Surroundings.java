@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.Timeshare;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.speculation.Planner;
 import java.util.function.Consumer;
@@ -18,4 +19,16 @@ public record Surroundings(
     Admission admission,
     Gate gate,
     Planner planner,
-    Consumer<Event> post) {}
+    Timeshare timeshare,
+    Consumer<Event> post) {
+  /** A node on which work takes no time. */
+  public Surroundings(
+      Catalog catalog,
+      Workers workers,
+      Admission admission,
+      Gate gate,
+      Planner planner,
+      Consumer<Event> post) {
+    this(catalog, workers, admission, gate, planner, Timeshare.BOUNDLESS, post);
+  }
+}

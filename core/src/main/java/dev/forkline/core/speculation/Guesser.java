@@ -13,6 +13,7 @@ import dev.forkline.core.speculation.Prospect.Chances;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.expression.Ration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -142,6 +143,9 @@ final class Guesser {
     for (Facet facet : wiring.of(index).offers) {
       if (mayBeGuessed(facet)) {
         JsonNode meaning = evaluations(index).realValue(facet, real.scope()).meaning;
+        if (Ration.hasRunOutHere()) {
+          return;
+        }
         var answer = new Answer(meaning, facet.cut(view));
         learning.teach(
             record, new Lesson.Answered(question(facet, arguments(args)), answer, false));

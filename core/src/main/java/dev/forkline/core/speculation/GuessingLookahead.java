@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.port.Admission.Luxury;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.state.StepRecord;
@@ -61,11 +62,16 @@ final class GuessingLookahead implements Planner.Lookahead {
       parallel = new ParallelEstimate(wiring, outlook.runbook().steps().size(), now);
     }
     var draft = new Draft(real.advance(), now);
-    List<Candidate> running = guesses ? guess(draft) : List.of();
-    if (quotes.hedges()) {
+    Luxury luxury = outlook.luxury();
+    List<Candidate> running = learns() && luxury == Luxury.GUESSES ? guess(draft) : List.of();
+    if (quotes.hedges() && luxury != Luxury.NONE) {
       lateHedger.hedge(draft, running, now - turnAt);
     }
     return draft.plan();
+  }
+
+  private boolean learns() {
+    return guesses && !outlook.isTooDear();
   }
 
   /** Adds the forks that are worth their price, and returns all that are running. */
@@ -108,13 +114,15 @@ final class GuessingLookahead implements Planner.Lookahead {
       guesser.reset();
     }
     if (result.result() == StepRecord.Result.COMPLETED) {
-      if (guesses) {
+      if (learns()) {
         guesser.teach(step, wiring.of(step.index()).evaluated ? result.args() : null);
       }
       long millis = tookMillis(result.timing(), calls);
       learning.teach(record, new Lesson.Timed(record.namespace, record.runbook, step.id(), millis));
     }
-    guesser.teachRefuted(step, calls);
+    if (!outlook.isTooDear()) {
+      guesser.teachRefuted(step, calls);
+    }
     account.confirmed(step, result, calls, parallel == null ? 0 : parallel.confirmed(step, result));
     retire(step, calls);
   }

@@ -1,6 +1,7 @@
 package dev.forkline.core.speculation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
@@ -9,6 +10,7 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a planner may know of one workflow. */
@@ -38,6 +40,20 @@ public interface Outlook {
 
   /** The calls of the steps that are not confirmed, refuted ones too. */
   Collection<? extends Call> calls();
+
+  /** How much speculation the node has time for now. */
+  Admission.Luxury luxury();
+
+  /** Whether its expressions have proved too dear to be evaluated on guesses, or to learn from. */
+  boolean isTooDear();
+
+  /**
+   * The result of an evaluation that may be dear; null while another thread is at it. Any other
+   * evaluation fails once the plan has used up its ration.
+   *
+   * @param what equal only for work that gives the same result
+   */
+  <T> @Nullable T workOut(Step step, Object what, Class<T> type, Supplier<T> work);
 
   /** The attempts at one version. */
   interface Call {

@@ -27,6 +27,9 @@ final class RealPath {
   private Scope scope;
   private int end;
 
+  /** Stands for the early results, and is replaced when one is voided. */
+  private Object premises = new Object();
+
   RealPath(Outlook outlook) {
     this.outlook = outlook;
     demands = new @Nullable Demand[outlook.runbook().steps().size()];
@@ -95,7 +98,9 @@ final class RealPath {
   @Nullable Demand demand(Step step) {
     if (demands[step.index()] == null) {
       if (knows(step.dependencies())) {
-        demands[step.index()] = step.evaluate(scope);
+        Scope known = scope;
+        demands[step.index()] =
+            outlook.workOut(step, premises, Demand.class, () -> step.evaluate(known));
       } else if (knows(step.conditionDependencies()) && Boolean.TRUE.equals(step.skipped(scope))) {
         demands[step.index()] = new Demand.Skip();
       }
@@ -128,6 +133,7 @@ final class RealPath {
       // The early result had grown too old, and the tool has since changed its answer.
       scope = outlook.scope();
       Arrays.fill(demands, null);
+      premises = new Object();
       return false;
     }
     return true;

@@ -1,19 +1,40 @@
 package dev.forkline.runbook.expression;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Limits;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The work that is left to one evaluation of a step, which runs on a shard's only thread.
+ * The work that is left to one evaluation of a step.
  *
  * <p>All of the step's expressions and items draw on it. Work is counted and not timed, so every
  * node gets the same answer.
  */
 public final class Budget {
   private long left = Limits.MAX_EXPRESSION_COST;
+  private final @Nullable Ration ration = Ration.current();
 
   void spend(long cost) {
     left -= cost;
     checkSolvent();
+    if (ration != null) {
+      ration.spend(cost);
+    }
+  }
+
+  /** For work between expressions. */
+  void spendOnText(long length) {
+    left -= length;
+    checkSolvent();
+    Ration.spendHere(length);
+  }
+
+  /** Notes a value that an expression reads. */
+  JsonNode read(JsonNode value) {
+    if (ration != null) {
+      ration.spendOn(value);
+    }
+    return value;
   }
 
   public boolean isSpent() {

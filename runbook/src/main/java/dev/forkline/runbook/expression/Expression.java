@@ -83,8 +83,10 @@ public final class Expression {
   private JsonNode evaluate(Bindings bindings, Function<Object, JsonNode> toJson) {
     try {
       return program == null
-          ? accesses.getFirst().follow(bindings)
+          ? bindings.budget().read(accesses.getFirst().follow(bindings))
           : toJson.apply(run(program, bindings));
+    } catch (Ration.RanOut e) {
+      throw Ration.ranOut();
     } catch (ExpressionException e) {
       // The library's messages quote the operands.
       boolean secret = accesses.stream().anyMatch(access -> access.variable() == Variable.SECRETS);
@@ -144,7 +146,7 @@ public final class Expression {
         return Optional.empty();
       }
       if (slots[slot] == null) {
-        JsonNode end = accesses.get(slot).follow(bindings);
+        JsonNode end = bindings.budget().read(accesses.get(slot).follow(bindings));
         hasMasks |= Masks.find(end) != null;
         slots[slot] = operand(accesses.get(slot), end);
       }

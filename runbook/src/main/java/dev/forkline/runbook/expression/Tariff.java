@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tariff {
   /** What one element costs, beside one for each character. */
-  private static final int ELEMENT = 16;
+  static final int ELEMENT = 16;
 
   private static final Set<String> REGEXES = Set.of("matches", "regex.extract", "regex.extractAll");
   private static final Set<String> PRODUCTS =

@@ -60,7 +60,7 @@ public sealed interface Template {
           throw expression.failure("the text grows past " + Limits.MAX_ARGS_BYTES + " characters");
         }
       }
-      bindings.budget().spend(text.length());
+      bindings.budget().spendOnText(text.length());
       return TextNode.valueOf(text.toString());
     }
 

@@ -60,7 +60,14 @@ final class Term {
     catchUp();
     Admission admission = (_, _, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
     var surroundings =
-        new Surroundings(node.catalog, node.links, admission, node.gate, node.planner, this::post);
+        new Surroundings(
+            node.catalog,
+            node.links,
+            admission,
+            node.gate,
+            node.planner,
+            new ErraticTime(world, node),
+            this::post);
     leader = new Leader(seat, store, surroundings, node.clock());
     keepTime();
   }

@@ -1,0 +1,38 @@
+package dev.forkline.core.port;
+
+/** The node's time, which its leaders spend on namespaces. Nothing here affects a result. */
+public interface Timeshare {
+  /** For a node on which work takes no time, so that nothing ever has to wait. */
+  Timeshare BOUNDLESS =
+      new Timeshare() {
+        @Override
+        public long nanos() {
+          return 0;
+        }
+
+        @Override
+        public long ration() {
+          return Long.MAX_VALUE;
+        }
+
+        @Override
+        public void aside(String namespace, Runnable job) {
+          job.run();
+        }
+      };
+
+  /** A stopwatch. */
+  long nanos();
+
+  /** How much a workflow may evaluate at a stretch on its leader's turn, in a budget's units. */
+  long ration();
+
+  /** Runs a job on another thread, some time. */
+  void aside(String namespace, Runnable job);
+
+  /** A workflow has had so much of its leader's time, after waiting so long for it. */
+  default void used(String namespace, long nanos, long waitedMillis) {}
+
+  /** The leader has one live workflow more, or one fewer. */
+  default void live(String namespace, int change) {}
+}

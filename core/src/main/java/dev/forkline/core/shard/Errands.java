@@ -1,0 +1,92 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.runbook.expression.Ration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one workflow's dear evaluations off its leader's turn. Each is tried on a small ration, and
+ * if that runs out, is done again on another thread while the workflow waits.
+ */
+final class Errands {
+  private record Key(int step, Object what) {}
+
+  private static final class Errand {
+    volatile boolean wanted = true;
+    volatile @Nullable Object result;
+    volatile @Nullable RuntimeException failure;
+    boolean reported;
+  }
+
+  private final Context context;
+  private final String namespace;
+  private final Runnable wake;
+  private @Nullable Map<Key, Errand> errands;
+  private @Nullable Ration ration;
+  private long rationAt;
+
+  Errands(Context context, String namespace, Runnable wake) {
+    this.context = context;
+    this.namespace = namespace;
+    this.wake = wake;
+  }
+
+  /**
+   * The result of some work for a step, or null if the workflow must ask again when it is woken.
+   *
+   * @param what equal only for work that gives the same result
+   * @param work reads nothing that can change, and changes nothing
+   */
+  <T> @Nullable T get(int step, Object what, Class<T> type, Supplier<T> work) {
+    Errand errand = errands == null ? null : errands.get(new Key(step, what));
+    if (errand != null) {
+      if (errand.reported && errand.failure != null) {
+        throw errand.failure;
+      }
+      return errand.reported ? type.cast(errand.result) : null;
+    }
+    if (ration == null || rationAt != context.now()) {
+      ration = new Ration(context.node.timeshare().ration());
+      rationAt = context.now();
+    }
+    if (!ration.hasRunOut()) {
+      T result = ration.feed(work);
+      if (!ration.hasRunOut()) {
+        return result;
+      }
+    }
+    send(new Key(step, what), work);
+    return null;
+  }
+
+  private void send(Key key, Supplier<?> work) {
+    var errand = new Errand();
+    errands = errands == null ? new HashMap<>() : errands;
+    errands.put(key, errand);
+    context.aside(
+        namespace,
+        () -> {
+          try {
+            errand.result = errand.wanted ? work.get() : null;
+          } catch (RuntimeException e) {
+            errand.failure = e;
+          }
+        },
+        () -> {
+          errand.reported = true;
+          if (errand.wanted) {
+            wake.run();
+          }
+        });
+  }
+
+  /** Drops the work for the steps up to this one. */
+  void forget(int step) {
+    if (errands != null) {
+      errands.forEach((key, errand) -> errand.wanted = key.step() > step);
+      errands.values().removeIf(errand -> !errand.wanted);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.forkline.runbook.expression;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How much work a thread may do at a stretch, in the units of a {@link Budget}. A budget is part of
+ * a step's meaning, and a ration is not: what was worked out on one that ran out must be thrown
+ * away, and worked out again where there is time.
+ */
+public final class Ration {
+  /** An error, since CEL would swallow an exception and go on with its loop. */
+  static final class RanOut extends Error {
+    private static final long serialVersionUID = 1;
+
+    private RanOut() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final ScopedValue<Ration> CURRENT = ScopedValue.newInstance();
+
+  private final long size;
+  private final @Nullable Runnable pause;
+  private long left;
+
+  /** Once it has run out, every expression fails. */
+  public Ration(long size) {
+    this(size, null);
+  }
+
+  /** With a {@code pause}, it never runs out: it pauses, and is full again. */
+  public Ration(long size, @Nullable Runnable pause) {
+    this.size = size;
+    this.pause = pause;
+    left = size;
+  }
+
+  /** Has all that {@code work} evaluates draw on this ration. */
+  public <T> T feed(Supplier<T> work) {
+    return ScopedValue.where(CURRENT, this).call(work::get);
+  }
+
+  public boolean hasRunOut() {
+    return left < 0;
+  }
+
+  /** Whether this thread has a ration, and it has run out. */
+  public static boolean hasRunOutHere() {
+    Ration ration = current();
+    return ration != null && ration.hasRunOut();
+  }
+
+  /**
+   * Pays in advance for work outside an expression, such as parsing so many bytes.
+   *
+   * @throws ExpressionException if this thread's ration does not cover it
+   */
+  public static void spendHere(long units) {
+    Ration ration = current();
+    if (ration != null && !ration.covers(units)) {
+      throw ranOut();
+    }
+  }
+
+  static ExpressionException ranOut() {
+    return new ExpressionException("there is no time for it now");
+  }
+
+  static @Nullable Ration current() {
+    return CURRENT.isBound() ? CURRENT.get() : null;
+  }
+
+  void spend(long units) {
+    if (!covers(units)) {
+      throw new RanOut();
+    }
+  }
+
+  /** A value that is handed on costs its budget nothing, but is copied or written out later. */
+  void spendOn(JsonNode value) {
+    spend(Tariff.ELEMENT + (value.isTextual() ? value.textValue().length() : 0));
+    if (value.isContainerNode()) {
+      value.forEach(this::spendOn);
+    }
+  }
+
+  private boolean covers(long units) {
+    left -= units;
+    if (left < 0 && pause != null) {
+      pause.run();
+      left = size;
+    }
+    return left >= 0;
+  }
+}
