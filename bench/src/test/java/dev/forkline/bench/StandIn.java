@@ -129,7 +129,8 @@ final class StandIn implements AutoCloseable {
             .findFirst()
             .orElseThrow();
     var arrival =
-        new Arrival(path[2], 0, runbook, "" + input.get("service"), "" + input.get("group"), false);
+        new Arrival(
+            path[2], 0, runbook, "" + input.get("service"), "" + input.get("group"), false, false);
     var shared = new HashMap<String, Call>();
     var entries = new ArrayList<Map<String, Object>>();
     var plan = oracle.run(arrival);
@@ -152,7 +153,7 @@ final class StandIn implements AutoCloseable {
       if (entry.get("shared_from") instanceof String sender) {
         shared.put(
             spec.id(), new Call(sender, spec.tool(), object(requireNonNull(entry.get("args")))));
-        plan = oracle.run(arrival, shared);
+        plan = oracle.run(arrival, shared, Map.of());
       }
     }
     return flaw == Flaw.NEVER_COMMITS

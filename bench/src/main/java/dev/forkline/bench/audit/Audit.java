@@ -5,6 +5,7 @@ import dev.forkline.bench.oracle.SerialRun;
 import dev.forkline.bench.tools.CallRecord;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +22,7 @@ final class Audit {
   private final Map<String, SerialRun.Step> expectedById = new HashMap<>();
   private final List<CallRecord> committed = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
+  private int sharedReads;
 
   Audit(World world, Arrival arrival, SerialRun expected, List<CallRecord> calls) {
     this.world = world;
@@ -46,11 +48,15 @@ final class Audit {
     // way.
     checkWrites(state.open() ? expectedById.keySet() : allowed);
     int shared = (int) expected.calls().stream().filter(step -> !isOwn(step)).count();
-    return new Verdict(expected, committed, shared, problems);
+    return new Verdict(expected, committed, shared, sharedReads, problems);
   }
 
   void report(String step, String problem) {
-    problems.add("step " + step + ": " + problem);
+    report("step " + step + ": " + problem);
+  }
+
+  void report(String problem) {
+    problems.add(problem);
   }
 
   private void checkEntry(String id, WorkflowState.Entry entry) {
@@ -67,10 +73,16 @@ final class Audit {
 
   private void checkCall(SerialRun.Step step, WorkflowState.Entry entry) {
     var call = step.call();
+    var stamp = Stamp.in(entry.output());
     if (!call.args().equals(entry.args())) {
       report(step.id(), "the arguments are " + entry.args() + ", not " + call.args());
-    } else if (!world.reply(call, step.answer(), entry.requestId()).equals(entry.output())) {
+    } else if (stamp == null && world.workload().changes() > 0) {
+      report(step.id(), "the output has no stamp, so no tool gave it");
+    } else if (!world.reply(call, step.answer(), entry.requestId(), stamp).equals(entry.output())) {
       report(step.id(), "the output is not the serial run's, which has " + step.answer());
+    } else if (entry.shared() && stamp != null && !step.tool().writes()) {
+      sharedReads++;
+      checkOrder(step, CallRecord.shared(step.id(), call, stamp, entry.requestId()));
     } else if (isOwn(step)) {
       calls.stream()
           .filter(record -> record.requestId().equals(entry.requestId()) && matches(record, step))

@@ -3,8 +3,10 @@ package dev.forkline.bench.audit;
 import dev.forkline.bench.cluster.WorkflowState;
 import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.tools.CallRecord;
+import dev.forkline.bench.tools.Micros;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Call;
+import dev.forkline.bench.workload.Stamp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Audits the workflows of one namespace, and the keys that they share. */
 public final class Auditor {
+  private static final double SLACK_SECONDS = 1;
+
   private final Oracle oracle;
+  private final StampRules stampRules;
   private final @Nullable String sharedTool;
   private final Map<String, Sending> sendingsByKey = new ConcurrentHashMap<>();
   private final Set<String> keysWithSender = ConcurrentHashMap.newKeySet();
@@ -23,13 +28,15 @@ public final class Auditor {
   /** What a workflow says about a shared write. All who share its key must say the same. */
   private record Sending(Call call, String requestId) {}
 
-  public Auditor(Oracle oracle) {
+  public Auditor(Oracle oracle, double timeScale) {
+    stampRules = new StampRules(oracle.world(), timeScale, SLACK_SECONDS);
     this.oracle = oracle;
     var bursts = oracle.world().workload().bursts();
     sharedTool = bursts == null ? null : bursts.shared();
   }
 
-  public Verdict audit(Arrival arrival, WorkflowState state, List<CallRecord> calls) {
+  /** {@code due} is when the workflow was scheduled to arrive. */
+  public Verdict audit(Arrival arrival, long due, WorkflowState state, List<CallRecord> calls) {
     var sendings = sendings(arrival, state);
     var byOthers = new HashMap<String, Call>();
     sendings.forEach(
@@ -38,7 +45,11 @@ public final class Auditor {
             byOthers.put(step, sending.call());
           }
         });
-    var audit = new Audit(oracle.world(), arrival, oracle.run(arrival, byOthers), calls);
+    var stamps = new HashMap<String, Stamp>();
+    state.steps().forEach(entry -> stamps.compute(entry.id(), (_, _) -> Stamp.in(entry.output())));
+    var expected = oracle.run(arrival, byOthers, stamps);
+    var audit = new Audit(oracle.world(), arrival, expected, calls);
+    stampRules.check(expected, stamps, due - preparedAhead(state)).forEach(audit::report);
     sendings.forEach(
         (step, sending) -> {
           var key = arrival.group() + "/" + step;
@@ -61,6 +72,13 @@ public final class Auditor {
     sendingsByKey.forEach((key, sending) -> senders.put(key, sending.call().workflow()));
     senders.keySet().removeAll(keysWithSender);
     return senders;
+  }
+
+  private long preparedAhead(WorkflowState state) {
+    var prepares = oracle.world().workload().prepares();
+    return prepares == null || state.preparedAt() == null
+        ? 0
+        : Micros.of(prepares.ahead() * stampRules.timeScale());
   }
 
   private Map<String, Sending> sendings(Arrival arrival, WorkflowState state) {

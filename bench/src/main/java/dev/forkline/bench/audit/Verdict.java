@@ -9,6 +9,11 @@ import java.util.List;
  *
  * @param committed the calls whose replies the workflow committed, in step order
  * @param sharedWrites how many of its writes another workflow made
+ * @param sharedReads how many of its reads are shown as shared
  */
 public record Verdict(
-    SerialRun expected, List<CallRecord> committed, int sharedWrites, List<String> problems) {}
+    SerialRun expected,
+    List<CallRecord> committed,
+    int sharedWrites,
+    int sharedReads,
+    List<String> problems) {}

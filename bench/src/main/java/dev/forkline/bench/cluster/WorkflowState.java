@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts of the API's answer about a workflow that the benchmark checks. */
 @JsonIgnoreProperties(ignoreUnknown = true)
-public record WorkflowState(String status, List<Entry> steps, @Nullable Object output) {
+public record WorkflowState(
+    String status, List<Entry> steps, @Nullable Object output, @Nullable Object preparedAt) {
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Entry(
@@ -16,7 +17,8 @@ public record WorkflowState(String status, List<Entry> steps, @Nullable Object o
       @Nullable Map<String, Object> args,
       @Nullable Object output,
       @Nullable Object error,
-      @Nullable String sharedFrom) {
+      @Nullable String sharedFrom,
+      boolean shared) {
 
     /** Which of the tool's replies this entry claims to hold. */
     public String requestId() {

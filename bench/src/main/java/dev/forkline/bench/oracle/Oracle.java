@@ -4,6 +4,8 @@ import dev.cel.common.values.NullValue;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
+import dev.forkline.bench.workload.ReadMoment;
+import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,11 +25,14 @@ public final class Oracle {
   }
 
   public SerialRun run(Arrival arrival) {
-    return run(arrival, Map.of());
+    return run(arrival, Map.of(), Map.of());
   }
 
-  /** {@code shared} has, by step, the calls that other workflows made for this one. */
-  public SerialRun run(Arrival arrival, Map<String, Call> shared) {
+  /**
+   * Both maps are by step. {@code shared} has the writes that other workflows made for this one,
+   * and {@code stamps} says at what moment each read was made; with none, it is the arrival.
+   */
+  public SerialRun run(Arrival arrival, Map<String, Call> shared, Map<String, Stamp> stamps) {
     var outputs = new HashMap<String, Object>();
     Map<String, Object> scope = Map.of("input", arrival.input(), "steps", outputs);
     var writes = new ArrayList<String>();
@@ -40,7 +45,12 @@ public final class Oracle {
       var tool = world.workload().tool(step.tool());
       var own = new Call(arrival.id(), step.tool(), expressions.fill(step.args(), scope));
       var call = shared.getOrDefault(step.id(), own);
-      var answer = world.answer(call, writes);
+      var stamp = stamps.get(step.id());
+      var moment =
+          stamp == null
+              ? new ReadMoment(Math.round(arrival.seconds() * 1e3), writes.size())
+              : stamp.moment();
+      var answer = world.answer(call, writes, moment);
       double seconds = shared.containsKey(step.id()) ? 0 : secondsUntilAnswered(call);
       calls.add(new SerialRun.Step(step.id(), tool, call, answer, seconds));
       outputs.put(step.id(), answer);

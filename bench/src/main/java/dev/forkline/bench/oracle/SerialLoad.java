@@ -16,7 +16,7 @@ public record SerialLoad(Map<String, Double> secondsByTool) {
     var oracle = new Oracle(new World(workload, 0));
     var seconds = new TreeMap<String, Double>();
     new Arrivals(workload, 0, "sample")
-        .atOnce(SAMPLE)
+        .apart(SAMPLE)
         .flatMap(arrival -> oracle.run(arrival).calls().stream())
         .forEach(step -> seconds.merge(step.call().tool(), step.seconds() / SAMPLE, Double::sum));
     return new SerialLoad(seconds);

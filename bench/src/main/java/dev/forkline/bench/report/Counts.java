@@ -24,6 +24,7 @@ final class Counts {
   private long refusals;
   private long confirmedRefusals;
   private long sharedWrites;
+  private long sharedReads;
   private long toolMicros;
 
   Counts(double timeScale) {
@@ -33,6 +34,7 @@ final class Counts {
   void add(Outcome outcome) {
     workflows++;
     sharedWrites += outcome.verdict().sharedWrites();
+    sharedReads += outcome.verdict().sharedReads();
     lag.recordValue(Math.max(0, outcome.began() - outcome.due()));
     add(outcome.calls());
     if (outcome.doubted()) {
@@ -97,6 +99,7 @@ final class Counts {
         refusals,
         confirmedRefusals,
         sharedWrites,
+        sharedReads,
         toolMicros / 1e6);
   }
 }

@@ -28,6 +28,7 @@ public record Figures(
     long refusals,
     long confirmedRefusals,
     long sharedWrites,
+    long sharedReads,
     double toolSeconds) {
 
   @JsonProperty("calls_per_workflow")

@@ -5,12 +5,16 @@ import java.util.List;
 /**
  * One mode's run.
  *
+ * @param nearBursts of the measured arrivals, those in the half minutes that hold a burst
+ * @param high of the measured arrivals, those whose priority is high
  * @param speculativeCallsBySecond by when they reached a tool, in seconds since the warm-up
  */
 public record ModeReport(
     String mode,
     Checks checks,
     Figures measured,
+    Figures nearBursts,
+    Figures high,
     Cost cost,
     List<Window> windows,
     long[] speculativeCallsBySecond) {

@@ -9,6 +9,12 @@ import java.util.function.Function;
 
 /** A report for the terminal. Its last line starts with {@code RESULT}, for scripts. */
 public final class ReportText {
+  /** Some of the measured workflows, whose waits are given apart if there are any. */
+  private record Part(String name, Function<ModeReport, Figures> figures) {}
+
+  private static final List<Part> PARTS =
+      List.of(new Part("bursts", ModeReport::nearBursts), new Part("high", ModeReport::high));
+
   private final Report report;
   private final ModeReport last;
   private final Table table = new Table();
@@ -67,6 +73,7 @@ public final class ReportText {
     figure("wait p50, s", "%.2f", f -> f.waits().p50(), best.ceiling().p50());
     figure("wait p99, s", "%.2f", f -> f.waits().p99(), best.ceiling().p99());
     figure("wait p99.9, s", "%.2f", f -> f.waits().p999(), best.ceiling().p999());
+    parts().forEach(this::waitsOf);
     figure("first write p50, s", "%.2f", f -> f.firstWrite().p50(), best.ceilingFirstWrite().p50());
     figure("first write p99, s", "%.2f", f -> f.firstWrite().p99(), best.ceilingFirstWrite().p99());
     figure(
@@ -82,6 +89,7 @@ public final class ReportText {
     figure("gap p50, ms", "%.1f", f -> 1e3 * f.gaps().p50());
     figure("gap p99, ms", "%.1f", f -> 1e3 * f.gaps().p99());
     figure("writes shared", "%d", Figures::sharedWrites);
+    figure("reads shared", "%d", Figures::sharedReads);
     costs();
     figure("generator lag p99, ms", "%.1f", f -> 1e3 * f.lag().p99());
     figure("workflows measured", "%d", Figures::workflows);
@@ -91,6 +99,16 @@ public final class ReportText {
     row("  as a tool lost a reply", mode -> "" + mode.checks().inDoubtAfterLostReply());
     row("mismatches", mode -> "" + mode.checks().mismatches());
     return table.toString();
+  }
+
+  private List<Part> parts() {
+    return PARTS.stream().filter(part -> part.figures().apply(last).workflows() > 0).toList();
+  }
+
+  private void waitsOf(Part part) {
+    var waits = part.figures().andThen(Figures::waits);
+    row("  " + part.name() + " p50, s", mode -> format("%.2f", waits.apply(mode).p50()));
+    row("  " + part.name() + " p99, s", mode -> format("%.2f", waits.apply(mode).p99()));
   }
 
   private void costs() {
@@ -176,6 +194,12 @@ public final class ReportText {
         format(
             " mode=%s p50=%.3f p99=%.3f of_ceiling=%.3f",
             last.mode(), figures.waits().p50(), figures.waits().p99(), shareOfCeiling()));
+    line.append(format(" calls=%.3f", figures.callsPerWorkflow()));
+    for (var part : parts()) {
+      var waits = part.figures().apply(last).waits();
+      line.append(
+          format(" %1$s_p50=%2$.3f %1$s_p99=%3$.3f", part.name(), waits.p50(), waits.p99()));
+    }
     report
         .ratios()
         .forEach(

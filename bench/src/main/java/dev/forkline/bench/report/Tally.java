@@ -12,13 +12,14 @@ import java.util.TreeMap;
 
 /** The running totals of one mode. It keeps no workflow, so a long run needs no more memory. */
 public final class Tally {
-  static final int WINDOW_SECONDS = 30;
   private static final int MAX_EXAMPLES = 10;
 
   private final Workload workload;
   private final double timeScale;
   private final long measuredFrom;
   private final Counts measured;
+  private final Counts nearBursts;
+  private final Counts high;
   private final Map<Long, Counts> windows = new TreeMap<>();
   private final long[] speculativeCallsBySecond;
   private final List<String> examples = new ArrayList<>();
@@ -35,6 +36,8 @@ public final class Tally {
     this.timeScale = timeScale;
     measuredFrom = start + Micros.of(workload.warmup() * timeScale);
     measured = new Counts(timeScale);
+    nearBursts = new Counts(timeScale);
+    high = new Counts(timeScale);
     speculativeCallsBySecond = new long[(int) Math.ceil(workload.end() - workload.warmup())];
   }
 
@@ -51,6 +54,9 @@ public final class Tally {
       }
     }
     countsFor(id).forEach(counts -> counts.add(outcome));
+    if (outcome.arrival().high() && outcome.arrival().seconds() >= workload.warmup()) {
+      high.add(outcome);
+    }
     countByTimeOfCall(outcome.calls());
     stepsWhileMeasuring +=
         outcome.verdict().committed().stream().filter(call -> second(call.ended()) >= 0).count();
@@ -116,18 +122,30 @@ public final class Tally {
             .map(w -> new ModeReport.Window(w.getKey() * windowSeconds(), w.getValue().figures()))
             .toList();
     return new ModeReport(
-        mode, checks(), measured.figures(), cost, spans, speculativeCallsBySecond.clone());
+        mode,
+        checks(),
+        measured.figures(),
+        nearBursts.figures(),
+        high.figures(),
+        cost,
+        spans,
+        speculativeCallsBySecond.clone());
   }
 
   private List<Counts> countsFor(String workflow) {
     double since = Arrival.secondsOf(workflow) - workload.warmup();
     long index = (long) Math.floor(since / windowSeconds());
     var window = windows.computeIfAbsent(index, _ -> new Counts(timeScale));
-    return since < 0 ? List.of(window) : List.of(window, measured);
+    if (since < 0) {
+      return List.of(window);
+    }
+    return workload.nearBurst(Arrival.secondsOf(workflow))
+        ? List.of(window, measured, nearBursts)
+        : List.of(window, measured);
   }
 
   private double windowSeconds() {
-    return workload.learning() == null ? WINDOW_SECONDS : workload.learning().every();
+    return workload.learning() == null ? Workload.WINDOW_SECONDS : workload.learning().every();
   }
 
   private void countByTimeOfCall(List<CallRecord> calls) {

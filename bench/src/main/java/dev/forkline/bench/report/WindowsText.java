@@ -3,6 +3,7 @@ package dev.forkline.bench.report;
 import static dev.forkline.bench.report.Table.format;
 import static java.util.stream.Collectors.joining;
 
+import dev.forkline.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,8 +62,8 @@ final class WindowsText {
   private static String speculativeCalls(ModeReport mode) {
     var calls = mode.speculativeCallsBySecond();
     var table = new Table();
-    for (int from = 0; from < calls.length; from += Tally.WINDOW_SECONDS) {
-      int end = Math.min(calls.length, from + Tally.WINDOW_SECONDS);
+    for (int from = 0; from < calls.length; from += Workload.WINDOW_SECONDS) {
+      int end = Math.min(calls.length, from + Workload.WINDOW_SECONDS);
       table.add(
           from + " s",
           IntStream.iterate(from, second -> second < end, second -> second + FINE_SECONDS)

@@ -10,6 +10,7 @@ import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Documents;
 import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
 
 /** One namespace, and its simulated tools. Only a workload's server is shared with others. */
@@ -23,11 +24,10 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
       put("", Map.of());
     }
     var workload = plan.workload();
-    for (var tool : workload.tools().entrySet()) {
-      var name = tool.getKey();
-      int limit = workload.declaredLimit(name, setup.slots().getOrDefault(name, 0));
+    for (var name : workload.tools().keySet()) {
       var url = tools.url(name) + workload.pathOf(namespace);
-      put("/tools/" + name, tool.getValue().document(name, url, limit));
+      int slots = setup.slots().getOrDefault(name, 0);
+      put("/tools/" + name, workload.toolDocument(name, url, slots, plan.timeScale()));
     }
     for (var runbook : workload.runbooks()) {
       put("/runbooks/" + runbook.name(), runbook.document(workload));
@@ -39,8 +39,22 @@ record Lane(Api api, String namespace, RemoteTools tools, Auditor auditor) {
 
   /** Whether the cluster took the submission for a new workflow, and not for a repeat. */
   boolean submit(Arrival arrival, String mode, long deadline) throws IOException {
-    var body = Map.of("runbook", arrival.runbook().name(), "input", arrival.input(), "mode", mode);
-    return api.ask(HttpMethod.PUT, path(arrival), body, deadline).status() == 201;
+    return api.ask(HttpMethod.PUT, path(arrival), body(arrival, mode), deadline).status() == 201;
+  }
+
+  /** Tells the cluster that this submission may come. */
+  void announce(Arrival arrival, String mode, long deadline) throws IOException {
+    api.ask(HttpMethod.PUT, path(arrival) + "/preparation", body(arrival, mode), deadline);
+  }
+
+  private static Map<String, Object> body(Arrival arrival, String mode) {
+    var body =
+        new HashMap<>(
+            Map.of("runbook", arrival.runbook().name(), "input", arrival.input(), "mode", mode));
+    if (arrival.high()) {
+      body.put("priority", "high");
+    }
+    return body;
   }
 
   /** The state once the workflow has ended or is in doubt, or at the deadline. */

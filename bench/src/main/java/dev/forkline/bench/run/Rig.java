@@ -46,7 +46,7 @@ public final class Rig {
           plan.workload().server() != null
               ? shared
               : new RemoteTools(http, toolServers.get(i % toolServers.size()), namespace);
-      var lane = new Lane(api, namespace, tools, new Auditor(oracle));
+      var lane = new Lane(api, namespace, tools, new Auditor(oracle, plan.timeScale()));
       lane.prepare(plan, setup);
       lanes.add(lane);
     }

@@ -59,6 +59,12 @@ public final class Trial {
    */
   void offer(Stream<Arrival> arrivals, long start, Tally tally) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var prepares = plan.workload().prepares();
+      if (prepares != null && !mode.equals("serial")) {
+        for (var alerts : List.of(plan.schedule(), plan.arrivals().falseAlarms(plan.rate()))) {
+          threads.execute(() -> announce(alerts, start, prepares.ahead(), tally));
+        }
+      }
       arrivals.forEachOrdered(
           arrival -> {
             long due = start + plan.micros(arrival.seconds());
@@ -67,6 +73,20 @@ public final class Trial {
           });
     }
     finish(tally);
+  }
+
+  /** Prepares each alert {@code ahead} seconds before its time, unless the run begins later. */
+  private void announce(Stream<Arrival> alerts, long start, double ahead, Tally tally) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      alerts
+          .filter(alert -> alert.seconds() >= ahead)
+          .forEachOrdered(
+              alert -> {
+                Micros.sleepUntil(start + plan.micros(alert.seconds() - ahead));
+                Check announce = () -> lane(alert).announce(alert, mode, deadline(Micros.now()));
+                threads.execute(() -> attempt(alert, tally, announce));
+              });
+    }
   }
 
   void follow(Arrival arrival, long due, Tally tally) {
@@ -164,10 +184,16 @@ public final class Trial {
       tally.unchecked(arrival.id(), e.toString());
       return;
     }
-    var verdict = lane(arrival).auditor().audit(arrival, state, calls);
+    var verdict = lane(arrival).auditor().audit(arrival, seen.due(), state, calls);
     var outcome =
         new Outcome(arrival, seen.due(), seen.began(), seen.ended(), doubted, calls, verdict);
-    if (!mode.equals("speculative") && calls.stream().anyMatch(CallRecord::speculative)) {
+    if (mode.equals("serial") && verdict.sharedReads() > 0) {
+      tally.mismatch(arrival.id(), "a read was shared in serial mode");
+    }
+    boolean prepared = mode.equals("parallel") && plan.workload().prepares() != null;
+    if (!mode.equals("speculative")
+        && !prepared
+        && calls.stream().anyMatch(CallRecord::speculative)) {
       tally.mismatch(arrival.id(), "a call rested on a guess in " + mode + " mode");
     }
     tally.add(outcome);

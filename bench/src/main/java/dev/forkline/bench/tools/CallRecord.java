@@ -2,6 +2,9 @@ package dev.forkline.bench.tools;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import dev.forkline.bench.workload.Call;
+import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.Stamp;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,23 @@ public record CallRecord(
 
   /** The status of an attempt that found the tool full, and was never answered. */
   public static final int DROPPED = -1;
+
+  /** A read that another workflow may have made, as far as its reply tells. */
+  public static CallRecord shared(String step, Call call, Stamp stamp, String requestId) {
+    long asked = stamp.asked();
+    return new CallRecord(
+        step,
+        call.tool(),
+        Draw.hash(call.args()),
+        null,
+        false,
+        asked,
+        asked,
+        stamp.answered(),
+        200,
+        false,
+        requestId);
+  }
 
   CallRecord endedAt(long micros) {
     return new CallRecord(

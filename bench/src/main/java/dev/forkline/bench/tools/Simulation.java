@@ -2,9 +2,12 @@ package dev.forkline.bench.tools;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Draw;
+import dev.forkline.bench.workload.ReadMoment;
+import dev.forkline.bench.workload.ServiceWrites;
 import dev.forkline.bench.workload.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +27,10 @@ final class Simulation {
   private final Map<String, History> histories = new ConcurrentHashMap<>();
   private final Map<String, CallRecord> writesByKey = new ConcurrentHashMap<>();
   private final AtomicLong historiesBegun = new AtomicLong();
+  private final ServiceWrites services;
+
+  /** When the workload's time began. The first call says so, by its workflow's id. */
+  private final AtomicLong origin = new AtomicLong();
 
   record Request(Call call, String step, boolean speculative, @Nullable String idempotencyKey) {}
 
@@ -32,7 +39,11 @@ final class Simulation {
    * answers.
    */
   record Work(
-      CallRecord record, Map<String, Object> answer, LongUnaryOperator end, Runnable finish) {}
+      CallRecord record,
+      Map<String, Object> answer,
+      ReadMoment moment,
+      LongUnaryOperator end,
+      Runnable finish) {}
 
   private final class History {
     final long number = historiesBegun.incrementAndGet();
@@ -51,6 +62,7 @@ final class Simulation {
   Simulation(Setup setup) {
     this.setup = setup;
     world = new World(setup.workload(), setup.seed());
+    services = new ServiceWrites(setup.workload());
     slots = Slots.byTool(setup.workload(), setup.slots(), setup.timeScale());
   }
 
@@ -79,13 +91,22 @@ final class Simulation {
       int position = history.calls.size();
       history.calls.add(record);
       // A read sees the world as it was on arrival, so one sent too early gives itself away.
-      var answer = world.answer(call, history.finishedWrites);
-      return new Work(record, answer, outcome.stay().end(), () -> finish(history, position));
+      var moment = services.moment(call, workloadMillis(call, now));
+      var answer = world.answer(call, history.finishedWrites, moment);
+      return new Work(
+          record, answer, moment, outcome.stay().end(), () -> finish(call, history, position));
     }
   }
 
   Map<String, Object> reply(Call call, Work work) {
-    return world.reply(call, work.answer(), work.record().requestId());
+    var stamp = world.stamp(call, work.record().arrived(), Micros.now(), work.moment());
+    return world.reply(call, work.answer(), work.record().requestId(), stamp);
+  }
+
+  private long workloadMillis(Call call, long now) {
+    origin.compareAndSet(
+        0, now - Micros.of(Arrival.secondsOf(call.workflow()) * setup.timeScale()));
+    return Math.round((now - origin.get()) / 1e3 / setup.timeScale());
   }
 
   /** Changes nothing, so a request for it that fails can be made again. */
@@ -179,11 +200,12 @@ final class Simulation {
         outcome.requestId());
   }
 
-  private static void finish(History history, int position) {
+  private void finish(Call call, History history, int position) {
     synchronized (history) {
-      var call = history.calls.get(position);
-      history.calls.set(position, call.endedAt(Micros.now()));
-      if (call.applied()) {
+      var record = history.calls.get(position);
+      history.calls.set(position, record.endedAt(Micros.now()));
+      if (record.applied()) {
+        services.wrote(call);
         history.finishedWrites.add(call.tool());
       }
     }

@@ -8,9 +8,16 @@ import java.util.Map;
  *
  * @param group the alert group, which other workflows share only in a burst
  * @param twice whether the submission is sent twice
+ * @param high whether its priority is high
  */
 public record Arrival(
-    String id, long index, RunbookSpec runbook, String service, String group, boolean twice) {
+    String id,
+    long index,
+    RunbookSpec runbook,
+    String service,
+    String group,
+    boolean twice,
+    boolean high) {
 
   static String id(String prefix, long index, double seconds) {
     return prefix + "-" + index + ":" + Math.round(seconds * 1e6);

@@ -38,6 +38,20 @@ public final class Arrivals {
             .mapToObj(index -> ordinary(FIRST_OF_RUSH + index, workload.end())));
   }
 
+  /** Alerts that are prepared and never fire, each with the time at which it would have. */
+  public Stream<Arrival> falseAlarms(double rate) {
+    var prepares = workload.prepares();
+    return prepares == null || prepares.fire() == 1
+        ? Stream.empty()
+        : new Arrivals(workload, seed.bits(), prefix + "-false")
+            .schedule(rate * (1 - prepares.fire()) / prepares.fire());
+  }
+
+  /** Ordinary workflows, each so long after the last that it meets other answers. */
+  public Stream<Arrival> apart(int count) {
+    return LongStream.range(0, count).mapToObj(i -> ordinary(i, i * workload.changes()));
+  }
+
   /** Ordinary workflows that all arrive at time 0. */
   public Stream<Arrival> atOnce(int count) {
     return LongStream.range(0, count).mapToObj(index -> ordinary(index, 0));
@@ -76,7 +90,8 @@ public final class Arrivals {
         runbook(index),
         service,
         prefix + "-" + index,
-        false);
+        false,
+        high(index));
   }
 
   private Arrival inBurst(long index, double seconds, Workload.Bursts bursts, long burst) {
@@ -88,7 +103,12 @@ public final class Arrivals {
         runbook(index),
         service,
         prefix + "-" + service,
-        draw.and("twice").fraction() < bursts.repeats());
+        draw.and("twice").fraction() < bursts.repeats(),
+        high(index));
+  }
+
+  private boolean high(long index) {
+    return seed.and(index).and("high").fraction() < workload.high();
   }
 
   private RunbookSpec runbook(long index) {
@@ -103,7 +123,8 @@ public final class Arrivals {
               int trial = index % learning.trials();
               var id = Arrival.id(prefix, index, index * learning.every() / learning.trials());
               var runbook = workload.runbooks().get(trial % workload.runbooks().size());
-              return new Arrival(id, index, runbook, "svc-" + trial, prefix + "-" + index, false);
+              return new Arrival(
+                  id, index, runbook, "svc-" + trial, prefix + "-" + index, false, high(index));
             });
   }
 }

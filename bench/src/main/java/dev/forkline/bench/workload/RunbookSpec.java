@@ -48,6 +48,9 @@ public record RunbookSpec(String name, List<Step> steps, Map<String, Object> out
     if (workload.deadline() > 0) {
       document.put("deadline", workload.deadline() + "s");
     }
+    if (workload.prepares() != null) {
+      document.put("prepare", true);
+    }
     document.put("steps", steps.stream().map(step -> step.document(sharedTool)).toList());
     document.put("output", output);
     return document;

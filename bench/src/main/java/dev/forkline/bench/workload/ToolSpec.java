@@ -48,8 +48,8 @@ public record ToolSpec(
     return writes() && (affects == null || affects.contains(readTool));
   }
 
-  /** All that Forkline is told about the tool. A {@code maxConcurrency} of 0 declares none. */
-  public Map<String, Object> document(String name, String url, int maxConcurrency) {
+  /** The tool as Forkline gets it. A {@code maxConcurrency} of 0 declares none. */
+  Map<String, Object> document(String name, String url, int maxConcurrency) {
     var document = new LinkedHashMap<String, Object>();
     document.put("kind", "tool");
     document.put("name", name);

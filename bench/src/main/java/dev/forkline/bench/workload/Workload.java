@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param share the arrival rate as a share of peak, used when {@code rate} is 0
  * @param latency the least and the most that a call takes
  * @param drift how long a drifting field keeps its usual answer; 0 for ever
+ * @param changes if not 0, a read's answer is the same for all who ask, and lasts this long
+ * @param shareFor the {@code share_for} of the read tools
+ * @param high the share of submissions whose priority is high
  * @param topOdds if not 0, replaces the odds of every field's usual answer
  * @param deadline the seconds that a workflow may take; 0 for no limit
  * @param answers the fields of a reply, by the call's {@code query} argument, tool, or "default"
@@ -28,6 +31,9 @@ public record Workload(
     List<Double> latency,
     List<Integer> textBytes,
     double drift,
+    double changes,
+    @Nullable Double shareFor,
+    double high,
     double topOdds,
     int deadline,
     Map<String, ToolSpec> tools,
@@ -38,8 +44,12 @@ public record Workload(
     @Nullable Capacity capacity,
     @Nullable Outage outage,
     @Nullable Bursts bursts,
+    @Nullable Prepares prepares,
     @Nullable Learning learning,
     @Nullable Probes probes) {
+
+  /** Figures are also given for each such span of arrivals. */
+  public static final int WINDOW_SECONDS = 30;
 
   public Workload {
     pace = pace == null ? new Pace(false, 0) : pace;
@@ -58,6 +68,12 @@ public record Workload(
         server == null || tools.keySet().containsAll(server.tools()),
         "server.tools names an unknown tool");
     require(!pace.even() || bursts == null, "an even pace has no bursts");
+    require(changes >= 0, "changes must be 0 or more");
+    require(changes == 0 || outage == null, "an outage goes by the workflow, so it has no changes");
+    require(
+        shareFor == null || (shareFor >= 0 && changes > 0),
+        "share_for must be 0 or more, and needs a workload with changes, such as incident-moment");
+    require(high >= 0 && high <= 1, "high must be from 0 to 1");
     require(services > 0, "services must be 1 or more");
     require(topOdds >= 0 && topOdds <= 1, "top_odds must be from 0 to 1");
     require(
@@ -114,6 +130,13 @@ public record Workload(
     }
   }
 
+  /** Each alert is prepared {@code ahead} of its time, and the share {@code fire} then arrives. */
+  public record Prepares(double ahead, double fire) {
+    public Prepares {
+      require(ahead > 0 && fire > 0 && fire <= 1, "prepares needs ahead, and fire up to 1");
+    }
+  }
+
   /** Replaces Poisson arrivals: each trial runs one runbook for one service at a steady pace. */
   public record Learning(int trials, int runs, double every) {
     public Learning {
@@ -129,11 +152,37 @@ public record Workload(
   }
 
   /** The {@code max_concurrency} of a tool that has {@code ownSlots}, or 0 if it declares none. */
-  public int declaredLimit(String tool, int ownSlots) {
+  private int declaredLimit(String tool, int ownSlots) {
     if (server != null && server.tools().contains(tool)) {
       return server.declared() ? server.slots() : 0;
     }
     return capacity != null && capacity.declared() ? ownSlots : 0;
+  }
+
+  /** The {@code share_for} of this tool, if it has one. */
+  public @Nullable Double shareFor(String tool) {
+    return tool(tool).writes() || DecidingReads.usesOwnTool(tool) ? null : shareFor;
+  }
+
+  /** All that Forkline is told about a tool that has {@code ownSlots}. */
+  public Map<String, Object> toolDocument(String tool, String url, int ownSlots, double timeScale) {
+    var document = tool(tool).document(tool, url, declaredLimit(tool, ownSlots));
+    var seconds = shareFor(tool);
+    if (seconds != null) {
+      document.put("share_for", Math.round(seconds * timeScale * 1_000) + "ms");
+    }
+    return document;
+  }
+
+  /** Whether a burst falls in the half minute of arrivals that this time belongs to. */
+  public boolean nearBurst(double seconds) {
+    if (bursts == null) {
+      return false;
+    }
+    double end = (Math.floor((seconds - warmup) / WINDOW_SECONDS) + 1) * WINDOW_SECONDS;
+    double last =
+        bursts.at() + (Math.ceil((end - bursts.at()) / bursts.every()) - 1) * bursts.every();
+    return last + bursts.lasts() > end - WINDOW_SECONDS;
   }
 
   /** What a namespace adds to the URL of each tool. */

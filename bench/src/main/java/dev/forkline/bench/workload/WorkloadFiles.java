@@ -22,6 +22,9 @@ public final class WorkloadFiles {
           "incident",
           "outage",
           "storm",
+          "incident-moment",
+          "storm-moment",
+          "storm-wide",
           "noise",
           "churn",
           "steady",
@@ -51,6 +54,7 @@ public final class WorkloadFiles {
       for (var override : overrides.entrySet()) {
         merge(tree, nest(override.getKey(), YAML.readTree(override.getValue())));
       }
+      DecidingReads.separate(tree);
       return Documents.JSON.treeToValue(tree, Workload.class);
     } catch (JsonMappingException e) {
       throw new IllegalArgumentException(nameOrFile + ": " + describe(e), e);

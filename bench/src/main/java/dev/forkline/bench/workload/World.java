@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the tools of a workload answer, and how long they take. Safe for any number of threads. */
 public final class World {
@@ -57,10 +58,16 @@ public final class World {
   }
 
   /**
-   * The fields that steps may use, once the workflow has called the write tools in {@code made}.
+   * The fields that steps may use, once the workflow has called the write tools in {@code made}. A
+   * read of a workload with {@code changes} goes by {@code moment} instead.
    */
-  public Map<String, Object> answer(Call call, Collection<String> made) {
+  public Map<String, Object> answer(Call call, Collection<String> made, ReadMoment moment) {
+    return followsMoment(call) ? commonAnswer(call, moment) : ownAnswer(call, made);
+  }
+
+  private Map<String, Object> ownAnswer(Call call, Collection<String> made) {
     var draw = draw(call);
+    double seconds = Arrival.secondsOf(call.workflow());
     var answer = new LinkedHashMap<String, Object>();
     for (var entry : fields(call).entrySet()) {
       var field = entry.getValue();
@@ -69,17 +76,45 @@ public final class World {
         field = field.after().then();
         own = own.and("after");
       }
-      answer.put(entry.getKey(), value(call, entry.getKey(), field, own));
+      answer.put(entry.getKey(), value(call, entry.getKey(), field, own, seconds));
     }
     return answer;
   }
 
-  /** A whole reply: the answer, and two fields that no step uses. */
-  public Map<String, Object> reply(Call call, Map<String, Object> answer, String requestId) {
+  // A write draws a field again, with the odds that it had. The odds of a mended service would
+  // hold nearly always for the popular ones, which would shorten most workflows.
+  private Map<String, Object> commonAnswer(Call call, ReadMoment moment) {
+    var draw = commonDraw(call);
+    double phase = draw.and("phase").fraction();
+    long era = (long) (moment.millis() / 1e3 / workload.changes() + phase);
+    double began = (era - phase) * workload.changes();
+    var answer = new LinkedHashMap<String, Object>();
+    fields(call)
+        .forEach(
+            (name, field) -> {
+              var own = draw.and(era).and(name).and(field.after() == null ? 0 : moment.writes());
+              answer.put(name, value(call, name, field, own, began));
+            });
+    return answer;
+  }
+
+  /** What the tool says of its reply to this call. */
+  public Stamp stamp(Call call, long asked, long answered, ReadMoment moment) {
+    var seal = draw(call).and(List.of(asked, answered, moment.millis(), moment.writes()));
+    return new Stamp(call.workflow(), asked, answered, moment, seal.bits());
+  }
+
+  /** A whole reply: the answer, and fields that no step uses. */
+  public Map<String, Object> reply(
+      Call call, Map<String, Object> answer, String requestId, @Nullable Stamp stamp) {
     var reply = new LinkedHashMap<>(answer);
     var sizes = workload.textBytes();
     reply.put("request_id", requestId);
-    reply.put("text", LogText.cut(draw(call).and("text"), sizes.getFirst(), sizes.getLast()));
+    var draw = followsMoment(call) ? commonDraw(call) : draw(call);
+    reply.put("text", LogText.cut(draw.and("text"), sizes.getFirst(), sizes.getLast()));
+    if (workload.changes() > 0 && stamp != null) {
+      reply.put(Stamp.FIELD, stamp.value());
+    }
     return reply;
   }
 
@@ -92,11 +127,11 @@ public final class World {
         : forTool;
   }
 
-  private Object value(Call call, String name, Field field, Draw draw) {
+  private Object value(Call call, String name, Field field, Draw draw, double seconds) {
     if (field.unique() != null) {
       return field.unique() + Long.toHexString(draw.bits());
     }
-    var value = field.values().get(choice(call, name, field, draw));
+    var value = field.values().get(choice(call, name, field, draw, seconds));
     if (value instanceof List<?> range
         && range.getFirst() instanceof Long least
         && range.getLast() instanceof Long most) {
@@ -105,7 +140,7 @@ public final class World {
     return value;
   }
 
-  private int choice(Call call, String name, Field field, Draw draw) {
+  private int choice(Call call, String name, Field field, Draw draw, double seconds) {
     int count = field.values().size();
     var odds = odds(call, field);
     double point = draw.fraction();
@@ -113,7 +148,7 @@ public final class World {
       point -= odds.get(rank);
       if (point < 0) {
         var question = seed.and(call.tool()).and(call.args().get("query")).and(name);
-        int place = (usualPlace(call, field, question) + rank) % count;
+        int place = (usualPlace(call, field, question, seconds) + rank) % count;
         return field.ranked() ? place : shuffle(question.and(count), count).get(place);
       }
     }
@@ -133,7 +168,7 @@ public final class World {
   }
 
   /** Where in the question's order of values the usual one stands; the runners-up follow it. */
-  private int usualPlace(Call call, Field field, Draw question) {
+  private int usualPlace(Call call, Field field, Draw question, double seconds) {
     int count = field.values().size();
     var subject = field.by() == null ? null : call.args().get(field.by());
     var own = question.and(subject);
@@ -146,7 +181,7 @@ public final class World {
     }
     if (field.drifts() && workload.drift() > 0) {
       // Each subject changes at a moment of its own.
-      double eras = Arrival.secondsOf(call.workflow()) / workload.drift();
+      double eras = seconds / workload.drift();
       place += own.and((long) (eras + own.and("phase").fraction())).below(count);
     }
     var outage = workload.outage();
@@ -173,6 +208,14 @@ public final class World {
 
   private Draw draw(Call call) {
     return seed.and(call.workflow()).and(call.tool()).and(call.args());
+  }
+
+  private Draw commonDraw(Call call) {
+    return seed.and(call.tool()).and(call.args());
+  }
+
+  private boolean followsMoment(Call call) {
+    return workload.changes() > 0 && !workload.tool(call.tool()).writes();
   }
 
   private enum Period {

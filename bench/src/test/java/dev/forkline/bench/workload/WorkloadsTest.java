@@ -142,7 +142,12 @@ class WorkloadsTest {
   private static Map<String, Long> answers(World world, String subject, double at, int draws) {
     Map<String, Object> args = Map.of("query", "q", "subject", subject);
     return IntStream.range(0, draws)
-        .mapToObj(i -> world.answer(new Call(Arrival.id("w", i, at), "logs", args), List.of()))
+        .mapToObj(
+            i ->
+                world.answer(
+                    new Call(Arrival.id("w", i, at), "logs", args),
+                    List.of(),
+                    new ReadMoment(0, 0)))
         .collect(groupingBy(Object::toString, counting()));
   }
 

@@ -2,7 +2,6 @@ package dev.forkline.sim.lab;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.bench.oracle.Oracle;
 import dev.forkline.bench.oracle.SerialRun;
 import dev.forkline.bench.workload.Arrival;
 import dev.forkline.bench.workload.Arrivals;
@@ -27,7 +26,7 @@ public final class Lab {
   private final Setup setup;
   private final Agenda agenda = new Agenda();
   private final Congestion congestion;
-  private final Oracle oracle;
+  private final LabAudit audit;
   private final LabTools tools;
   private final List<LabNode> nodes = new ArrayList<>();
   private final Iterator<Arrival> arrivals;
@@ -39,7 +38,7 @@ public final class Lab {
     this.setup = setup;
     this.congestion = congestion;
     var world = new World(setup.workload(), setup.seed());
-    oracle = new Oracle(world);
+    audit = new LabAudit(world);
     tools = new LabTools(setup, world, agenda, congestion);
     var catalog = new LabCatalog(setup);
     var guards = new ArrayList<LabGuard>();
@@ -118,6 +117,9 @@ public final class Lab {
   private void onEffect(Effect effect) {
     if (effect instanceof Effect.Tell(int shard, var message)) {
       nodes.get(shard).post(new Event.Told(message));
+    } else if (effect
+        instanceof Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _))) {
+      audit.onCommitted(workflow.key().id(), step);
     } else if (effect instanceof Effect.Observe(var workflow, Effect.Observation.Entered(var phase))
         && (phase instanceof Phase.Ended || phase instanceof Phase.Doubting)) {
       finish(requireNonNull(live.remove(workflow.key().id())), phase);
@@ -135,15 +137,9 @@ public final class Lab {
       congestion.doubts += phase instanceof Phase.Doubting ? 1 : 0;
       return;
     }
+    SerialRun serial = audit.check(arrival, millis(arrival), requireNonNull(ended.output()));
     if (arrival.seconds() < setup.workload().warmup()) {
       return;
-    }
-    SerialRun serial = oracle.run(arrival);
-    // A shared page's reply is another workflow's, which the oracle alone cannot know.
-    var bursts = setup.workload().bursts();
-    if ((bursts == null || bursts.shared() == null)
-        && !LabCatalog.json(serial.output()).sameValue(requireNonNull(ended.output()))) {
-      throw new IllegalStateException(arrival.id() + " differs from its serial run");
     }
     double waited = (agenda.now() - millis(arrival)) / 1e3;
     samples.add(
@@ -153,6 +149,7 @@ public final class Lab {
             serial.seconds(),
             serial.ceilingSeconds(),
             used,
-            serial.calls().size()));
+            serial.calls().size(),
+            arrival.high()));
   }
 }

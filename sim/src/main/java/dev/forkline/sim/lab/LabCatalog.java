@@ -33,9 +33,8 @@ final class LabCatalog implements Catalog {
     var defined = new Definitions(new HashMap<>(), new HashMap<>());
     var sources = new HashMap<String, Json>();
     for (String name : workload.tools().keySet()) {
-      int limit = workload.declaredLimit(name, slots.getOrDefault(name, 0));
-      sources.put(
-          name, json(workload.tool(name).document(name, "http://lab/" + name + path, limit)));
+      var url = "http://lab/" + name + path;
+      sources.put(name, json(workload.toolDocument(name, url, slots.getOrDefault(name, 0), 1)));
     }
     sources.forEach((name, source) -> defined.tools.put(name, Tool.of(source)));
     for (var runbook : workload.runbooks()) {

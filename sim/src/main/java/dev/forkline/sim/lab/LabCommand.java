@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -86,7 +87,7 @@ public final class LabCommand implements Runnable {
         .getOut()
         .println(
             "workload,from_s,workflows,p50,p99,ceiling_p50,calls,queued_s,refused,guessed,"
-                + "mean,tool_time,hedges");
+                + "mean,tool_time,hedges,p50_s,p99_s,bursts_p50_s,bursts_p99_s,high_p50_s,high_p99_s");
     setups.forEach(this::report);
   }
 
@@ -122,9 +123,9 @@ public final class LabCommand implements Runnable {
     windows.forEach(
         (from, samples) ->
             print(
-                setup.workload().name(),
+                setup.workload(),
                 from,
-                Figures.of(samples),
+                samples,
                 congestion.during((long) warmup + from, everySeconds)));
     if (congestion.failed + congestion.doubts > 0) {
       spec.commandLine()
@@ -135,12 +136,13 @@ public final class LabCommand implements Runnable {
     }
   }
 
-  private void print(String workload, long from, Figures figures, Congestion.Count met) {
+  private void print(Workload workload, long from, List<Sample> samples, Congestion.Count met) {
+    Figures figures = Figures.of(samples);
     var out = spec.commandLine().getOut();
     out.printf(
         Locale.ROOT,
-        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d,%.3f,%.3f,%.4f%n",
-        workload,
+        "%s,%d,%d,%.3f,%.3f,%.3f,%.3f,%d,%d,%d,%.3f,%.3f,%.4f,%s,%s,%s%n",
+        workload.name(),
         from,
         figures.workflows(),
         figures.p50(),
@@ -152,7 +154,22 @@ public final class LabCommand implements Runnable {
         met.guessed,
         figures.mean(),
         figures.toolTime(),
-        figures.hedges());
+        figures.hedges(),
+        waits(samples, _ -> true),
+        waits(samples, sample -> workload.nearBurst(sample.arrival())),
+        waits(samples, Sample::high));
     out.flush();
+  }
+
+  /** Two columns: the median and the 99th percentile of some of the waits, if there are any. */
+  private static String waits(List<Sample> samples, Predicate<Sample> which) {
+    List<Sample> some = samples.stream().filter(which).toList();
+    return some.isEmpty()
+        ? ","
+        : String.format(
+            Locale.ROOT,
+            "%.2f,%.2f",
+            Figures.quantile(some, Sample::waited, 0.5),
+            Figures.quantile(some, Sample::waited, 0.99));
   }
 }

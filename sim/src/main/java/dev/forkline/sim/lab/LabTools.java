@@ -8,6 +8,8 @@ import dev.forkline.bench.workload.Attempt;
 import dev.forkline.bench.workload.Call;
 import dev.forkline.bench.workload.Documents;
 import dev.forkline.bench.workload.ServerSpec.Full;
+import dev.forkline.bench.workload.ServiceWrites;
+import dev.forkline.bench.workload.Stamp;
 import dev.forkline.bench.workload.World;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
@@ -20,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The workload's tools. They count calls by workflow. */
 final class LabTools {
@@ -41,12 +44,14 @@ final class LabTools {
   private final Congestion congestion;
   private final Map<String, Slots> servers;
   private final Map<String, History> histories = new HashMap<>();
+  private final ServiceWrites services;
   private long requests;
 
   LabTools(Setup setup, World world, Agenda agenda, Congestion congestion) {
     this.world = world;
     this.agenda = agenda;
     this.congestion = congestion;
+    services = new ServiceWrites(world.workload());
     servers = Slots.byTool(setup.workload(), setup.slots(), 1);
   }
 
@@ -98,31 +103,45 @@ final class LabTools {
     }
   }
 
-  private void await(Stay stay, long until, Outcome outcome, Consumer<Outcome> onEnd) {
+  private void await(Stay stay, long until, Supplier<Outcome> outcome, Consumer<Outcome> onEnd) {
     long now = agenda.now();
     long end = stay.end().applyAsLong(now * MICROS) / MICROS;
     if (end <= now || until <= now) {
-      onEnd.accept(end <= now ? outcome : TIMED_OUT);
+      onEnd.accept(end <= now ? outcome.get() : TIMED_OUT);
     } else {
       agenda.after(Math.min(end, until) - now, () -> await(stay, until, outcome, onEnd));
     }
   }
 
-  private Outcome outcome(Call call, Attempt.Fate fate, History history) {
+  /**
+   * The answer is of the time at which the call arrives, and its stamp of the time that it ends.
+   */
+  private Supplier<Outcome> outcome(Call call, Attempt.Fate fate, History history) {
     boolean writes = world.workload().tool(call.tool()).writes();
     // No operator is here to resolve a doubt, so a write's outcome is always known.
     if (writes && fate == Attempt.Fate.FAILED) {
-      return new Outcome.NotApplied("503", 0, false);
+      return () -> new Outcome.NotApplied("503", 0, false);
     }
     if (!writes && fate != Attempt.Fate.ANSWERED) {
-      return new Outcome.Unknown("503", 0);
+      return () -> new Outcome.Unknown("503", 0);
     }
-    var reply = new LinkedHashMap<>(world.answer(call, history.writes));
+    long asked = agenda.now();
+    var moment = services.moment(call, asked - Agenda.START);
+    var reply = new LinkedHashMap<>(world.answer(call, history.writes, moment));
     reply.put("request_id", "r" + requests++);
     if (writes) {
       history.writes.add(call.tool());
     }
-    return new Outcome.Succeeded(LabCatalog.json(reply), null);
+    return () -> {
+      if (writes) {
+        services.wrote(call);
+      }
+      if (world.workload().changes() > 0) {
+        reply.put(
+            Stamp.FIELD, world.stamp(call, asked * MICROS, agenda.now() * MICROS, moment).value());
+      }
+      return new Outcome.Succeeded(LabCatalog.json(reply), null);
+    };
   }
 
   /** Forgets a workflow that has ended, and returns what it took. */

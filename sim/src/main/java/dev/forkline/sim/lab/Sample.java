@@ -5,6 +5,13 @@ package dev.forkline.sim.lab;
  *
  * @param serial its wait, one step at a time and with no overhead
  * @param ceiling its wait with every guess right and no overhead
+ * @param high whether its priority is high
  */
 public record Sample(
-    double arrival, double waited, double serial, double ceiling, Usage used, int serialCalls) {}
+    double arrival,
+    double waited,
+    double serial,
+    double ceiling,
+    Usage used,
+    int serialCalls,
+    boolean high) {}

@@ -1,0 +1,3 @@
+# As storm, with the answers of incident-moment. This file was fixed before any tuning.
+extends: storm
+changes: 30
