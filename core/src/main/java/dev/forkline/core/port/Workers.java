@@ -1,5 +1,6 @@
 package dev.forkline.core.port;
 
+import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ public interface Workers {
   /** Whether this node hears no worker through a fault of its own, so that silence says nothing. */
   default boolean isCutOff() {
     return false;
+  }
+
+  /** What the reads of the node's leaders may hold together. A leader asks for it once. */
+  default ReadRoom readRoom() {
+    return ReadRoom.unlimited();
   }
 
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */

@@ -30,6 +30,13 @@ public sealed interface FromWorker {
     }
   }
 
+  /**
+   * These reads have lately waited for room, on their way to their tools or back. That is no part
+   * of their time-outs, so their reports may come as much later.
+   */
+  @Since(Formats.SECOND)
+  record ReadsDelayed(int shard, List<CallId> calls) implements FromWorker {}
+
   /** A read that was forgotten while open has ended. A success comes without its output. */
   record ReadDropped(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
     @Override

@@ -49,6 +49,14 @@ final class Alarms {
       }
     }
 
+    /** Puts it off, if it is set to ring sooner. */
+    void ringNoSoonerThan(long time) {
+      if (at < time) {
+        clear();
+        ringBy(time);
+      }
+    }
+
     void clear() {
       if (at != NEVER) {
         pending.remove(this);

@@ -88,6 +88,14 @@ final class Attempts {
     }
   }
 
+  void onDelayed(CallId id) {
+    Open delayed = open.get(id);
+    Lease lease = delayed == null ? strays.get(id) : delayed.lease();
+    if (lease != null) {
+      lease.renew();
+    }
+  }
+
   private void onExpired(Attempt attempt) {
     onDropped(attempt.id, new Outcome.NotSent(), 0);
   }

@@ -34,6 +34,7 @@ final class Call implements Outlook.Call {
   private final Tool tool;
   private final CallLimits limits;
   private final Version version;
+  private final CallRoom room;
 
   /** Open attempts, and finished ones whose worker holds a result. */
   private final List<Attempt> attempts = new ArrayList<>(1);
@@ -74,6 +75,7 @@ final class Call implements Outlook.Call {
     this.tool = tool;
     limits = step.limits(tool);
     this.version = version;
+    room = new CallRoom(reads.room(step), version.args());
   }
 
   /**
@@ -104,6 +106,7 @@ final class Call implements Outlook.Call {
         output = null;
         view = null;
         error = null;
+        account();
       }
     }
     require();
@@ -129,6 +132,11 @@ final class Call implements Outlook.Call {
       return;
     }
     if (ticket == null) {
+      if (!room.admits(inTurn, context.now())) {
+        return;
+      }
+      long waitedMillis = room.takeWaitedMillis();
+      retryUntil += retryUntil == Alarms.NEVER ? 0 : waitedMillis;
       ticket = context.queue(reads.target(tool, version), reads.startedAt(), this::require);
       queuedAt = context.now();
     }
@@ -143,6 +151,15 @@ final class Call implements Outlook.Call {
         reads.wakeAt(retryAt);
       }
     }
+    account();
+  }
+
+  private void account() {
+    room.hold(retired ? 0 : open(), retired ? null : output);
+  }
+
+  StepRoom room() {
+    return room.step();
   }
 
   private void excuseQueueing() {
@@ -175,7 +192,7 @@ final class Call implements Outlook.Call {
    */
   void speculate(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
     boolean useful = winner == null && ticket == null && open() == (bid.hedge() ? 1 : 0);
-    if (!useful || failures > 0 || !reads.maySend(version)) {
+    if (!useful || failures > 0 || !reads.maySend(version) || !room.admits(false, context.now())) {
       return;
     }
     Gate.Target target = reads.target(tool, version);
@@ -190,6 +207,7 @@ final class Call implements Outlook.Call {
       List<Attempt> both = attempts.stream().filter(this::isAwaited).toList();
       HedgedPair.watch(both.getFirst(), both.getLast(), watcher);
     }
+    account();
   }
 
   private boolean send(Attempt.Kind kind, boolean guessed, Gate.Permit permit) {
@@ -242,7 +260,11 @@ final class Call implements Outlook.Call {
     }
     if (attempt.sentAt >= freshFrom) {
       switch (unlessTooSlow(attempt, outcome)) {
-        case Outcome.Succeeded(Json real, _) -> win(attempt, real, null);
+        case Outcome.Succeeded(Json real, _) -> {
+          if (room.keeps(real, inTurn, !step.isForEach())) {
+            win(attempt, real, null);
+          }
+        }
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, long pause, _) -> retry(attempt, reason, pause);
         case Outcome.Unknown(String reason, long pause) -> retry(attempt, reason, pause);
@@ -257,6 +279,7 @@ final class Call implements Outlook.Call {
       attempt.settle(false, context.now());
       reads.forget(attempt);
     }
+    account();
     reads.wake();
   }
 
@@ -303,6 +326,7 @@ final class Call implements Outlook.Call {
   void onLost(Attempt attempt) {
     attempt.lost = true;
     if (!retired) {
+      account();
       reads.wake();
     }
   }
@@ -311,6 +335,7 @@ final class Call implements Outlook.Call {
   List<Attempt> retire(boolean used) {
     retired = true;
     leaveQueue();
+    account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
     for (Attempt attempt : attempts) {
       attempt.settle(used && attempt.sentAt >= freshFrom, context.now());

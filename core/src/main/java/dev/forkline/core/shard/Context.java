@@ -37,6 +37,7 @@ final class Context {
   final Map<KeyId, KeyQueue> keyQueues = new HashMap<>();
   final Allowances allowances;
   final Agenda agenda;
+  final StepRooms rooms;
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class Context {
     seatedAt = now;
     allowances = new Allowances(this);
     agenda = new Agenda(this);
+    rooms = new StepRooms(this);
   }
 
   long now() {
@@ -77,6 +79,11 @@ final class Context {
 
   CallId nextCall() {
     return new CallId(seat.shard(), seat.term(), numbers++);
+  }
+
+  /** For an {@link Event.Admitted}. */
+  long nextTicket() {
+    return numbers++;
   }
 
   /** A name that no leader of this shard has given before. */
@@ -157,7 +164,7 @@ final class Context {
 
   /** Queues for a confirmed call. If the permit is not granted at once, {@code onGrant} follows. */
   Ticket queue(Gate.Target target, long workflowStartedAt, Runnable onGrant) {
-    long number = numbers++;
+    long number = nextTicket();
     Runnable wake = () -> node.post().accept(new Event.Admitted(number));
     var ticket =
         new Ticket(number, node.gate().confirmed(target, workflowStartedAt, wake, now), onGrant);
@@ -169,12 +176,18 @@ final class Context {
     Ticket ticket = tickets.get(number);
     if (ticket != null) {
       ticket.onGrant.run();
+    } else {
+      rooms.admitted(number);
     }
   }
 
-  /** Gives back all that is held of the gate, also by parts that a bug has left half made. */
+  /**
+   * Gives back all that is held of the gate and the room, also by parts that a bug has left half
+   * made.
+   */
   void leaveGate() {
     endLeases();
+    rooms.closeAll();
     List.copyOf(tickets.values()).forEach(Ticket::giveUp);
     node.gate().resigned(seat.shard(), now);
   }

@@ -35,6 +35,6 @@ public sealed interface Event {
   /** A job that the leader put aside has been run. */
   record RanAside(long ticket) implements Event {}
 
-  /** The gate has granted a permit that was queued. */
+  /** The gate has granted a permit that was queued, or a step has got the room it waited for. */
   record Admitted(long ticket) implements Event {}
 }

@@ -106,6 +106,7 @@ public final class Leader {
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           attempts.onEnded(call, outcome, took);
       case FromWorker.ReadOverdue(var call) -> attempts.onOverdue(call);
+      case FromWorker.ReadsDelayed(_, var calls) -> calls.forEach(attempts::onDelayed);
       case FromWorker.ReadDropped(var call, var outcome, long took) ->
           attempts.onDropped(call, outcome, took);
       case FromWorker.WriteEnded ended -> writes.onEnded(worker, ended);
@@ -140,6 +141,11 @@ public final class Leader {
             () ->
                 context.tellKeyShard(
                     new KeyMessage.Settled(granted.key(), granted.holder(), null)));
+  }
+
+  /** Runs the action once all that is decided so far is committed; never, if it resigns first. */
+  public void afterCommit(Runnable action) {
+    context.journal.then(action);
   }
 
   /** When {@link Event.TimePassed} is next due. */

@@ -45,6 +45,14 @@ final class Lease {
     expiry.ringBy(orderedAt + timeoutMillis + Math.max(withinMillis, REPORT_GRACE_MILLIS));
   }
 
+  /** Its call may only now have left its worker. */
+  void renew() {
+    if (place != null) {
+      long until = context.now() + place.tool().timeoutMillis() + REPORT_GRACE_MILLIS;
+      expiry.ringNoSoonerThan(until);
+    }
+  }
+
   /** Whether it still counts against a declared limit. */
   boolean isCounted() {
     return !ended && place != null && place.counted();

@@ -39,6 +39,7 @@ final class ReadTurn implements Turn {
   private Entry entry;
   private final Step step;
   private final Demand.Calls demand;
+  private final ItemCalls items;
   private @Nullable Call awaited;
   private int round;
   private long roundAt;
@@ -53,6 +54,7 @@ final class ReadTurn implements Turn {
     this.step = entry.step();
     this.demand = demand;
     roundAt = entry.turnAt();
+    items = new ItemCalls(run.reads(), demand.items().size(), i -> call(demand.items().get(i)));
   }
 
   @Override
@@ -63,14 +65,9 @@ final class ReadTurn implements Turn {
     }
     long freshFor = run.prefix().tool(step).freshForMillis();
     long freshFrom = roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS);
-    var calls = new ArrayList<Call>(demand.items().size());
-    for (Invocation item : demand.items()) {
-      Call call = run.reads().call(step, run.prefix().version(step, item.args(), round));
-      keepAdopted(call, freshFrom);
-      call.takeTurn(freshFrom);
-      calls.add(call);
-    }
+    List<Call> calls = items.advance(call -> giveTurn(call, freshFrom));
     var outputs = new ArrayList<Json>(calls.size());
+    long bytes = 0;
     Roster roster = demand.roster();
     // In list order, so that the failure that counts is the one that the serial run would meet.
     for (Call call : calls) {
@@ -84,11 +81,15 @@ final class ReadTurn implements Turn {
         awaited = call;
         return Verdict.RUNNING;
       }
+      bytes += call.output().size();
+      if (demand.forEach() && bytes > Limits.MAX_FOR_EACH_BYTES) {
+        return failed(
+            "its outputs are over " + Limits.MAX_FOR_EACH_BYTES + " bytes together", calls);
+      }
       outputs.add(call.output());
     }
-    if (demand.forEach()
-        && outputs.stream().mapToLong(Json::size).sum() > Limits.MAX_FOR_EACH_BYTES) {
-      return failed("its outputs are over " + Limits.MAX_FOR_EACH_BYTES + " bytes together", calls);
+    if (calls.size() < demand.items().size()) {
+      return Verdict.RUNNING;
     }
     if (roster != null) {
       List<Roster.Row> rows = calls.stream().map(ReadTurn::row).toList();
@@ -105,6 +106,15 @@ final class ReadTurn implements Turn {
       return new Verdict.Confirmed(record, calls);
     }
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  private Call call(Invocation item) {
+    return run.reads().call(step, run.prefix().version(step, item.args(), round));
+  }
+
+  private void giveTurn(Call call, long freshFrom) {
+    keepAdopted(call, freshFrom);
+    call.takeTurn(freshFrom);
   }
 
   private static Roster.Row row(Call ended) {

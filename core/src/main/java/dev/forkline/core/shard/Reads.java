@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.FromWorker;
@@ -8,6 +9,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
+import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
@@ -23,6 +25,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,7 @@ final class Reads {
   private final Context context;
   private final Attempts attempts;
   private final Map<Version, Call> calls = new LinkedHashMap<>(4);
+  private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Errands errands;
   private ReadsOwner owner;
@@ -62,6 +68,13 @@ final class Reads {
   Call call(Step step, Version version) {
     return calls.computeIfAbsent(
         version, _ -> new Call(this, context, step, prefix.tool(step), version));
+  }
+
+  StepRoom room(Step step) {
+    Submission submission = prefix.submission();
+    var name = new ReadRoom.StepName(submission.key().namespace(), submission.runbook(), step.id());
+    return rooms.computeIfAbsent(
+        step.index(), _ -> context.rooms.open(name, requireNonNull(step.tool()), this::wake));
   }
 
   @Nullable Call find(Version version) {
@@ -189,11 +202,18 @@ final class Reads {
   /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */
   void retire(int step, List<Call> used) {
     errands.forget(step);
+    while (!rooms.isEmpty() && rooms.firstKey() <= step) {
+      rooms.pollFirstEntry().getValue().close();
+    }
+    retire(call -> call.version().step() <= step, used);
+  }
+
+  void retire(Predicate<Call> isOver, List<Call> used) {
     var spent = new ArrayList<Attempt>();
     var needed = new HashSet<>(used);
     for (Iterator<Call> each = calls.values().iterator(); each.hasNext(); ) {
       Call call = each.next();
-      if (call.version().step() <= step) {
+      if (isOver.test(call)) {
         each.remove();
         for (Attempt attempt : call.retire(needed.contains(call))) {
           spent.add(attempt);

@@ -103,6 +103,9 @@ final class Coordinator extends Host {
       return "%s has %d permits not given back and %d lookaheads not closed"
           .formatted(name, gate.outstanding(), planner.open());
     }
+    if (!isDead() && links.readRoom().heldBytes() != 0) {
+      return name + " has " + links.readRoom().heldBytes() + " bytes of room not given back";
+    }
     return isDead() ? null : limiter.leftovers();
   }
 }

@@ -3,9 +3,11 @@ package dev.forkline.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Workers;
+import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
+import dev.forkline.sim.world.Fault;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ final class Links implements Workers {
   private final Cluster cluster;
   private final Coordinator node;
   private final Dice dice;
+  private final ReadRoom room;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
   private final Map<WorkerId, Long> readings = new HashMap<>();
@@ -25,6 +28,16 @@ final class Links implements Workers {
     this.cluster = cluster;
     this.node = node;
     dice = cluster.world.dice();
+    // A reply has some 60 bytes.
+    room =
+        cluster.world.mix().has(Fault.SHORT_OF_ROOM)
+            ? new ReadRoom(dice.oneOf(40, 200, 600, 2_000), dice.oneOf(1, 50, 80))
+            : ReadRoom.unlimited();
+  }
+
+  @Override
+  public ReadRoom readRoom() {
+    return room;
   }
 
   /** Catches up with the heartbeats that would have come, and those that would not. */

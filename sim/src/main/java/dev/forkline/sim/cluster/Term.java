@@ -134,6 +134,8 @@ final class Term {
       }
       node.run(() -> perform(effect));
     }
+    String namespace = cluster.setting.namespaces().getFirst();
+    world.reachedIf(node.links.readRoom().use(namespace).waiting() > 0, Race.STEP_WAITS_FOR_ROOM);
     keepTime();
   }
 

@@ -31,6 +31,7 @@ public enum Race {
   SUBMISSION_REPEATED("a submission is repeated after it was accepted"),
   DEPOSED_LEADER_ASKED("a client asks a deposed leader"),
   PREDECESSOR_COMMITS_LATE("a deposed leader's batch commits after all"),
+  STEP_WAITS_FOR_ROOM("a step in its turn waits for room"),
   KEY_SHARED("a workflow commits another's write"),
   DECIDED_AFTER_RESTORE("a write from before a restore is released on a person's word"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");

@@ -1,0 +1,81 @@
+package dev.forkline.core.room;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * What the reads of a node's leaders may hold, from their orders until their steps are confirmed.
+ * An open read counts for the reply that it is expected to bring. Thread-safe.
+ */
+public final class ReadRoom {
+  /** Past this, the step that has had no large reply for longest is taken for a small one. */
+  private static final int MAX_STEPS_KNOWN = 10_000;
+
+  /** One step of one runbook. Its replies are more alike than those of its tool. */
+  public record StepName(String namespace, String runbook, String step) {}
+
+  private final Room room;
+  private final int smallBytes;
+  private final SequencedMap<StepName, Integer> largeReplies = new LinkedHashMap<>();
+  private volatile boolean knowsAny;
+
+  /** {@code smallBytes} is the least that an open read counts for. */
+  public ReadRoom(long capacityBytes, int smallBytes) {
+    room = new Room(capacityBytes);
+    this.smallBytes = smallBytes;
+  }
+
+  /** One in which no read waits. */
+  public static ReadRoom unlimited() {
+    return new ReadRoom(1L << 50, Room.SMALL_BYTES);
+  }
+
+  public long capacityBytes() {
+    return room.capacityBytes();
+  }
+
+  public long heldBytes() {
+    return room.heldBytes();
+  }
+
+  public int smallBytes() {
+    return smallBytes;
+  }
+
+  /** What a namespace's reads hold, and how many of its steps wait for room. */
+  public Room.Use use(String namespace) {
+    return room.use(namespace);
+  }
+
+  public Room.Portion portion(Room.Line line) {
+    return room.portion(line);
+  }
+
+  /** The size of a step's recent replies, or 0 if they were small or it has had none. */
+  public int expectedBytes(StepName step) {
+    if (!knowsAny) {
+      return 0;
+    }
+    synchronized (this) {
+      return largeReplies.getOrDefault(step, 0);
+    }
+  }
+
+  /** Takes the size of a real reply. */
+  public void learn(StepName step, int bytes) {
+    if (!knowsAny && bytes <= smallBytes) {
+      return;
+    }
+    synchronized (this) {
+      Integer known = largeReplies.remove(step);
+      int expected = known == null ? bytes : known + (bytes - known) / 4;
+      if (expected > smallBytes) {
+        largeReplies.put(step, expected);
+      }
+      if (largeReplies.size() > MAX_STEPS_KNOWN) {
+        largeReplies.pollFirstEntry();
+      }
+      knowsAny = !largeReplies.isEmpty();
+    }
+  }
+}
