@@ -52,7 +52,7 @@ public final class Listing implements AutoCloseable {
         LIST,
         ask ->
             shards
-                .confirm(ask.shard())
+                .proveLead(ask.shard())
                 .thenApplyAsync(store -> new Page(store.list(ask.whole())), scans));
   }
 

@@ -118,6 +118,12 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   /** The store of a shard that this node has just proved to lead. */
+  public CompletableFuture<ShardStore> proveLead(int shard) {
+    Term term = term(shard);
+    return term == null ? failedFuture(Term.deposed()) : term.proveLead();
+  }
+
+  /** Like {@link #proveLead}, and the store holds all that its leader has decided so far. */
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);
     return term == null ? failedFuture(Term.deposed()) : term.confirm();

@@ -16,7 +16,6 @@ import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Leader;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.shard.Surroundings;
-import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.Batch;
 import dev.forkline.replication.Log;
 import dev.forkline.store.ShardStore;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -112,18 +112,30 @@ final class Term {
     return reply;
   }
 
-  /**
-   * Gives the store after a round that starts from now. By then it holds all that any leader has
-   * shown, and all that this one has decided so far.
-   */
+  /** Gives the store after a round that starts from now, when it holds all that has been shown. */
+  CompletableFuture<ShardStore> proveLead() {
+    return storeAfter(Leader::afterRound);
+  }
+
+  /** Like {@link #proveLead}, and the store holds all that this leader has decided so far. */
   CompletableFuture<ShardStore> confirm() {
+    return storeAfter(Leader::afterAllCommitted);
+  }
+
+  private CompletableFuture<ShardStore> storeAfter(BiConsumer<Leader, Runnable> wait) {
     var confirmed = new CompletableFuture<ShardStore>();
     loop.execute(
         () -> {
-          if (over) {
+          if (leader == null) {
             confirmed.completeExceptionally(deposed());
           } else {
             awaitingRound.add(confirmed);
+            wait.accept(
+                leader,
+                () -> {
+                  confirmed.complete(store);
+                  awaitingRound.removeIf(CompletableFuture::isDone);
+                });
           }
         });
     return confirmed;
@@ -214,9 +226,7 @@ final class Term {
     if (running.nextWakeAt() <= tick()) {
       handle(new Event.TimePassed());
     }
-    boolean roundWanted = !awaitingRound.isEmpty() && inFlight == null;
-    Urgency urgency = roundWanted ? Urgency.URGENT : running.urgency();
-    long cutAt = pace.dueAt(urgency, now);
+    long cutAt = pace.dueAt(running.urgency(), now);
     if (cutAt <= now) {
       append(running.cut());
       cutAt = Pace.NEVER;
@@ -230,26 +240,25 @@ final class Term {
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
         "every replica reads what is logged",
         seat);
-    List<CompletableFuture<ShardStore>> waiting = List.copyOf(awaitingRound);
-    awaitingRound.clear();
+
     pace.cut(batch.facts().size(), leadersHere.getAsInt(), now);
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);
     commitTime.began(ClusterClock.monotonicMillis());
     log.append(seat.term(), entry)
-        .whenComplete((_, failure) -> loop.execute(() -> appended(failure, waiting)));
+        .whenComplete((_, failure) -> loop.execute(() -> appended(failure)));
   }
 
-  private void appended(@Nullable Throwable failure, List<CompletableFuture<ShardStore>> waiting) {
+  private void appended(@Nullable Throwable failure) {
     inFlight = null;
     long queuedMillis = commitTime.ended(ClusterClock.monotonicMillis());
     pace.committed(queuedMillis, node.admission().isStrained(), tick());
     if (failure == null) {
       handle(new Event.Committed());
-      waiting.forEach(confirmed -> confirmed.complete(store));
+
     } else {
-      waiting.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
+
       resign();
     }
   }

@@ -60,7 +60,8 @@ final class Adoption {
         .filter(worker -> !firstAskedAt.containsKey(worker))
         .forEach(this::onJoined);
     // The inheritance counts what earlier leaders left, unless this one is itself out of date.
-    context.journal.then(() -> context.node.gate().tookOver(context.seat.shard(), context.now()));
+    context.journal.afterAll(
+        () -> context.node.gate().tookOver(context.seat.shard(), context.now()));
     if (attempts.isAdopting()) {
       patience.ringBy(context.now() + PATIENCE_MILLIS);
     }

@@ -171,8 +171,8 @@ final class Allowances {
     bounds.add(bound);
     long bytes =
         all.stream().mapToLong(it -> it.tools().size() + it.workers().size()).sum() * NAME_BYTES;
-    context.journal.record(this, new Fact.Allowed(all), bytes);
-    context.journal.eventually(bounds::removeFirst);
+    context.journal.record(Journal.SHARD, this, new Fact.Allowed(all), bytes);
+    context.journal.eventually(Journal.SHARD, bounds::removeFirst);
   }
 
   /** Cutting back to the count of the moment would have the next chance rise wait again. */

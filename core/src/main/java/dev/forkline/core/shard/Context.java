@@ -101,7 +101,7 @@ final class Context {
 
   /** Tells a shard something about a key, once the facts that it rests on are committed. */
   void tell(int shard, KeyMessage message) {
-    journal.then(() -> emit(new Effect.Tell(shard, message)));
+    journal.then(message.key().namespace(), () -> emit(new Effect.Tell(shard, message)));
   }
 
   void tellKeyShard(KeyMessage message) {

@@ -156,7 +156,8 @@ final class Delivery {
   void log() {
     long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
     var fact = new Fact.WriteChanged(new Write(order, state));
-    context.journal.record(order.id(), fact, order.args().size() + order.tool().size() + output);
+    context.journal.record(
+        namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
   }
 
   private void wake() {
@@ -272,7 +273,8 @@ final class Delivery {
             order.traceParent());
     boolean dated = order.sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall call = dated ? plain.wantingAge() : plain;
-    context.journal.then(() -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
+    context.journal.then(
+        namespace(), () -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
   }
 
   /**
@@ -334,7 +336,7 @@ final class Delivery {
   private void forget() {
     forgotten = true;
     alarm.clear();
-    context.journal.record(order.id(), new Fact.WriteForgotten(order.id()), 0);
+    context.journal.record(namespace(), order.id(), new Fact.WriteForgotten(order.id()), 0);
     onForgotten.run();
   }
 
@@ -349,12 +351,12 @@ final class Delivery {
     }
   }
 
+  private String namespace() {
+    return order.id().workflow().namespace();
+  }
+
   private Gate.Target target() {
     return new Gate.Target(
-        order.id().workflow().namespace(),
-        order.runbook(),
-        tool,
-        order.args(),
-        Priority.of(order.priority()));
+        namespace(), order.runbook(), tool, order.args(), Priority.of(order.priority()));
   }
 }

@@ -86,8 +86,10 @@ final class Firings {
 
   private Reply keep(Firing firing) {
     uncommitted.put(firing.alert(), firing);
-    context.journal.record(new Subject(firing.alert()), new Fact.FiringChanged(firing), 0);
-    context.journal.eventually(() -> uncommitted.remove(firing.alert(), firing));
+    String namespace = firing.alert().namespace();
+    context.journal.record(
+        namespace, new Subject(firing.alert()), new Fact.FiringChanged(firing), 0);
+    context.journal.eventually(namespace, () -> uncommitted.remove(firing.alert(), firing));
     return new Reply.Heard(firing);
   }
 }

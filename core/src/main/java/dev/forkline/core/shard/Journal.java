@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,81 +19,145 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An action runs once a batch that was cut after it was added has committed. That proves two
  * things: every earlier fact is durable, and this leader still led after the action was decided.
+ *
+ * <p>No fact of one namespace rests on a fact of another. So each has a queue of its own, and an
+ * action that names a namespace waits only for that queue and for the facts of {@link #SHARD}.
  */
 final class Journal {
-  private static final int BATCH_TARGET_BYTES = 4 << 20;
+  /** Stands for the facts that belong to no namespace. They are small, and go with every batch. */
+  static final String SHARD = "";
+
+  private static final int DRAFT_TARGET_BYTES = 4 << 20;
+
+  /** A larger draft takes turns with the other namespaces' large ones. */
+  private static final int SMALL_DRAFT_BYTES = 128 << 10;
+
   private static final int FACT_OVERHEAD_BYTES = 200;
 
-  /** One batch in the making. A later fact about the same subject replaces the earlier one. */
+  /** Facts that commit together. A later fact about the same subject replaces the earlier one. */
   private static final class Draft {
+    final String namespace;
+    final long number;
     final Map<Object, Fact> facts = new LinkedHashMap<>();
-    final List<Runnable> actions = new ArrayList<>();
     long bytes;
-    boolean urgent;
+    boolean sealed;
+    boolean committed;
+
+    Draft(String namespace, long number) {
+      this.namespace = namespace;
+      this.number = number;
+    }
   }
 
-  private final Deque<Draft> full = new ArrayDeque<>();
-  private Draft open = new Draft();
-  private @Nullable Draft inFlight;
+  /** It waits for its draft, and for every draft whose number is below {@code allBefore}. */
+  private record Action(Draft draft, long allBefore, Runnable work) {}
+
+  /** No queue is empty. The namespace that has waited longest for its turn is first. */
+  private final SequencedMap<String, Deque<Draft>> queues = new LinkedHashMap<>();
+
+  private final List<Draft> full = new ArrayList<>();
+  private List<Action> actions = new ArrayList<>();
+  private @Nullable List<Draft> inFlight;
+  private long drafts;
+  private boolean urgent;
 
   /** Adds a fact that nothing replaces. {@code payloadBytes} is the size of its JSON values. */
-  void record(Fact fact, long payloadBytes) {
-    record(new Object(), fact, payloadBytes);
+  void record(String namespace, Fact fact, long payloadBytes) {
+    record(namespace, new Object(), fact, payloadBytes);
   }
 
   /** Adds the latest fact about a subject. */
-  void record(Object subject, Fact fact, long payloadBytes) {
+  void record(String namespace, Object subject, Fact fact, long payloadBytes) {
+    Draft open = open(namespace);
     open.facts.remove(subject);
     open.facts.put(subject, fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
+    if (open.bytes >= DRAFT_TARGET_BYTES && !namespace.equals(SHARD)) {
+      full.add(open);
+    }
   }
 
-  /** Runs the action once all that is decided so far is committed, and hurries that. */
-  void then(Runnable action) {
-    open.urgent = true;
-    eventually(action);
+  /** Runs the action once all that is decided so far in a namespace is committed, and hurries. */
+  void then(String namespace, Runnable action) {
+    urgent = true;
+    eventually(namespace, action);
   }
 
-  /** Like {@link #then}, for an action that nobody waits for. */
-  void eventually(Runnable action) {
-    open.actions.add(action);
+  /** Like {@link #then(String, Runnable)}, for an action that nobody waits for. */
+  void eventually(String namespace, Runnable action) {
+    actions.add(new Action(open(namespace), 0, action));
+  }
+
+  /** Runs the action once all that is decided so far in every namespace is committed. */
+  void afterAll(Runnable action) {
+    urgent = true;
+    Draft next = open(SHARD);
+    actions.add(new Action(next, drafts, action));
   }
 
   /** Marks a point at which the facts so far make sense without those that follow. */
   void boundary() {
-    if (open.bytes >= BATCH_TARGET_BYTES) {
-      seal();
-    }
+    full.forEach(draft -> draft.sealed = true);
+    urgent |= !full.isEmpty();
+    full.clear();
   }
 
   Urgency urgency() {
-    if (inFlight != null) {
+    if (inFlight != null || queues.isEmpty()) {
       return Urgency.NONE;
     }
-    if (open.urgent || !full.isEmpty()) {
-      return Urgency.URGENT;
-    }
-    return open.facts.isEmpty() && open.actions.isEmpty() ? Urgency.NONE : Urgency.LAZY;
+    return urgent ? Urgency.URGENT : Urgency.LAZY;
   }
 
+  /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
   Batch cut() {
     invariant(inFlight == null, "one batch is in flight at a time", "cut");
-    if (full.isEmpty()) {
-      seal();
+    var taken = new ArrayList<Draft>();
+    var facts = new ArrayList<Fact>();
+    long smallBytes = 0;
+    long largeBytes = 0;
+    for (Deque<Draft> queue : List.copyOf(queues.values())) {
+      Draft first = queue.getFirst();
+      if (first.namespace.equals(SHARD)
+          || (first.bytes <= SMALL_DRAFT_BYTES && smallBytes < DRAFT_TARGET_BYTES)) {
+        smallBytes += first.bytes;
+      } else if (largeBytes == 0 || largeBytes + first.bytes <= DRAFT_TARGET_BYTES) {
+        largeBytes += first.bytes;
+      } else {
+        continue;
+      }
+      taken.add(queue.removeFirst());
+      facts.addAll(first.facts.values());
+      first.facts.clear();
+      queues.remove(first.namespace);
+      if (!queue.isEmpty()) {
+        queues.put(first.namespace, queue);
+      }
     }
-    Draft next = full.remove();
-    inFlight = next;
-    return new Batch(List.copyOf(next.facts.values()));
+    inFlight = taken;
+    urgent = !queues.isEmpty();
+    return new Batch(List.copyOf(facts));
   }
 
   void committed() {
-    Draft done = requireNonNull(inFlight, "no batch is in flight");
+    requireNonNull(inFlight, "no batch is in flight").forEach(draft -> draft.committed = true);
     inFlight = null;
-    done.actions.forEach(Runnable::run);
+    long oldestLeft =
+        queues.values().stream().mapToLong(queue -> queue.getFirst().number).min().orElse(drafts);
+    List<Action> waiting = actions;
+    actions = new ArrayList<>();
+    var due = new ArrayList<Action>();
+    for (Action action : waiting) {
+      (action.draft.committed && action.allBefore <= oldestLeft ? due : actions).add(action);
+    }
+    due.forEach(action -> action.work.run());
   }
 
-  private void seal() {
-    full.add(open);
-    open = new Draft();
+  private Draft open(String namespace) {
+    Deque<Draft> queue = queues.computeIfAbsent(namespace, _ -> new ArrayDeque<>(2));
+    if (queue.isEmpty() || queue.getLast().sealed) {
+      queue.add(new Draft(namespace, drafts++));
+    }
+    return queue.getLast();
   }
 }

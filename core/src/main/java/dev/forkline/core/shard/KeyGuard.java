@@ -153,6 +153,7 @@ final class KeyGuard {
       changes++;
       SharedKey.Receipt receipt = changed == null ? null : changed.receipt();
       context.journal.record(
+          id.namespace(),
           id,
           changed == null ? new Fact.KeyFreed(id) : new Fact.KeyChanged(changed),
           receipt == null ? 0 : receipt.args().size() + receipt.output().size());
@@ -163,6 +164,7 @@ final class KeyGuard {
       if (key == null || key.receipt() != null) {
         int seen = changes;
         context.journal.eventually(
+            id.namespace(),
             () -> {
               if (changes == seen) {
                 slots.remove(id, this);

@@ -153,6 +153,16 @@ public final class Leader {
     return untouched ? context.now() : context.alarms.nextAt();
   }
 
+  /** Runs the action within a later event, once all that is decided so far is committed. */
+  public void afterAllCommitted(Runnable action) {
+    context.journal.afterAll(action);
+  }
+
+  /** Runs the action within a later event, once this leader has proved that it still leads. */
+  public void afterRound(Runnable action) {
+    context.journal.then(Journal.SHARD, action);
+  }
+
   /** How soon to call {@link #cut}. */
   public Urgency urgency() {
     return context.journal.urgency();

@@ -49,8 +49,11 @@ final class Logbook {
 
   void addStep(Step step, StepRecord record) {
     context.journal.record(
-        new Fact.StepCommitted(submission.key(), step.index(), record), record.bytes());
+        namespace(),
+        new Fact.StepCommitted(submission.key(), step.index(), record),
+        record.bytes());
     context.journal.eventually(
+        namespace(),
         () -> {
           committedAt.add(context.now());
           observe(new Effect.Observation.StepCommitted(record, step.tool()));
@@ -73,6 +76,7 @@ final class Logbook {
     if (step >= committedAt.size() && !hurried) {
       hurried = true;
       context.journal.then(
+          namespace(),
           () -> {
             hurried = false;
             wake.run();
@@ -95,7 +99,7 @@ final class Logbook {
   void enter(Phase phase) {
     if (!phase.equals(progress.phase())) {
       update(progress.committed(), phase, progress.items(), progress.stop());
-      context.journal.eventually(() -> observe(new Effect.Observation.Entered(phase)));
+      context.journal.eventually(namespace(), () -> observe(new Effect.Observation.Entered(phase)));
     }
   }
 
@@ -140,6 +144,7 @@ final class Logbook {
   private void log() {
     Progress logged = logItems() ? progress.withItems(List.of()) : progress;
     context.journal.record(
+        namespace(),
         submission.key(),
         new Fact.Advanced(submission.key(), submission.runbook(), submission.startedAt(), logged),
         logged.bytes());
@@ -155,6 +160,7 @@ final class Logbook {
     }
     List<StepRecord> added = List.copyOf(items.subList(itemsLogged, items.size()));
     context.journal.record(
+        namespace(),
         new Fact.ItemsChanged(submission.key(), itemsLogged, added),
         added.stream().mapToLong(StepRecord::bytes).sum());
     itemsLogged = items.size();
@@ -168,6 +174,10 @@ final class Logbook {
             progress.request(), committed, phase, items, stop, numbering, progress.clearedFor());
     log();
     watchers.onChange(submission.key(), progress);
+  }
+
+  private String namespace() {
+    return submission.key().namespace();
   }
 
   private void observe(Effect.Observation what) {

@@ -66,6 +66,7 @@ final class Notices {
   }
 
   static void reportLost(Context context, WriteId notice, String reason) {
-    context.journal.eventually(() -> context.emit(new Effect.NoticeLost(notice, reason)));
+    context.journal.eventually(
+        notice.workflow().namespace(), () -> context.emit(new Effect.NoticeLost(notice, reason)));
   }
 }

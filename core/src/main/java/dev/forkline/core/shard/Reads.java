@@ -145,7 +145,7 @@ final class Reads {
     if (context.allowances.allow(place, within)) {
       context.send(attempt.worker, order);
     } else {
-      context.journal.then(() -> sendLate(attempt, order, tool));
+      context.journal.then(submission.key().namespace(), () -> sendLate(attempt, order, tool));
     }
   }
 
@@ -227,7 +227,8 @@ final class Reads {
     }
     if (!spent.isEmpty()) {
       // Until the step is committed, a new leader may need these results again.
-      context.journal.eventually(() -> spent.forEach(this::forget));
+      context.journal.eventually(
+          prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
     }
   }
 

@@ -55,7 +55,7 @@ final class Requests {
       // "Ask again" promises nothing, so it need not add to the load.
       context.emit(new Effect.Answer(id, other));
     } else {
-      watchers.answer(id, () -> other);
+      watchers.answer(id, key, () -> other);
     }
   }
 

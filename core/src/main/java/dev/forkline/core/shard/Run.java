@@ -322,7 +322,7 @@ final class Run implements ReadsOwner {
     letGo();
     logbook.end(
         status, output, error, reads.discarded(), prefix.stopwatch().savedByGuessing(prefix::tool));
-    context.journal.eventually(onEndCommitted);
+    context.journal.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 
   /** Gives up its calls and plans, because it has ended or its leader has. */

@@ -26,7 +26,7 @@ final class Runs {
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
   private final Map<String, Integer> liveByNamespace = new HashMap<>();
 
-  /** When this leader logged each program, oldest first. Stores drop one that is not renewed. */
+  /** When each namespace's programs were logged, oldest first. Stores drop one unless renewed. */
   private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
 
   /** Loads the workflows that earlier leaders left. */
@@ -51,11 +51,13 @@ final class Runs {
       List<StepRecord> steps,
       List<StepRecord> items,
       boolean cleared) {
-    log(program);
-    context.journal.record(new Fact.Started(submission), submission.input().size());
+    String namespace = submission.key().namespace();
+    log(namespace, program);
+    context.journal.record(namespace, new Fact.Started(submission), submission.input().size());
     for (int index = 0; index < steps.size(); index++) {
       StepRecord step = steps.get(index);
-      context.journal.record(new Fact.StepCommitted(submission.key(), index, step), step.bytes());
+      context.journal.record(
+          namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
     add(submission, program, progress.withClearedFor(cleared ? context.restoreId() : null), steps)
@@ -63,13 +65,13 @@ final class Runs {
         .begin();
   }
 
-  private void log(Program program) {
+  private void log(String namespace, Program program) {
     long stale = context.now() - Program.RELOG_MILLIS;
     while (!loggedAt.isEmpty() && loggedAt.firstEntry().getValue() < stale) {
       loggedAt.pollFirstEntry();
     }
-    if (loggedAt.putIfAbsent(program.digest(), context.now()) == null) {
-      context.journal.record(new Fact.ProgramLogged(program), program.bytes());
+    if (loggedAt.putIfAbsent(namespace + "/" + program.digest(), context.now()) == null) {
+      context.journal.record(namespace, new Fact.ProgramLogged(program), program.bytes());
     }
   }
 

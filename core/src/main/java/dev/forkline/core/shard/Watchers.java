@@ -62,6 +62,7 @@ final class Watchers {
   /** A status can change and change back within one batch, and then the client goes on waiting. */
   private void answer(Watcher watcher) {
     context.journal.then(
+        watcher.get().key().namespace(),
         () -> {
           Reply reply = read(watcher.get().key(), watcher.get().fromStep(), false);
           if (reply instanceof Reply.Found found && !isOver(watcher, found.progress())) {
@@ -106,12 +107,12 @@ final class Watchers {
 
   /** Answers with what the store holds once everything decided so far is committed. */
   void answer(long id, WorkflowKey key, int fromStep, boolean created) {
-    answer(id, () -> read(key, fromStep, created));
+    answer(id, key, () -> read(key, fromStep, created));
   }
 
   /** Even a refusal waits for a commit: a deposed leader could be wrong about it. */
-  void answer(long id, Supplier<Reply> reply) {
-    context.journal.then(() -> context.emit(new Effect.Answer(id, reply.get())));
+  void answer(long id, WorkflowKey key, Supplier<Reply> reply) {
+    context.journal.then(key.namespace(), () -> context.emit(new Effect.Answer(id, reply.get())));
   }
 
   Reply read(WorkflowKey key, int fromStep, boolean created) {

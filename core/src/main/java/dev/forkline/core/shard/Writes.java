@@ -97,7 +97,8 @@ final class Writes {
     }
     // Until this, the worker is the only one who knows, and a new leader will ask it.
     var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);
-    context.journal.eventually(() -> context.send(worker, ack));
+    String namespace = ended.write().workflow().namespace();
+    context.journal.eventually(namespace, () -> context.send(worker, ack));
   }
 
   void onOpen(FromWorker.WriteOpen open) {
