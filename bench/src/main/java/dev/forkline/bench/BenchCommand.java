@@ -1,6 +1,7 @@
 package dev.forkline.bench;
 
 import dev.forkline.bench.http.Http;
+import dev.forkline.bench.neighbour.NeighbourCommand;
 import dev.forkline.bench.oracle.SerialLoad;
 import dev.forkline.bench.report.ReportText;
 import dev.forkline.bench.report.Trace;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = ToolsCommand.class,
+    subcommands = {ToolsCommand.class, NeighbourCommand.class},
     description = "Run a workload on simulated tools, check every workflow, and report the waits.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;

@@ -36,8 +36,7 @@ public final class Api {
       if (answer.ok()) {
         return answer;
       }
-      boolean passing = answer.status() == 429 || answer.status() == 503;
-      if (!passing || Micros.now() > deadline) {
+      if (!isPassing(answer) || Micros.now() > deadline) {
         var problem = method + " " + path + ": " + answer.describe();
         throw answer.status() == 410 ? new HistoryDropped(problem) : new IOException(problem);
       }
@@ -49,8 +48,12 @@ public final class Api {
     }
   }
 
-  /** A node that cannot be reached counts as one that answers 503. */
-  private Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
+  public static boolean isPassing(Http.Answer answer) {
+    return answer.status() == 429 || answer.status() == 503;
+  }
+
+  /** One try. A node that cannot be reached counts as one that answers 503. */
+  public Http.Answer send(HttpMethod method, String path, @Nullable Object body) {
     try {
       return nodes.send(method, "/v1/namespaces/" + path, headers, body);
     } catch (IOException e) {
@@ -58,7 +61,7 @@ public final class Api {
     }
   }
 
-  private static double retryAfter(Http.Answer answer) {
+  public static double retryAfter(Http.Answer answer) {
     var header = answer.retryAfter();
     return header != null && header.matches("\\d{1,4}")
         ? Math.max(PAUSE_SECONDS, Integer.parseInt(header))

@@ -20,12 +20,20 @@ public final class LocalCluster implements AutoCloseable {
   private boolean keepsFiles;
 
   public LocalCluster(Path parent) throws IOException {
+    this(parent, ownLauncher());
+  }
+
+  public LocalCluster(Path parent, String launcher) throws IOException {
+    this.launcher = launcher;
+    dir = Files.createTempDirectory(Files.createDirectories(parent), "forkline-").toAbsolutePath();
+  }
+
+  private static String ownLauncher() throws IOException {
     var property = System.getProperty("forkline.launcher");
     if (property == null) {
       throw new IOException("cannot start a cluster: run this through bin/forkline");
     }
-    launcher = property;
-    dir = Files.createTempDirectory(Files.createDirectories(parent), "forkline-").toAbsolutePath();
+    return property;
   }
 
   public Path dir() {
@@ -37,13 +45,23 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Port 0 finds free ports. Synchronized, so that Ctrl-C cannot stop nodes that are yet to start.
+   * Starts the nodes that are not running, with these flags added. Port 0 finds free ports.
+   * Synchronized, so that Ctrl-C cannot stop nodes that are yet to start.
    */
-  public synchronized Cluster up(int coordinators, int workers, int port) throws IOException {
-    int first = port == 0 ? freePorts(4 * (coordinators + workers)) : port;
-    launch(
-        "up", "--coordinators", "" + coordinators, "--workers", "" + workers, "--port", "" + first);
+  public synchronized Cluster up(int coordinators, int workers, int port, String... jvmFlags)
+      throws IOException {
+    var options =
+        new ArrayList<>(List.of("--coordinators", "" + coordinators, "--workers", "" + workers));
+    if (!Files.exists(dir.resolve("cluster.json"))) {
+      int first = port == 0 ? freePorts(4 * (coordinators + workers)) : port;
+      options.addAll(List.of("--port", "" + first));
+    }
+    launch("up", options, jvmFlags);
     return Cluster.in(dir);
+  }
+
+  public synchronized void down() throws IOException {
+    launch("down", List.of());
   }
 
   /** Leaves the logs and the data for someone to look into. */
@@ -54,7 +72,7 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public synchronized void close() throws IOException {
     if (Files.exists(dir.resolve("cluster.json"))) {
-      launch("down");
+      down();
     }
     if (!keepsFiles) {
       try (var files = Files.walk(dir)) {
@@ -65,13 +83,16 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void launch(String verb, String... options) throws IOException {
+  private void launch(String verb, List<String> options, String... jvmFlags) throws IOException {
     var command = new ArrayList<>(List.of(launcher, verb, "--dir", dir.toString()));
-    command.addAll(List.of(options));
+    command.addAll(options);
     // A file, not a pipe: nodes that inherit a pipe would keep it open after the launcher ends.
     var log = Files.createTempFile("forkline-" + verb, ".log");
     try {
       var builder = new ProcessBuilder(command).redirectErrorStream(true);
+      for (var flag : jvmFlags) {
+        builder.environment().merge("FORKLINE_JAVA_OPTS", flag, (given, _) -> flag + " " + given);
+      }
       if (builder.redirectOutput(log.toFile()).start().onExit().join().exitValue() != 0) {
         throw new IOException(
             "`forkline " + verb + "` failed:\n" + new String(Files.readAllBytes(log), UTF_8));

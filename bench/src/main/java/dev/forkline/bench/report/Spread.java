@@ -4,7 +4,7 @@ import org.HdrHistogram.Histogram;
 
 /** How some durations are spread, in seconds. All 0 if there were none. */
 public record Spread(long count, double mean, double p50, double p99, double p999, double max) {
-  static Spread of(Histogram micros) {
+  public static Spread of(Histogram micros) {
     return new Spread(
         micros.getTotalCount(),
         micros.getMean() / 1e6,

@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.Locale;
 
 /** Text in columns: the first aligned left, the others right. */
-final class Table {
+public final class Table {
   private final List<List<String>> rows = new ArrayList<>();
 
   @SuppressWarnings("AnnotateFormatMethod") // Rows pass their patterns as variables.
-  static String format(String pattern, Object... values) {
+  public static String format(String pattern, Object... values) {
     return String.format(Locale.ROOT, pattern, values).replaceAll("NaN|Infinity", "-");
   }
 
-  void add(String label, List<String> cells) {
+  public void add(String label, List<String> cells) {
     var row = new ArrayList<>(List.of(label));
     row.addAll(cells);
     rows.add(row);
