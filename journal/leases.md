@@ -101,9 +101,20 @@ which a review showed could pass the size of a log entry.
 The price is in small limits. When a coordinator and a worker die together, each of its shards holds its recent peak, which can add up to
 more than that coordinator's share.
 
-## A token can still be lost
+## Rare tokens stay with the keeper
 
 Five ways to lose a token of `max_rate` were found by reading, and closed. On two cores, `aWholeBurstNeedsNoWait` still failed in one of two runs of `bin/test` at
 7556937: the seventh call of a burst of seven never left. In that run each coordinator gave its shards away at least once, so the keeper probably changed. A new keeper counts every
 token that was handed out as spent until a node says otherwise, and a grant or a return that is lost in between says nothing. That errs on the tool's side, and costs one token's time.
-The cure that we would try is a running count of the tokens that each node has spent in its life, so that no single message matters.
+
+A story in virtual time reproduced it: six calls within 2 s for a bucket of six, one change of keeper, and messages that take up to 50 ms. In 58 of 300 seeds a call never left.
+The tokens were lost while they moved between nodes that had no use for them yet, since every node held a share of the bucket in advance. Worse, a node that died took its share with it,
+so a page that is limited to one an hour could wait an hour for a token that nobody had spent.
+
+| Option | Result |
+| --- | --- |
+| A running count of what each node has spent, so that no single message matters | Not built. The next keeper would need every node's count as of the same moment as the bucket's level, and a dead node's share would still be lost. |
+| Lease tokens in advance only where they are cheap (one a second or more), or where a guess has asked in the last 10 s | 2 of 300 seeds lose one token, and a dead node takes none. Chosen. |
+
+What remains is a token that is on its way to a waiting call at the moment that its keeper changes. Nobody can then tell whether the new keeper has counted it, and we err on the tool's side.
+The price is a round trip to the keeper for each confirmed call at a slow bucket, and a second try, some milliseconds later, for the first guess.

@@ -20,6 +20,8 @@ final class Lane {
   private Mail.@Nullable Unused unused;
   private long leasedAt;
   private long usedAt;
+  private long guessedAt = Long.MIN_VALUE / 2;
+  private long firstGuessAt;
 
   Lane(String key) {
     this.key = key;
@@ -27,6 +29,16 @@ final class Lane {
 
   void touch(long now) {
     usedAt = now;
+  }
+
+  void noteGuess(long now) {
+    firstGuessAt = now - guessedAt > IDLE_MILLIS ? now : firstGuessAt;
+    guessedAt = now;
+  }
+
+  /** Whether guesses have only just begun, so that spare tokens for them are on their way. */
+  boolean expectsSpare(long now) {
+    return now - firstGuessAt < 2 * Pacing.BUSY_MILLIS;
   }
 
   void giveBack(int count, long since) {
@@ -64,8 +76,13 @@ final class Lane {
     return waiting.isEmpty() ? Long.MAX_VALUE : WaitingCalls.rank(waiting.first(now), now);
   }
 
-  Mail.Tokens report(double weight, boolean withUnused, long now) {
-    var need = new Need(0, waiting.size(), rank(now), isIdle(now) ? 0 : weight);
+  /**
+   * A token that a node holds is lost if the node dies, and may be if the keeper changes. So {@code
+   * rare} ones are held ahead of need only for guesses, which cannot wait for one.
+   */
+  Mail.Tokens report(double weight, boolean rare, boolean withUnused, long now) {
+    boolean wantsSpare = rare ? now - guessedAt <= IDLE_MILLIS : !isIdle(now);
+    var need = new Need(0, waiting.size(), rank(now), wantsSpare ? weight : 0);
     var report = new Mail.Tokens(key, tokens, returned, need, withUnused ? unused : null);
     returned = 0;
     unused = withUnused ? null : unused;

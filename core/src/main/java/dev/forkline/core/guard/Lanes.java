@@ -45,7 +45,12 @@ final class Lanes {
   }
 
   @Nullable Lane openForGuess(String key, long now) {
-    return lanes.size() < MAX_FOR_GUESSES || lanes.containsKey(key) ? open(key, now) : null;
+    if (lanes.size() >= MAX_FOR_GUESSES && !lanes.containsKey(key)) {
+      return null;
+    }
+    Lane lane = open(key, now);
+    lane.noteGuess(now);
+    return lane;
   }
 
   boolean hasToken(Lane lane) {
@@ -134,10 +139,10 @@ final class Lanes {
     lanes.values().forEach(Lane::dropTokens);
   }
 
-  List<Mail.Tokens> report(double weight, boolean withUnused, long now) {
+  List<Mail.Tokens> report(double weight, boolean rare, boolean withUnused, long now) {
     var reports = new ArrayList<Mail.Tokens>();
     if (metered) {
-      lanes.values().forEach(lane -> reports.add(lane.report(weight, withUnused, now)));
+      lanes.values().forEach(lane -> reports.add(lane.report(weight, rare, withUnused, now)));
     }
     lanes.values().removeIf(lane -> lane.isIdle(now) && (lane.tokens == 0 || !metered));
     return reports;

@@ -34,6 +34,11 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return concurrency > 0 && 2 * open <= concurrency;
   }
 
+  /** Whether a token that is lost would hold up a call for over a second. */
+  boolean hasRareTokens() {
+    return rate > 0 && rate < 1;
+  }
+
   /** If calls usually take longer than this, a little more load makes some of them time out. */
   long nearTimeoutMillis() {
     return timeoutMillis / 3;

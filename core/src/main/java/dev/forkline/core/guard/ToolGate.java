@@ -115,6 +115,9 @@ final class ToolGate {
         guessing.enabled() ? objection(route, lane, budget, bid, now) : Throttle.OFF;
     if (objection == Throttle.DECLARED_LIMIT) {
       fetchIdlePlaces();
+    } else if (objection == Throttle.RATE && lane != null && lane.expectsSpare(now)) {
+      cramped = true;
+      hurry();
     }
     if (lane == null || objection != Throttle.NONE) {
       tally.refused(objection, now);
@@ -399,7 +402,11 @@ final class ToolGate {
         tenancy.obeyed(),
         tenancy.slots(quota),
         lanes.need(open(), weight, !id.namesServer(), now),
-        lanes.report(weight, format >= Formats.SECOND && tenancy.isKeptBy(keeper), now),
+        lanes.report(
+            weight,
+            quota.hasRareTokens(),
+            format >= Formats.SECOND && tenancy.isKeptBy(keeper),
+            now),
         signs);
   }
 

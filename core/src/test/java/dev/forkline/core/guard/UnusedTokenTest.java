@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A token that pays for no call goes back to its bucket, which here takes minutes to earn one. */
@@ -63,6 +64,52 @@ class UnusedTokenTest {
     site.run(60_000);
 
     site.kill(site.leaderOf(Site.KEEPERS_SHARD), true);
+    site.run(10_000);
+
+    assertThat(burst(site)).isEqualTo(6);
+  }
+
+  /** Only a token that is on its way to a call just as its keeper changes can be lost. */
+  @Test
+  void aChangeOfKeeperDuringABurstCostsOneTokenAtMost() {
+    assertThat(LongStream.range(0, 300).mapToObj(UnusedTokenTest::sentAcrossAHandOver))
+        .allMatch(sent -> sent == 5 || sent == 6);
+  }
+
+  private static int sentAcrossAHandOver(long seed) {
+    var site = new Site(3, SLOW, seed);
+    site.mostDelayMillis = 50;
+    for (int i = 0; i < 6; i++) {
+      site.after(site.random.nextInt(2_000), site::confirmed);
+    }
+    site.after(
+        site.random.nextInt(2_000), () -> site.elect(Site.KEEPERS_SHARD, site.anyNode(), true));
+    site.run(60_000);
+    return site.sent.size();
+  }
+
+  @Test
+  void aFirstGuessSendsForSpareTokens() {
+    var site = new Site(3, SLOW, 1);
+    site.confirmed();
+    site.run(60_000);
+    var bid = new Gate.Bid(0.99, 1_000, false);
+
+    long began = site.now;
+    while (!site.guess(0, bid, true) && site.now - began < 200) {
+      site.run(20);
+    }
+
+    assertThat(site.sent).hasSize(2);
+  }
+
+  @Test
+  void aDeadNodeTakesNoRareTokenWithIt() {
+    var site = new Site(3, SLOW, 1);
+    site.confirmed();
+    site.run(1_000);
+
+    site.kill(site.leaderOf(Site.KEEPERS_SHARD + 1), true);
     site.run(10_000);
 
     assertThat(burst(site)).isEqualTo(6);
