@@ -143,11 +143,6 @@ public final class Leader {
                     new KeyMessage.Settled(granted.key(), granted.holder(), null)));
   }
 
-  /** Runs the action once all that is decided so far is committed; never, if it resigns first. */
-  public void afterCommit(Runnable action) {
-    context.journal.then(action);
-  }
-
   /** When {@link Event.TimePassed} is next due. */
   public long nextWakeAt() {
     return untouched ? context.now() : context.alarms.nextAt();
