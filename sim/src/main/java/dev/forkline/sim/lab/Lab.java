@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.sim.world.Agenda;
@@ -85,7 +86,8 @@ public final class Lab {
     var key = new WorkflowKey(namespace(arrival), arrival.id());
     var input = LabCatalog.json(arrival.input());
     var request =
-        new Request.Submit(key, arrival.runbook().name(), input, setup.mode(), false, "lab", null);
+        new Request.Submit(key, arrival.runbook().name(), input, setup.mode(), false, "lab", null)
+            .withPriority(arrival.high() ? Priority.HIGH : Priority.NORMAL);
     live.put(arrival.id(), arrival);
     nodes.get(key.shard(nodes.size())).post(new Event.Asked(arrival.index(), request));
     scheduleArrival();
