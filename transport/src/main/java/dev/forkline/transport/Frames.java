@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * Netty's decoder would copy a large frame again each time its buffer grew.
  */
 final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
+  /** Set in the length of a frame that holds a {@link Signal}. */
+  private static final int SIGNAL = Integer.MIN_VALUE;
+
   private int maxBytes;
+  private boolean signalsAllowed;
   private int length;
   private int filled;
   private byte @Nullable [] frame;
@@ -24,7 +28,18 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
     return out.writeInt(frame.length).writeBytes(frame);
   }
 
+  /** Returns what {@link #endSignal} needs, once the signal has been written. */
+  static int beginSignal(ByteBuf out) {
+    return out.writeInt(0).writerIndex();
+  }
+
+  static void endSignal(ByteBuf out, int start) {
+    out.setInt(start - Integer.BYTES, SIGNAL | (out.writerIndex() - start));
+  }
+
+  /** The handshake is over. */
   void allow(int maxBytes) {
+    signalsAllowed = true;
     this.maxBytes = maxBytes;
   }
 
@@ -38,7 +53,7 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
       if (current != null && fill(current, in)) {
         frame = null;
         filled = 0;
-        context.fireChannelRead(current);
+        context.fireChannelRead(length < 0 ? Signal.read(current) : current);
       }
     }
   }
@@ -48,11 +63,12 @@ final class Frames extends SimpleChannelInboundHandler<ByteBuf> {
     if (++filled < Integer.BYTES) {
       return;
     }
-    if (length < 0 || length > maxBytes) {
+    int bytes = length & ~SIGNAL;
+    if ((length < 0 && !signalsAllowed) || bytes > maxBytes) {
       throw new TooLongFrameException(
           "it does not speak Forkline's protocol, or only one end has TLS");
     }
-    frame = new byte[length];
+    frame = new byte[bytes];
     filled = 0;
   }
 

@@ -1,5 +1,7 @@
 package dev.forkline.transport;
 
+import dev.forkline.core.room.Room;
+
 /** One authenticated connection. Once closed it stays closed: a redial makes a new link. */
 public interface Link {
   int MAX_MESSAGE_BYTES = 256 << 20;
@@ -13,8 +15,17 @@ public interface Link {
    */
   void send(byte[] message);
 
-  /** Like {@link #send}, but it waits to share a packet with the next message, for 2 s at most. */
+  /**
+   * Like {@link #send(byte[])}, but it waits to share a packet with the next message, for 2 s at
+   * most.
+   */
   void sendWithNext(byte[] message);
+
+  /** Like {@link #send(byte[])}, but any message that is sent later may overtake it. */
+  default void send(Parcel parcel) {
+    send(parcel.content().get());
+    parcel.onGone().run();
+  }
 
   boolean isOpen();
 
@@ -28,6 +39,18 @@ public interface Link {
     void opened(Link link);
 
     void received(Link link, byte[] message);
+
+    /** Where the parcels that this link offers wait to be let in. */
+    default Room room(Link link) {
+      return Room.unlimited();
+    }
+
+    /** An offered parcel has come. Closing its portion lets others in. */
+    default void received(Link link, byte[] message, Room.Portion portion) {
+      try (portion) {
+        received(link, message);
+      }
+    }
 
     /** Comes once for each link that opened, but maybe after its successor has opened. */
     void closed(Link link);

@@ -1,5 +1,6 @@
 package dev.forkline.transport;
 
+import dev.forkline.core.codec.Formats;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -12,12 +13,13 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A link after its handshake. All that is queued when its thread gets to it leaves in one write. A
- * busy link waits a moment between writes.
+ * busy link waits a moment between writes. Plain messages go first, and parcels fill what is left.
  */
 final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(OpenLink.class);
@@ -35,16 +37,25 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private final Handler handler;
   private final Queue<byte[]> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
+  private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
+  private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
+  private final OutgoingParcels outgoing;
+  private final IncomingParcels incoming;
   private final AtomicBoolean flushQueued = new AtomicBoolean();
   private final Bustle bustle = new Bustle(System.nanoTime());
   private volatile boolean open = true;
   private boolean wrote;
   private int silentChecks;
 
+  /** Of the last packet, as a guess for the next. */
+  private int packetBytes;
+
   private OpenLink(Channel channel, Peer peer, Handler handler) {
     this.channel = channel;
     this.peer = peer;
     this.handler = handler;
+    outgoing = new OutgoingParcels(peer.format() >= Formats.SECOND, signals::add);
+    incoming = new IncomingParcels(this, handler, this::signal);
   }
 
   static void begin(Channel channel, Peer peer, Handler handler) {
@@ -71,6 +82,12 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   @Override
   public void send(byte[] message) {
     sendWithNext(message);
+    queueFlush();
+  }
+
+  @Override
+  public void send(Parcel parcel) {
+    parcels.add(parcel);
     queueFlush();
   }
 
@@ -108,9 +125,18 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object frame) {
-    byte[] message = (byte[]) frame;
-    if (open && message.length > 0) {
-      handler.received(this, message);
+    if (!open) {
+      return;
+    }
+    switch (frame) {
+      case Signal.Offer offer -> incoming.offered(offer);
+      case Signal.Piece piece -> incoming.received(piece);
+      case Signal.Go(long id) -> {
+        outgoing.accept(id);
+        queueFlush();
+      }
+      case byte[] message when message.length > 0 -> handler.received(this, message);
+      default -> {}
     }
   }
 
@@ -130,6 +156,8 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   public void channelInactive(ChannelHandlerContext context) {
     open = false;
     backlog.clear();
+    outgoing.dropAll();
+    incoming.dropAll();
     handler.closed(this);
   }
 
@@ -166,39 +194,62 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     }
   }
 
+  private void signal(Signal signal) {
+    signals.add(signal);
+    queueFlush();
+  }
+
   /** While {@code flushQueued} stays set, senders only add to the backlog, and wake nobody. */
   private void flushInTurn() {
     int sent = flush();
-    if (sent > 0 && bustle.isBusyAfter(sent, System.nanoTime()) && backlog.isEmpty()) {
+    boolean gathers = sent > 0 && bustle.isBusyAfter(sent, System.nanoTime());
+    if (gathers && !hasAnyReady()) {
       channel.eventLoop().schedule(this::flushInTurn, Bustle.GATHER_MILLIS, TimeUnit.MILLISECONDS);
       return;
     }
     flushQueued.set(false);
-    if (channel.isWritable() && !backlog.isEmpty()) {
+    if (!parcels.isEmpty() || (channel.isWritable() && hasAnyReady())) {
       queueFlush();
     }
   }
 
+  private boolean hasAnyReady() {
+    return !backlog.isEmpty() || !signals.isEmpty() || outgoing.hasAnyReady();
+  }
+
   /** Returns how many messages it wrote. */
   private int flush() {
+    for (Parcel parcel = parcels.poll(); parcel != null; parcel = parcels.poll()) {
+      outgoing.add(parcel);
+    }
+    if (!channel.isActive()) {
+      outgoing.dropAll();
+      return 0;
+    }
     int sent = 0;
-    // What the socket has no room for stays on the heap, where it is counted.
-    while (channel.isWritable() && !backlog.isEmpty()) {
-      sent += writePacket();
-      wrote = true;
+    try {
+      // What the socket has no room for stays on the heap, where it is counted.
+      while (channel.isWritable() && hasAnyReady()) {
+        sent += writePacket();
+        wrote = true;
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Closing the link to {}", peer, e);
+      channel.close();
     }
     channel.flush();
     return sent;
   }
 
   private int writePacket() {
-    ByteBuf packet =
-        channel.alloc().ioBuffer((int) Math.min(backlogBytes.get() + 64, PACKET_BYTES));
+    ByteBuf packet = channel.alloc().ioBuffer(packetBytes);
+    for (Signal signal = signals.poll(); signal != null; signal = signals.poll()) {
+      signal.writeTo(packet);
+    }
     int count = 0;
     byte[] message;
-    while (packet.readableBytes() < PACKET_BYTES && (message = backlog.poll()) != null) {
+    while (packet.readableBytes() < PACKET_BYTES && (message = nextMessage()) != null) {
       count++;
-      backlogBytes.addAndGet(-message.length);
       if (message.length > PACKET_BYTES) {
         channel.write(packet.writeInt(message.length), channel.voidPromise());
         channel.write(Unpooled.wrappedBuffer(message), channel.voidPromise());
@@ -206,8 +257,22 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
       }
       Frames.write(packet, message);
     }
+    Signal.Piece piece = outgoing.nextPiece();
+    if (piece != null) {
+      piece.writeTo(packet);
+    }
+    packetBytes = packet.readableBytes();
     channel.write(packet, channel.voidPromise());
     return count;
+  }
+
+  private byte @Nullable [] nextMessage() {
+    byte[] message = backlog.poll();
+    if (message == null) {
+      return outgoing.nextWhole();
+    }
+    backlogBytes.addAndGet(-message.length);
+    return message;
   }
 
   private void check() {

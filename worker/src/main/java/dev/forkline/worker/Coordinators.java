@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's links: at first to the coordinators in its config, then to all that they name. */
 final class Coordinators {
@@ -36,6 +37,10 @@ final class Coordinators {
 
   void closed(Link link) {
     links.remove(link.peer().id(), link);
+  }
+
+  @Nullable Link link(String coordinator) {
+    return links.get(coordinator);
   }
 
   /** The ids of those with an open link. */

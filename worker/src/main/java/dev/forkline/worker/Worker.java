@@ -3,8 +3,8 @@ package dev.forkline.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.protocol.Outcome;
-import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.DeskEffect;
@@ -24,7 +24,6 @@ import dev.forkline.worker.mcp.McpCarrier;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +38,7 @@ public final class Worker implements AutoCloseable {
   private final EventLoop loop;
   private final Coordinators coordinators;
   private final Caller caller;
+  private final OpenCalls calls;
   private final Desk desk = new Desk();
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private @Nullable Drain drain;
@@ -54,6 +54,7 @@ public final class Worker implements AutoCloseable {
             new Http(network.bootstrap(), new Proxies(System.getenv()), loop, this::now),
             secrets,
             new McpCarrier());
+    calls = new OpenCalls(caller, loop, this::now, this::handle);
   }
 
   /** Starts a worker of this name, which dials the config's coordinators until it is closed. */
@@ -133,24 +134,19 @@ public final class Worker implements AutoCloseable {
 
   private void perform(DeskEffect effect) {
     switch (effect) {
-      case DeskEffect.Tell(var to, var message) ->
-          coordinators.tell(to, new Uplink.Report(message));
-      case DeskEffect.TellAll(var message) -> coordinators.tellAll(new Uplink.Report(message));
+      case DeskEffect.Tell(var to, var message) -> calls.report(coordinators.link(to), message);
+      case DeskEffect.TellAll(var message) ->
+          coordinators.linked().forEach(to -> calls.report(coordinators.link(to), message));
       case DeskEffect.MakeRead(var call, var deadline) -> {
-        caller.read(call, deadline, reporter(call));
+        calls.read(call, deadline);
         if (call.overdueMillis() != null) {
           var _ = loop.schedule(this::wakeDesk, call.overdueMillis(), MILLISECONDS);
         }
       }
-      case DeskEffect.SendWrite(var call, var deadline) ->
-          caller.write(call, deadline, reporter(call));
+      case DeskEffect.SendWrite(var call, var deadline) -> calls.write(call, deadline);
+      case DeskEffect.Discard(var call) -> calls.discard(call);
       case DeskEffect.Connect(var tool) -> caller.warm(tool);
     }
-  }
-
-  private Consumer<Outcome> reporter(ToolCall call) {
-    var callId = call.id();
-    return outcome -> loop.execute(() -> handle(new DeskEvent.CallEnded(callId, outcome)));
   }
 
   private void obey(String from, Downlink message) {
@@ -182,6 +178,30 @@ public final class Worker implements AutoCloseable {
     @Override
     public void received(Link link, byte[] message) {
       obey(link.peer().id(), Codec.decode(message, Downlink.class));
+    }
+
+    @Override
+    public Room room(Link link) {
+      return OpenCalls.ORDERS;
+    }
+
+    @Override
+    public void received(Link link, byte[] message, Room.Portion portion) {
+      String from = link.peer().id();
+      switch (Codec.decode(message, Downlink.class)) {
+        case Downlink.Order(ToWorker.Read read) -> {
+          handle(new DeskEvent.OrderedLate(from, read));
+          calls.keepUntilEnd(read.call().id(), portion);
+        }
+        case Downlink.Order(ToWorker.Release release) -> {
+          handle(new DeskEvent.Ordered(from, release));
+          calls.keepUntilEnd(release.call().id(), portion);
+        }
+        case Downlink other -> {
+          portion.close();
+          obey(from, other);
+        }
+      }
     }
 
     @Override

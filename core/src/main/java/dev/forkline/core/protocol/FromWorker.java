@@ -15,6 +15,13 @@ public sealed interface FromWorker {
 
   /** A read has ended. */
   record ReadEnded(CallId call, Outcome outcome, long tookMillis) implements FromWorker {
+    /** What is left to say of it once it is forgotten. */
+    public ReadDropped dropped() {
+      boolean succeeded = outcome instanceof Outcome.Succeeded;
+      return new ReadDropped(
+          call, succeeded ? new Outcome.Succeeded(Json.NULL, null) : outcome, tookMillis);
+    }
+
     @Override
     public int shard() {
       return call.shard();
@@ -99,7 +106,7 @@ public sealed interface FromWorker {
    * An open or finished read.
    *
    * @param ageMillis since the worker was asked to make it, by its monotonic clock, rounded up
-   * @param outcome null while it is open
+   * @param outcome null while it is open, or if it is large: a {@link ReadEnded} then follows
    */
   record HeldRead(
       CallId call,

@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What became of one attempt. Reasons are shown to users, and never hold a secret. */
 public sealed interface Outcome {
+  /** The size of its output, if it has one. */
+  default int bytes() {
+    return this instanceof Succeeded success ? success.output().size() : 0;
+  }
+
   /** A 2xx reply. {@code error} is set for a write whose reply could not be used. */
   record Succeeded(Json output, @Nullable String error) implements Outcome {}
 

@@ -2,6 +2,7 @@ package dev.forkline.core.protocol;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -40,6 +41,13 @@ public record ToolCall(
       @Nullable String traceParent) {
     this(
         id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null, null, null);
+  }
+
+  /** Where its order and its reply wait for room. */
+  public Room.Line line() {
+    return idempotencyKey == null
+        ? new Room.Line(workflow.namespace(), step)
+        : Room.Line.ofWrites(workflow.namespace(), step);
   }
 
   public ToolCall refused(String why) {

@@ -27,7 +27,7 @@ public final class ReadRoom {
 
   /** One in which no read waits. */
   public static ReadRoom unlimited() {
-    return new ReadRoom(1L << 50, Room.SMALL_BYTES);
+    return new ReadRoom(Room.UNLIMITED_BYTES, Room.SMALL_BYTES);
   }
 
   public long capacityBytes() {

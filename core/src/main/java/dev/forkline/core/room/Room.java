@@ -26,8 +26,15 @@ public final class Room {
   /** A reply or a message of up to this size is not worth asking room for. */
   public static final int SMALL_BYTES = 32 << 10;
 
+  static final long UNLIMITED_BYTES = 1L << 50;
+
   /** Portions of one namespace that wait in order, and so can hold each other up. */
-  public record Line(String namespace, String name) {}
+  public record Line(String namespace, String name) {
+    /** A namespace's writes have a share of their own, so that its reads never hold them up. */
+    public static Line ofWrites(String namespace, String name) {
+      return new Line(namespace + " writes", name);
+    }
+  }
 
   /** What a namespace holds, and how many of its portions wait to grow. */
   public record Use(long heldBytes, int waiting) {}
@@ -55,6 +62,11 @@ public final class Room {
 
   public Room(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+  }
+
+  /** One in which nothing waits. */
+  public static Room unlimited() {
+    return new Room(UNLIMITED_BYTES);
   }
 
   public long capacityBytes() {
@@ -129,6 +141,23 @@ public final class Room {
 
     private Portion(Line line) {
       this.line = line;
+    }
+
+    public Line line() {
+      return line;
+    }
+
+    /** Whether it could still grow without overdrawing. */
+    public boolean isWithinShare() {
+      synchronized (Room.this) {
+        if (closed || !tenants.containsKey(line.namespace())) {
+          return closed || countedBytes < capacityBytes;
+        }
+        join();
+        boolean within = fits(bytes, 4);
+        leaveIfIdle();
+        return within;
+      }
     }
 
     /**

@@ -31,6 +31,10 @@ public final class RoundRobin<K, T> {
     return item;
   }
 
+  public void clear() {
+    queues.clear();
+  }
+
   public boolean isEmpty() {
     return queues.isEmpty();
   }

@@ -9,6 +9,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class Attempts {
   static final long REPEAT_MILLIS = 1_000;
 
+  /** A large outcome may wait a while for room, and would take it at every coordinator. */
+  private static final long REPEAT_LARGE_MILLIS = 10_000;
+
   private final Map<CallId, Attempt> attempts = new LinkedHashMap<>();
 
   private final Consumer<DeskEffect> effects;
+  private final int smallBytes;
   private int open;
 
-  Attempts(Consumer<DeskEffect> effects) {
+  Attempts(Consumer<DeskEffect> effects, int smallBytes) {
+    this.smallBytes = smallBytes;
 
     this.effects = effects;
   }
@@ -44,6 +50,10 @@ final class Attempts {
 
   int size() {
     return attempts.size();
+  }
+
+  Optional<Waits> waitsOf(CallId call) {
+    return Optional.ofNullable(attempts.get(call)).map(attempt -> attempt.waits);
   }
 
   boolean allAcknowledged() {
@@ -91,7 +101,8 @@ final class Attempts {
       }
     }
     attempt.outcome = outcome;
-    attempt.tookMillis = now - attempt.heardAt;
+    attempt.endedAt = now;
+    attempt.tookMillis = now - attempt.heardAt - attempt.waits.millis(now);
     attempt.acknowledged = false;
     if (outcome instanceof Outcome.Unknown) {
       attempt.keepUntil = Math.max(attempt.keepUntil, now + Desk.LATE_REPLY_MILLIS + REPEAT_MILLIS);
@@ -106,6 +117,11 @@ final class Attempts {
         && attempt.outcome != null
         && (succeeded || !(attempt.outcome instanceof Outcome.Succeeded))) {
       attempt.acknowledged = true;
+      if (isLarge(attempt)) {
+        // The log has it now, so only a leader that can commit nothing could still ask.
+        attempt.outcome = new Outcome.Unknown("its reply is no longer kept", 0);
+        effects.accept(new DeskEffect.Discard(call));
+      }
     }
   }
 
@@ -114,14 +130,22 @@ final class Attempts {
     for (Attempt attempt : attempts.values()) {
       if (attempt.outcome != null && !attempt.acknowledged && now >= attempt.repeatAt) {
         // The last to ask may be deposed, and its successor may never have spoken to this worker.
-        attempt.repeatAt = now + REPEAT_MILLIS;
+        repeatLater(attempt, now);
         effects.accept(new DeskEffect.TellAll(attempt.report(now)));
       }
     }
   }
 
+  private boolean isLarge(Attempt attempt) {
+    return attempt.outcome != null && attempt.outcome.bytes() > smallBytes;
+  }
+
+  private void repeatLater(Attempt attempt, long now) {
+    attempt.repeatAt = now + (isLarge(attempt) ? REPEAT_LARGE_MILLIS : REPEAT_MILLIS);
+  }
+
   private void tellAsker(Attempt attempt, long now) {
-    attempt.repeatAt = now + REPEAT_MILLIS;
+    repeatLater(attempt, now);
     effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report(now)));
   }
 
@@ -129,6 +153,8 @@ final class Attempts {
     final CallId call;
     final WriteId write;
     final long heardAt;
+    final Waits waits = new Waits();
+    long endedAt;
     long keepUntil;
     String asker;
     @Nullable Outcome outcome;
@@ -143,13 +169,14 @@ final class Attempts {
       this.keepUntil = deadline;
       this.asker = asker;
       this.heardAt = heardAt;
+      endedAt = heardAt;
     }
 
     FromWorker report(long now) {
       return outcome == null
           ? new FromWorker.WriteOpen(call, write)
           : new FromWorker.WriteEnded(
-              call, write, outcome, tookMillis, tellsAge ? now - heardAt - tookMillis : null);
+              call, write, outcome, tookMillis, tellsAge ? now - endedAt : null);
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.Room;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,14 +17,34 @@ public final class Desk {
 
   private final List<DeskEffect> effects = new ArrayList<>();
   private final Leaders leaders = new Leaders();
-  private final Reads reads = new Reads(effects::add);
-  private final Attempts attempts = new Attempts(effects::add);
+  private final Reads reads;
+  private final Attempts attempts;
   private boolean draining;
   private long sweepAt = Long.MAX_VALUE;
+
+  public Desk() {
+    this(Room.SMALL_BYTES);
+  }
+
+  /** An output of more than {@code smallBytes} is large. */
+  public Desk(int smallBytes) {
+    reads = new Reads(effects::add, smallBytes);
+    attempts = new Attempts(effects::add, smallBytes);
+  }
 
   public List<DeskEffect> on(DeskEvent event, long now) {
     switch (event) {
       case DeskEvent.Ordered(var coordinator, var message) -> obey(coordinator, message, now);
+      case DeskEvent.OrderedLate(var coordinator, var read) ->
+          reads.asked(coordinator, read, isRefused(read), now);
+      case DeskEvent.WaitBegan(var call) -> {
+        reads.waitBegan(call, now);
+        attempts.waitsOf(call).ifPresent(waits -> waits.begin(now));
+      }
+      case DeskEvent.WaitEnded(var call) -> {
+        reads.waitEnded(call, now);
+        attempts.waitsOf(call).ifPresent(waits -> waits.end(now));
+      }
       case DeskEvent.CallEnded(var call, var outcome) -> {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
@@ -31,7 +52,7 @@ public final class Desk {
       case DeskEvent.TimePassed() -> sweep(now);
       case DeskEvent.DrainBegan() -> draining = true;
     }
-    if (sweepAt == Long.MAX_VALUE && remembered() > 0) {
+    if (sweepAt == Long.MAX_VALUE && (remembered() > 0 || reads.hasDelayed())) {
       sweepAt = now + SWEEP_MILLIS;
     }
     var result = List.copyOf(effects);
@@ -65,12 +86,9 @@ public final class Desk {
 
   private void obey(String from, ToWorker message, long now) {
     switch (message) {
-      case ToWorker.Read read -> {
-        // A deposed leader's read would count against no tool's limit.
-        boolean current = leaders.heard(read.call().id().shard(), read.call().id().term());
-        reads.asked(from, read, draining || !current, now);
-      }
-      case ToWorker.Forget(var calls) -> calls.forEach(reads::forget);
+      case ToWorker.Read read ->
+          reads.asked(from, read, isRefused(read) || reads.mayBeForgotten(read.call().id()), now);
+      case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
       case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());
@@ -86,10 +104,14 @@ public final class Desk {
     }
   }
 
+  /** A deposed leader's read would count against no tool's limit. */
+  private boolean isRefused(ToWorker.Read read) {
+    return !leaders.heard(read.call().id().shard(), read.call().id().term()) || draining;
+  }
+
   private void adopt(String from, int shard, long term, long now) {
     if (leaders.heard(shard, term)) {
-      effects.add(
-          new DeskEffect.Tell(from, reads.handOver(shard, term, from, leaders.terms(), now)));
+      reads.handOver(shard, term, from, leaders.terms(), now);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 
 /** What a worker's shell must do. Each call that it starts must end in a {@code CallEnded}. */
@@ -20,6 +21,9 @@ public sealed interface DeskEffect {
    * leave, end it as {@code NotSent} instead.
    */
   record SendWrite(ToolCall call, long deadline) implements DeskEffect {}
+
+  /** Nobody wants this call's output any more, so it need not be read, kept or sent. */
+  record Discard(CallId call) implements DeskEffect {}
 
   /** Have a connection to this tool ready. */
   record Connect(Json tool) implements DeskEffect {}

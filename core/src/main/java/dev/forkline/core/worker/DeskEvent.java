@@ -10,6 +10,18 @@ public sealed interface DeskEvent {
   record Ordered(String coordinator, ToWorker message) implements DeskEvent {}
 
   /**
+   * A large order has come. It has waited for room, so later ones may have overtaken it, but it can
+   * never come twice.
+   */
+  record OrderedLate(String coordinator, ToWorker.Read read) implements DeskEvent {}
+
+  /** A call waits for room, so the time until {@link WaitEnded} is not its tool's. */
+  record WaitBegan(CallId call) implements DeskEvent {}
+
+  /** Also due for each large {@code ReadEnded} that was told, once it has left or been dropped. */
+  record WaitEnded(CallId call) implements DeskEvent {}
+
+  /**
    * A call has ended. A write that timed out may end again, with a success, up to {@link
    * Desk#LATE_REPLY_MILLIS} later.
    */

@@ -1,5 +1,7 @@
 package dev.forkline.core.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -10,11 +12,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +30,22 @@ final class Reads {
 
   static final long MAX_KEPT_MILLIS = 120_000;
   private static final long REMIND_AGAIN_MILLIS = 1_000;
+
+  /** A leader allows for this much delay without being told. */
+  private static final long BRIEF_WAIT_MILLIS = 250;
+
   private static final int OVERHEAD_BYTES = 512;
   private static final Comparator<CallId> ISSUED =
       Comparator.comparingLong(CallId::term).thenComparingLong(CallId::number);
 
   private final Map<CallId, Read> open = new LinkedHashMap<>();
   private final SequencedMap<CallId, Read> finished = new LinkedHashMap<>();
+
+  /** Those of the finished that go first, so that they push out no ordinary result. */
+  private final SequencedSet<CallId> large = new LinkedHashSet<>();
+
+  /** Those, open or not, that wait for room or have done since the last sweep. */
+  private final Map<CallId, Read> delayed = new LinkedHashMap<>();
 
   /** For each shard, the last read that was forgotten. No read up to it is made any more. */
   private final Map<Integer, CallId> floors = new HashMap<>();
@@ -42,9 +56,11 @@ final class Reads {
       new PriorityQueue<>(Comparator.comparingLong(Reminder::at));
 
   private final Consumer<DeskEffect> effects;
+  private final int smallBytes;
   private long keptBytes;
 
-  Reads(Consumer<DeskEffect> effects) {
+  Reads(Consumer<DeskEffect> effects, int smallBytes) {
+    this.smallBytes = smallBytes;
     this.effects = effects;
   }
 
@@ -56,14 +72,18 @@ final class Reads {
     return open.size() + finished.size();
   }
 
+  boolean hasDelayed() {
+    return !delayed.isEmpty();
+  }
+
   void asked(String from, ToWorker.Read order, boolean refused, long now) {
     CallId call = order.call().id();
     Read known = finished.get(call);
     if (known != null && known.outcome != null) {
-      tell(from, new FromWorker.ReadEnded(call, known.outcome, known.tookMillis));
+      report(from, call, known, now);
     } else if (open.containsKey(call)) {
       return;
-    } else if (refused || now > order.deadline() || mayBeForgotten(call)) {
+    } else if (refused || now > order.deadline()) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
       open.put(call, new Read(order, now, from));
@@ -76,7 +96,7 @@ final class Reads {
   }
 
   /** Were a read made twice, a new leader could take the first's result with the second's age. */
-  private boolean mayBeForgotten(CallId call) {
+  boolean mayBeForgotten(CallId call) {
     CallId floor = floors.get(call.shard());
     return floor != null && ISSUED.compare(call, floor) <= 0;
   }
@@ -89,26 +109,70 @@ final class Reads {
     while (!reminders.isEmpty() && !open.containsKey(reminders.element().call())) {
       reminders.remove();
     }
-    read.tookMillis = now - read.askedAt;
+    read.endedAt = now;
+    read.tookMillis = read.toolMillis(now);
     read.tool = null;
     if (read.forgotten) {
-      tell(read.leader, new FromWorker.ReadDropped(call, withoutOutput(outcome), read.tookMillis));
+      tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis).dropped());
       return;
     }
-    tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis));
     read.outcome = outcome;
+    report(read.leader, call, read, now);
+    if (isLarge(read)) {
+      large.add(call);
+    }
     finished.put(call, read);
     keptBytes += read.bytes();
     while (keptBytes > MAX_KEPT_BYTES) {
-      forget(finished.firstEntry().getKey());
+      forget(large.isEmpty() ? finished.firstEntry().getKey() : large.getFirst());
     }
   }
 
-  void forget(CallId call) {
+  private void report(String to, CallId call, Read read, long now) {
+    tell(to, new FromWorker.ReadEnded(call, requireNonNull(read.outcome), read.tookMillis));
+    if (isLarge(read)) {
+      delayed.put(call, read);
+      read.waits.begin(now);
+    }
+  }
+
+  private boolean isLarge(Read read) {
+    return read.outcome != null && read.outcome.bytes() > smallBytes;
+  }
+
+  void waitBegan(CallId call, long now) {
+    Read read = open.getOrDefault(call, delayed.get(call));
+    if (read != null) {
+      delayed.put(call, read);
+      read.waits.begin(now);
+    }
+  }
+
+  void waitEnded(CallId call, long now) {
+    Read read = delayed.get(call);
+    if (read != null) {
+      read.waits.end(now);
+      if (!read.waits.isWaiting() && !open.containsKey(call)) {
+        delayed.remove(call);
+      }
+    }
+  }
+
+  /** Its leader has no more use for it. */
+  void cancel(CallId call) {
+    forget(call);
+    if (open.containsKey(call) || delayed.containsKey(call)) {
+      effects.accept(new DeskEffect.Discard(call));
+    }
+  }
+
+  private void forget(CallId call) {
     floors.merge(call.shard(), call, BinaryOperator.maxBy(ISSUED));
     Read kept = finished.remove(call);
     if (kept != null) {
       keptBytes -= kept.bytes();
+      large.remove(call);
+      kept.outcome = null;
     }
     Read running = open.get(call);
     if (running != null) {
@@ -117,9 +181,9 @@ final class Reads {
   }
 
   /** Gives the shard's reads of earlier terms to a new leader. */
-  FromWorker.Holding handOver(
-      int shard, long term, String leader, List<FromWorker.Term> terms, long now) {
+  void handOver(int shard, long term, String leader, List<FromWorker.Term> terms, long now) {
     var held = new ArrayList<FromWorker.HeldRead>();
+    var following = new ArrayList<Runnable>(0);
     var atTools = new ArrayList<FromWorker.OpenRead>();
     for (Map<CallId, Read> reads : List.of(finished, open)) {
       reads.forEach(
@@ -127,7 +191,10 @@ final class Reads {
             if (call.shard() == shard && call.term() < term) {
               read.leader = leader;
               if (!read.forgotten) {
-                held.add(read.held(call, now));
+                held.add(read.held(call, isLarge(read) ? null : read.outcome, now));
+              }
+              if (isLarge(read)) {
+                following.add(() -> report(leader, call, read, now));
               }
               if (read.tool != null) {
                 String namespace = read.version.workflow().namespace();
@@ -137,7 +204,8 @@ final class Reads {
             }
           });
     }
-    return new FromWorker.Holding(shard, term, held, atTools, terms);
+    tell(leader, new FromWorker.Holding(shard, term, held, atTools, terms));
+    following.forEach(Runnable::run);
   }
 
   /** When {@link #reportOverdue} may next have something to say. */
@@ -150,13 +218,31 @@ final class Reads {
       CallId call = reminders.remove().call();
       Read read = open.get(call);
       if (read != null && !read.forgotten) {
-        tell(read.leader, new FromWorker.ReadOverdue(call));
-        reminders.add(new Reminder(now + REMIND_AGAIN_MILLIS, call));
+        long left = requireNonNull(read.overdueMillis) - read.toolMillis(now);
+        if (left <= 0) {
+          tell(read.leader, new FromWorker.ReadOverdue(call));
+        }
+        reminders.add(new Reminder(now + (left <= 0 ? REMIND_AGAIN_MILLIS : left), call));
       }
     }
   }
 
+  private void reportDelays(long now) {
+    record Audience(String leader, int shard) {}
+    var calls = new LinkedHashMap<Audience, List<CallId>>();
+    delayed.forEach(
+        (call, read) -> {
+          if (read.waits.millis(now) > BRIEF_WAIT_MILLIS) {
+            var audience = new Audience(read.leader, call.shard());
+            calls.computeIfAbsent(audience, _ -> new ArrayList<>()).add(call);
+          }
+        });
+    calls.forEach((to, ids) -> tell(to.leader(), new FromWorker.ReadsDelayed(to.shard(), ids)));
+    delayed.values().removeIf(read -> !read.waits.isWaiting());
+  }
+
   void sweep(long now) {
+    reportDelays(now);
     while (!finished.isEmpty() && finished.firstEntry().getValue().expiredAt(now)) {
       forget(finished.firstEntry().getKey());
     }
@@ -166,14 +252,13 @@ final class Reads {
     effects.accept(new DeskEffect.Tell(coordinator, message));
   }
 
-  private static Outcome withoutOutput(Outcome outcome) {
-    return outcome instanceof Outcome.Succeeded ? new Outcome.Succeeded(Json.NULL, null) : outcome;
-  }
-
   private static final class Read {
     final Version version;
     final boolean speculative;
     final long askedAt;
+    final @Nullable Long overdueMillis;
+    final Waits waits = new Waits();
+    long endedAt;
     String leader;
     boolean forgotten;
     @Nullable Outcome outcome;
@@ -186,23 +271,28 @@ final class Reads {
       version = order.version();
       speculative = order.call().speculative();
       tool = order.call().tool();
+      overdueMillis = order.call().overdueMillis();
       this.askedAt = askedAt;
       this.leader = leader;
     }
 
     long bytes() {
-      int output = outcome instanceof Outcome.Succeeded success ? success.output().size() : 0;
+      int output = outcome == null ? 0 : outcome.bytes();
       return (long) OVERHEAD_BYTES + version.args().size() + output;
     }
 
-    boolean expiredAt(long now) {
-      return now - askedAt - tookMillis >= MAX_KEPT_MILLIS;
+    long toolMillis(long now) {
+      return now - askedAt - waits.millis(now);
     }
 
-    FromWorker.HeldRead held(CallId call, long now) {
+    boolean expiredAt(long now) {
+      return now - endedAt >= MAX_KEPT_MILLIS;
+    }
+
+    FromWorker.HeldRead held(CallId call, @Nullable Outcome shown, long now) {
       // Both readings are whole milliseconds, so the real age may be almost one more.
       long age = now - askedAt + 1;
-      return new FromWorker.HeldRead(call, version, speculative, age, outcome, tookMillis);
+      return new FromWorker.HeldRead(call, version, speculative, age, shown, tookMillis);
     }
   }
 }

@@ -4,12 +4,14 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.DeskEffect;
 import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.sim.oracle.Exchange;
+import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import java.util.HashSet;
 import java.util.Set;
@@ -24,7 +26,8 @@ final class Worker extends Host {
 
   final WorkerId id;
   private final Cluster cluster;
-  private final Desk desk = new Desk();
+  private final int smallBytes;
+  private final Desk desk;
   private final long clockOffset;
 
   /** Whether a neighbour on its machine can vouch for its exit. */
@@ -39,6 +42,9 @@ final class Worker extends Host {
     this.id = id;
     clockOffset = world.dice().between(-900_000_000, 900_000_000);
     witnessed = world.dice().chance(0.7);
+    // A reply has some 50 bytes, so about half of them are then large.
+    smallBytes = world.mix().has(Fault.SHORT_OF_ROOM) ? 42 : Room.SMALL_BYTES;
+    desk = new Desk(smallBytes);
   }
 
   long clock() {
@@ -81,7 +87,10 @@ final class Worker extends Host {
       run(() -> perform(effect));
     }
     long due = desk.nextWakeAt();
-    long at = due == NEVER || !desk.isSettled() ? due : due + IDLE_WAKE_MILLIS;
+    long at =
+        due == NEVER || !desk.isSettled() || smallBytes < Room.SMALL_BYTES
+            ? due
+            : due + IDLE_WAKE_MILLIS;
     if (at < wakeAt) {
       wakeAt = at;
       after(at - clock(), () -> wake(at));
@@ -103,17 +112,46 @@ final class Worker extends Host {
           cluster.coordinators.forEach(node -> tell(node, report));
       case DeskEffect.MakeRead(var call, long deadline) -> makeRead(call, deadline);
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
-      case DeskEffect.Connect _ -> {}
+      case DeskEffect.Connect _, DeskEffect.Discard _ -> {}
     }
   }
 
   private void tell(Coordinator node, FromWorker report) {
+    if (report instanceof FromWorker.ReadEnded(var call, var outcome, _)
+        && outcome.bytes() > smallBytes) {
+      after(
+          waitForRoom(),
+          () -> {
+            send(node, report);
+            handle(new DeskEvent.WaitEnded(call));
+          });
+    } else {
+      send(node, report);
+    }
+  }
+
+  /** It can outlast any tool's time-out. */
+  private long waitForRoom() {
+    return world.strikes(Fault.SHORT_OF_ROOM) ? world.dice().millis(1, 12_000) : 0;
+  }
+
+  private void send(Coordinator node, FromWorker report) {
+    world.reachedIf(report instanceof FromWorker.ReadsDelayed, Race.READ_WAITS_AT_WORKER);
     cluster.network.send(
         this, node, () -> node.withTerm(report.shard(), term -> term.onReport(id, report)));
   }
 
   private void makeRead(ToolCall call, long deadline) {
-    if (isInTime(call, deadline)) {
+    long wait = waitForRoom();
+    if (wait > 0) {
+      handle(new DeskEvent.WaitBegan(call.id()));
+      after(
+          wait,
+          () -> {
+            handle(new DeskEvent.WaitEnded(call.id()));
+            makeRead(call, deadline);
+          });
+    } else if (isInTime(call, deadline)) {
       new OpenCall(call).send(false);
     }
   }

@@ -32,6 +32,7 @@ public enum Race {
   DEPOSED_LEADER_ASKED("a client asks a deposed leader"),
   PREDECESSOR_COMMITS_LATE("a deposed leader's batch commits after all"),
   STEP_WAITS_FOR_ROOM("a step in its turn waits for room"),
+  READ_WAITS_AT_WORKER("a read or its result waits for room at its worker"),
   KEY_SHARED("a workflow commits another's write"),
   DECIDED_AFTER_RESTORE("a write from before a restore is released on a person's word"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");

@@ -104,13 +104,7 @@ public final class AccessTokens {
         var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);
         var ending = new CompletableFuture<Ending>();
         http.send(order, ending::complete);
-        fetching =
-            ending.thenApplyAsync(
-                ended -> {
-                  order.portion().close();
-                  return keep(grant.tokenIn(ended, now));
-                },
-                thread);
+        fetching = ending.thenApplyAsync(ended -> keep(grant.tokenIn(ended, now)), thread);
       }
       return fetching;
     }

@@ -1,34 +1,60 @@
 package dev.forkline.worker.call;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.room.Room;
+import dev.forkline.core.room.RoundRobin;
 import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Ending;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 
-/** Where a call's work runs, so that none of it holds up a heartbeat. */
+/** Where a call's work runs, so that none of it holds up a heartbeat. Lines take turns there. */
 final class CallThreads {
   /** The worker's own thread, for what is quick. */
   static final Executor INLINE = Runnable::run;
 
   /** For expressions, secret files and certificates. */
-  static final Executor ASIDE =
-      Executors.newFixedThreadPool(4, new DefaultThreadFactory("calls", true));
+  static final CallThreads ASIDE = new CallThreads("calls", 4);
 
   /** For replies that are large, or may turn out to be: their values take many times their size. */
-  private static final Executor ONE_BY_ONE =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("large-replies", true));
+  private static final CallThreads ONE_BY_ONE = new CallThreads("large-replies", 1);
 
-  private static final int MAX_INLINE_BYTES = 64 << 10;
+  private static final Room.Line OF_NO_CALL = new Room.Line("", "");
   private static final int MAX_ASIDE_BYTES = 1 << 20;
 
-  private CallThreads() {}
+  private final Executor threads;
+  private final RoundRobin<Room.Line, Runnable> tasks = new RoundRobin<>();
+
+  private CallThreads(String name, int count) {
+    threads = Executors.newFixedThreadPool(count, new DefaultThreadFactory(name, true));
+  }
 
   /** {@code usual} is the thread for this tool's small replies. */
-  static Executor forReply(Ending.Replied reply, Executor usual) {
+  static Executor forReply(Ending.Replied reply, Room.Line line, Executor usual) {
     if (reply.body().length > MAX_ASIDE_BYTES || !Codings.of(reply.headers()).isEmpty()) {
-      return ONE_BY_ONE;
+      return ONE_BY_ONE.of(line);
     }
-    return reply.body().length > MAX_INLINE_BYTES ? ASIDE : usual;
+    return reply.body().length > Room.SMALL_BYTES ? ASIDE.of(line) : usual;
+  }
+
+  Executor ofNoCall() {
+    return of(OF_NO_CALL);
+  }
+
+  Executor of(Room.Line line) {
+    return task -> {
+      add(line, task);
+      threads.execute(() -> next().run());
+    };
+  }
+
+  private synchronized void add(Room.Line line, Runnable task) {
+    tasks.add(line, task);
+  }
+
+  private synchronized Runnable next() {
+    return requireNonNull(tasks.poll());
   }
 }

@@ -20,6 +20,7 @@ import dev.forkline.worker.auth.NoTokenException;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
+import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
@@ -56,22 +57,22 @@ public final class Caller {
     this.http = http;
     this.secrets = secrets;
     this.mcp = mcp;
-    this.tokens = new AccessTokens(http, ASIDE);
+    this.tokens = new AccessTokens(http, ASIDE.ofNoCall());
   }
 
   /** Reports one outcome, from any thread. */
-  public void read(ToolCall call, long deadline, Consumer<Outcome> report) {
-    threadFor(call.tool()).execute(() -> start(call, false, deadline, report));
+  public void read(ToolCall call, long deadline, ReplyRoom room, Consumer<Outcome> report) {
+    threadFor(call).execute(() -> start(call, false, deadline, room, report));
   }
 
   /** As {@link #read}, but a reply may follow a time-out. */
-  public void write(ToolCall call, long deadline, Consumer<Outcome> report) {
-    threadFor(call.tool()).execute(() -> start(call, true, deadline, report));
+  public void write(ToolCall call, long deadline, ReplyRoom room, Consumer<Outcome> report) {
+    threadFor(call).execute(() -> start(call, true, deadline, room, report));
   }
 
   /** Compiles the tool, and opens a connection to it. */
   public void warm(Json source) {
-    threadFor(source)
+    (plainTools.contains(source) ? INLINE : ASIDE.ofNoCall())
         .execute(
             () -> {
               try {
@@ -86,7 +87,8 @@ public final class Caller {
             });
   }
 
-  private void start(ToolCall call, boolean write, long deadline, Consumer<Outcome> report) {
+  private void start(
+      ToolCall call, boolean write, long deadline, ReplyRoom room, Consumer<Outcome> report) {
     if (call.refusal() != null) {
       report.accept(new Outcome.Rejected(call.refusal(), false));
       return;
@@ -103,7 +105,10 @@ public final class Caller {
       verdicts = new Verdicts(tool, call.args(), write, keyring);
       Request request = maker.requestFor(call.args());
       var origin = Origins.of(tool.url(), tool.tls(), keyring);
-      order = new Order(origin, request, write, deadline, http.now() + tool.timeoutMillis());
+      // What it has waited so far will be added again.
+      long timeoutAt = http.now() + tool.timeoutMillis() - room.waitedMillis();
+      order =
+          new Order(origin, request, write, deadline, timeoutAt, verdicts.maxReplyBytes(), room);
       signing = signer(call.workflow().namespace(), verdicts);
     } catch (RequestException | IOException | RuntimeException e) {
       report.accept(unsent(e, keyring));
@@ -120,8 +125,7 @@ public final class Caller {
           if (verdicts.tool().mcpTool() != null) {
             mcp.carry(http, order, verdicts, signer, told);
           } else {
-            new HttpCall(http, order, verdicts, signer, maker, threadFor(call.tool()), told)
-                .start();
+            new HttpCall(http, order, verdicts, signer, maker, threadFor(call), told).start();
           }
         });
   }
@@ -176,8 +180,8 @@ public final class Caller {
     return new Request(request.method(), request.target(), headers, request.body());
   }
 
-  private Executor threadFor(Json tool) {
-    return plainTools.contains(tool) ? INLINE : ASIDE;
+  private Executor threadFor(ToolCall call) {
+    return plainTools.contains(call.tool()) ? INLINE : ASIDE.of(call.line());
   }
 
   private Tool compile(Json source) {

@@ -9,12 +9,14 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.tool.Links;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.auth.Signer;
+import dev.forkline.worker.http.Codings;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
@@ -77,19 +79,11 @@ final class HttpCall {
   }
 
   private void send(Request request, long sendBy, Executor when) {
-    var portion = ReplyRoom.SHARED.portion(verdicts.maxReplyBytes());
-    var order =
-        new Order(
-            first.origin(),
-            signer.sign(request),
-            first.write(),
-            sendBy,
-            first.timeoutAt(),
-            portion);
-    when.execute(() -> http.send(order, ending -> ended(request, ending, portion)));
+    Order order = first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
+    when.execute(() -> http.send(order, ending -> ended(request, ending)));
   }
 
-  private void ended(Request request, Ending ending, ReplyRoom.Portion portion) {
+  private void ended(Request request, Ending ending) {
     boolean late = timedOut;
     timedOut = ending instanceof Ending.TimedOut;
     signer.heard(ending);
@@ -98,19 +92,43 @@ final class HttpCall {
       report.accept(verdicts.of(ending));
       return;
     }
-    CallThreads.forReply(reply, thread)
-        .execute(
-            () -> {
-              Outcome outcome;
-              try (portion) {
-                outcome = next(request, verdicts.read(reply));
-              } catch (RuntimeException | StackOverflowError e) {
-                outcome = Verdicts.unreadable(e);
-              }
-              if (outcome != null) {
-                report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
-              }
-            });
+    Runnable read =
+        () -> {
+          Outcome outcome;
+          try {
+            outcome = next(request, verdicts.read(reply));
+          } catch (RuntimeException | StackOverflowError e) {
+            outcome = Verdicts.unreadable(e);
+          }
+          if (outcome != null) {
+            report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
+          }
+        };
+    readWhenThereIsRoom(reply, read);
+  }
+
+  /** Inflating, expressions and pages can make an output much larger than the reply that came. */
+  private void readWhenThereIsRoom(Ending.Replied reply, Runnable read) {
+    ReplyRoom room = first.room();
+    Executor reader = CallThreads.forReply(reply, room.line(), thread);
+    boolean mayGrow =
+        verdicts.tool().endpoint().output() != null
+            || list.pages() > 0
+            || !Codings.of(reply.headers()).isEmpty();
+    boolean queues = !reader.equals(thread);
+    if (queues) {
+      room.beginWait();
+    }
+    reader.execute(
+        () -> {
+          if (queues) {
+            room.endWait();
+          }
+          int more = Math.max(0, Limits.MAX_OUTPUT_BYTES - reply.body().length);
+          if (!mayGrow || room.isAmple() || room.take(more, () -> reader.execute(read))) {
+            read.run();
+          }
+        });
   }
 
   /** The call's outcome, or null if another request has been sent. */
@@ -128,7 +146,7 @@ final class HttpCall {
     if (list.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
       // To start again from the first page would meet the same limit at the same page.
       long pause = Math.max(wait.retryAfterMillis(), MIN_PAUSE_MILLIS);
-      if (http.now() + pause < first.timeoutAt()) {
+      if (http.now() + pause < first.dueAt()) {
         send(
             request,
             Long.MAX_VALUE,
@@ -160,6 +178,7 @@ final class HttpCall {
       Request request, ToolReply reply, Json output, Endpoint.Pages pages) {
     try {
       list.add(output);
+      first.room().hold(list.bytes());
       JsonNode next = verdicts.replies().nextPage(pages, reply);
       if (next == null) {
         return new Outcome.Succeeded(list.whole(), null);

@@ -29,6 +29,10 @@ final class PagedList {
     }
   }
 
+  int bytes() {
+    return items.size();
+  }
+
   int pages() {
     return pages;
   }

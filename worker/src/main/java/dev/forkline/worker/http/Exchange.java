@@ -3,8 +3,8 @@ package dev.forkline.worker.http;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.core.room.Room;
 import dev.forkline.core.worker.Desk;
-import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Request;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -55,10 +55,14 @@ final class Exchange {
   private final Connections connections;
   private final Backlogs backlogs;
   private final Connection connection;
-  private final ReplyRoom.Portion portion;
+  private final long timeoutAt;
+  private final int maxBytes;
+  private final ReplyRoom room;
   private final @Nullable Tap tap;
   private final List<byte[]> body = new ArrayList<>(1);
   private int bodyBytes;
+  private int takenBytes;
+  private boolean dropping;
   private boolean tapped;
   private Stage stage = Stage.CONNECTING;
   private Future<?> timer;
@@ -81,7 +85,9 @@ final class Exchange {
     this.write = order.write();
     this.sendBy = order.sendBy();
     this.halfTime = halfTime;
-    this.portion = order.portion();
+    this.timeoutAt = order.timeoutAt();
+    this.maxBytes = order.maxBytes();
+    this.room = order.room();
     this.tap = tap;
     this.unsent = order.request();
     this.listener = listener;
@@ -90,7 +96,7 @@ final class Exchange {
     this.connections = connections;
     this.backlogs = backlogs;
     this.connection = connection;
-    this.timer = loop.schedule(this::timedOut, order.timeoutAt() - clock.getAsLong(), MILLISECONDS);
+    this.timer = loop.schedule(this::timedOut, order.dueAt() - clock.getAsLong(), MILLISECONDS);
   }
 
   void start() {
@@ -145,11 +151,18 @@ final class Exchange {
     }
     if (head != null && part instanceof HttpContent content) {
       bodyBytes += content.content().readableBytes();
-      if (bodyBytes > portion.maxBytes()) {
+      // An unwanted reply is read to its end, since until then it counts against the tool's limit.
+      dropping = bodyBytes > Room.SMALL_BYTES && room.isUnwanted();
+      if (bodyBytes > maxBytes || (dropping && tapped)) {
         hangUp(new Ending.Replied(head.status().code(), head.headers(), new byte[0], true));
         return;
       }
-      keep(ByteBufUtil.getBytes(content.content()));
+      if (dropping) {
+        body.clear();
+      } else {
+        keep(ByteBufUtil.getBytes(content.content()));
+        askForRoom(head);
+      }
       if (part instanceof LastHttpContent) {
         replied(head);
       }
@@ -162,9 +175,18 @@ final class Exchange {
     } else if (bytes.length > 0) {
       body.add(bytes);
     }
-    // A write that waited for room could time out, and be in doubt for nothing.
-    boolean mayWait = !write || bodyBytes > Limits.MAX_OUTPUT_BYTES;
-    if (!portion.growTo(bodyBytes, origin.address(), () -> loop.execute(this::readOn)) && mayWait) {
+  }
+
+  /** For all of it at once where its length is known, so that what has room can also finish. */
+  private void askForRoom(HttpResponse reply) {
+    if (bodyBytes <= Math.max(Room.SMALL_BYTES, takenBytes)) {
+      return;
+    }
+    long declared = HttpUtil.getContentLength(reply, 0L);
+    int wanted = (int) Math.min(maxBytes, declared >= bodyBytes ? declared : 2L * bodyBytes);
+    int more = wanted - takenBytes;
+    takenBytes = wanted;
+    if (!room.take(more, () -> loop.execute(this::readOn))) {
       connection.setReading(false);
     }
   }
@@ -185,7 +207,7 @@ final class Exchange {
     if (body.size() == 1) {
       return body.getFirst();
     }
-    var whole = ByteBuffer.allocate(tapped ? 0 : bodyBytes);
+    var whole = ByteBuffer.allocate(tapped || dropping ? 0 : bodyBytes);
     body.forEach(whole::put);
     return whole.array();
   }
@@ -208,7 +230,10 @@ final class Exchange {
   }
 
   private void timedOut() {
-    if (stage == Stage.CONNECTING) {
+    long left = timeoutAt + room.waitedMillis() - clock.getAsLong();
+    if (left > 0 && stage != Stage.LINGERING) {
+      timer = loop.schedule(this::timedOut, left, MILLISECONDS);
+    } else if (stage == Stage.CONNECTING) {
       hangUp(new Ending.NoConnection("the time-out came first"));
     } else if (stage == Stage.SENT && write && isWritten()) {
       stage = Stage.LINGERING;
@@ -241,9 +266,6 @@ final class Exchange {
     stage = Stage.ENDED;
     timer.cancel(false);
     body.clear();
-    if (!(ending instanceof Ending.Replied)) {
-      portion.close();
-    }
     if (before != Stage.ENDED && (before != Stage.LINGERING || ending instanceof Ending.Replied)) {
       listener.accept(ending);
     }

@@ -43,10 +43,10 @@ public final class Http {
   }
 
   private void sendRouted(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
-    long halfTime = (now() + order.timeoutAt()) / 2;
+    long halfTime = (now() + order.dueAt()) / 2;
     onLoop(
         () -> {
-          var found = resolutions.find(order.origin().firstHop(), order.timeoutAt());
+          var found = resolutions.find(order.origin().firstHop(), order.dueAt());
           Runnable start = () -> start(order, found.getNow(), halfTime, tap, listener);
           found.addListener(
               _ -> {
@@ -56,7 +56,8 @@ public final class Http {
                 } else if (order.write() || connections.hasIdle(order.origin())) {
                   start.run();
                 } else {
-                  dialling.execute(start); // By its turn, another read may have left a connection.
+                  // By its turn, another read may have left a connection.
+                  dialling.execute(order.room(), start);
                 }
               });
         });

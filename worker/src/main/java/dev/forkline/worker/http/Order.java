@@ -7,8 +7,9 @@ import dev.forkline.runbook.tool.Request;
  * A request to send. Times are on the worker's clock.
  *
  * @param sendBy no byte leaves after this
- * @param timeoutAt when to stop waiting, for the connection and the reply together
- * @param portion holds the reply's body. Whoever is given a reply closes it once that is read.
+ * @param timeoutAt when to stop waiting, for the connection and the reply together, if the call
+ *     never waited for room
+ * @param maxBytes the largest body that is of use
  */
 public record Order(
     Origin origin,
@@ -16,19 +17,24 @@ public record Order(
     boolean write,
     long sendBy,
     long timeoutAt,
-    ReplyRoom.Portion portion) {
-  /** For a reply that is no larger than an output. */
+    int maxBytes,
+    ReplyRoom room) {
+  /** For a request that is no part of a call. */
   public Order(Origin origin, Request request, boolean write, long sendBy, long timeoutAt) {
-    this(
-        origin,
-        request,
-        write,
-        sendBy,
-        timeoutAt,
-        ReplyRoom.SHARED.portion(Limits.MAX_OUTPUT_BYTES));
+    this(origin, request, write, sendBy, timeoutAt, Limits.MAX_OUTPUT_BYTES, ReplyRoom.unlimited());
+  }
+
+  /** Another request of the same call. */
+  public Order then(Request next, boolean isWrite, long nextSendBy, long nextTimeoutAt) {
+    return new Order(origin, next, isWrite, nextSendBy, nextTimeoutAt, maxBytes, room);
+  }
+
+  /** When the time-out comes, as far as is known by now. */
+  public long dueAt() {
+    return timeoutAt + room.waitedMillis();
   }
 
   Order to(Origin routed) {
-    return new Order(routed, request, write, sendBy, timeoutAt, portion);
+    return new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room);
   }
 }

@@ -1,119 +1,135 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.core.room.Room;
+import dev.forkline.core.worker.Waits;
 import dev.forkline.runbook.Limits;
-import dev.forkline.transport.Address;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * The heap that the bodies of replies may fill, from their first byte until they have been read.
- * When it is full, large replies wait in their sockets. One in each lane may always go on, or they
- * could all wait for each other, or for a tool that has stalled. Thread-safe.
+ * The heap that one call's replies fill, from their first bytes until its output has left the
+ * worker. Without room, a reply waits in its socket, and the call's time-out waits too.
+ * Thread-safe.
  */
-public final class ReplyRoom {
+public final class ReplyRoom implements AutoCloseable {
   private static final long MIB = 1 << 20;
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** The largest reply that this process takes, which is less than the limit in a small heap. */
   public static final int LARGEST_BYTES =
-      Math.clamp(HEAP_BYTES / (24 * MIB) * MIB, Limits.MAX_OUTPUT_BYTES, Limits.MAX_REPLY_BYTES);
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / (24 * MIB) * MIB,
+          Limits.MAX_OUTPUT_BYTES,
+          Limits.MAX_REPLY_BYTES);
 
   /** The values that an expression may read of such a reply. Each takes up to 300 bytes. */
   public static final long MOST_VALUES = LARGEST_BYTES / 32;
 
-  /** The workers of one process share its heap. */
-  public static final ReplyRoom SHARED = new ReplyRoom(HEAP_BYTES / 10);
+  private final Room.Portion portion;
+  private final LongSupplier clock;
+  private final Consumer<Boolean> onWait;
+  private final Waits waits = new Waits();
+  private final List<Runnable> waiting = new ArrayList<>(0);
+  private long bytes;
+  private volatile boolean unwanted;
 
-  /** So much of each reply is not counted, so that ordinary ones never wait or take the lock. */
-  static final int FREE_BYTES = 64 << 10;
-
-  /** The lane of all replies over 4 MiB. Until then, a reply's lane is its tool's address. */
-  private static final Object LARGE = new Object();
-
-  private record Waiter(Object lane, Runnable readOn) {}
-
-  private final Map<Portion, Waiter> waiting = new LinkedHashMap<>();
-  private final Map<Object, Portion> overdrawing = new HashMap<>();
-  private long leftBytes;
-
-  ReplyRoom(long bytes) {
-    leftBytes = bytes;
+  /** {@code onWait} hears true when a wait begins, and false when it ends. */
+  public ReplyRoom(Room.Portion portion, LongSupplier clock, Consumer<Boolean> onWait) {
+    this.portion = portion;
+    this.clock = clock;
+    this.onWait = onWait;
   }
 
-  /** For one reply of up to this size. */
-  public Portion portion(int maxBytes) {
-    return new Portion(maxBytes);
+  /** For a request that is no part of a call. */
+  static ReplyRoom unlimited() {
+    return new ReplyRoom(Room.unlimited().portion(new Room.Line("", "")), () -> 0, _ -> {});
   }
 
-  /** What one reply holds. */
-  public final class Portion implements AutoCloseable {
-    private final int maxBytes;
-    private volatile int heldBytes;
-    private volatile boolean closed;
+  public Room.Line line() {
+    return portion.line();
+  }
 
-    private Portion(int maxBytes) {
-      this.maxBytes = maxBytes;
+  /**
+   * Returns false if it must wait for so many more bytes. {@code goOn} then runs, on any thread.
+   */
+  public boolean take(long moreBytes, Runnable goOn) {
+    long wanted;
+    synchronized (this) {
+      bytes += moreBytes;
+      wanted = bytes;
+      waiting.add(goOn);
+      beginWait();
     }
-
-    int maxBytes() {
-      return maxBytes;
+    if (!portion.growTo(wanted, this::wakeAll)) {
+      return false;
     }
+    // Another request of the call may have waited for less, or have been woken with this one.
+    boolean unwoken;
+    synchronized (this) {
+      unwoken = waiting.remove(goOn);
+    }
+    if (unwoken) {
+      endWait();
+    }
+    wakeAll();
+    return unwoken;
+  }
 
-    /** Returns false if no more should be read until {@code readOn} has run. */
-    boolean growTo(int bytes, Address from, Runnable readOn) {
-      if (bytes <= FREE_BYTES) {
-        return true;
+  /** Whether its line is within its share, so that an output of unknown size may be made. */
+  public boolean isAmple() {
+    return portion.isWithinShare();
+  }
+
+  /** Says what the call really holds. */
+  public void hold(long realBytes) {
+    long counted = realBytes > Room.SMALL_BYTES ? realBytes : 0;
+    synchronized (this) {
+      if (counted == bytes) {
+        return;
       }
-      synchronized (ReplyRoom.this) {
-        // Noted before the look at closed, so that a close on another thread misses neither.
-        int before = heldBytes;
-        heldBytes = bytes;
-        if (closed) {
-          heldBytes = before;
-          return true;
-        }
-        leftBytes -= bytes - before;
-        Object lane = bytes > Limits.MAX_OUTPUT_BYTES ? LARGE : from;
-        if (leftBytes >= 0 || takeLane(lane)) {
-          return true;
-        }
-        waiting.put(this, new Waiter(lane, readOn));
-        return false;
-      }
+      bytes = counted;
     }
+    portion.resize(counted);
+  }
 
-    @Override
-    public void close() {
-      closed = true;
-      if (heldBytes > 0) {
-        giveBack().forEach(Runnable::run);
-      }
-    }
+  public synchronized void beginWait() {
+    waits.begin(clock.getAsLong());
+    onWait.accept(true);
+  }
 
-    /** Returns those who may now read on. */
-    private List<Runnable> giveBack() {
-      synchronized (ReplyRoom.this) {
-        leftBytes += heldBytes;
-        heldBytes = 0;
-        waiting.remove(this);
-        overdrawing.values().removeIf(this::equals);
-        var woken = new ArrayList<Runnable>();
-        for (var each = waiting.entrySet().iterator(); each.hasNext(); ) {
-          var next = each.next();
-          if (leftBytes > 0 || next.getKey().takeLane(next.getValue().lane())) {
-            woken.add(next.getValue().readOn());
-            each.remove();
-          }
-        }
-        return woken;
-      }
-    }
+  public synchronized void endWait() {
+    waits.end(clock.getAsLong());
+    onWait.accept(false);
+  }
 
-    private boolean takeLane(Object lane) {
-      return equals(overdrawing.computeIfAbsent(lane, _ -> this));
+  public synchronized long waitedMillis() {
+    return waits.millis(clock.getAsLong());
+  }
+
+  /** Nobody will use the reply, so it need not be kept. */
+  public void giveUp() {
+    unwanted = true;
+    close();
+  }
+
+  public boolean isUnwanted() {
+    return unwanted;
+  }
+
+  @Override
+  public void close() {
+    portion.close();
+    wakeAll();
+  }
+
+  private void wakeAll() {
+    List<Runnable> woken;
+    synchronized (this) {
+      woken = List.copyOf(waiting);
+      waiting.clear();
+      woken.forEach(_ -> endWait());
     }
+    woken.forEach(Runnable::run);
   }
 }

@@ -1,21 +1,21 @@
 package dev.forkline.worker.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.core.room.RoundRobin;
 import io.netty.channel.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 /**
- * Runs dear tasks a few at a time, in order, and lets the loop see to its sockets and timers in
- * between. A worker that opened thousands of connections at a stretch would miss its heartbeats,
- * and its reads would start again on the other workers.
+ * Runs dear tasks a few at a time, namespaces in turn, and lets the loop see to its sockets and
+ * timers in between. A worker that opened thousands of connections at a stretch would miss its
+ * heartbeats, and its reads would start again on the other workers.
  */
 final class Trickle {
   static final int AT_A_STRETCH = 32;
 
   private final EventLoop loop;
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final RoundRobin<String, Runnable> waiting = new RoundRobin<>();
   private int left = AT_A_STRETCH;
 
   Trickle(EventLoop loop) {
@@ -23,8 +23,19 @@ final class Trickle {
   }
 
   /** Call it on the loop. */
-  void execute(Runnable task) {
-    waiting.add(task);
+  void execute(ReplyRoom call, Runnable task) {
+    boolean waits = left == 0;
+    if (waits) {
+      call.beginWait();
+    }
+    waiting.add(
+        call.line().namespace(),
+        () -> {
+          if (waits) {
+            call.endWait();
+          }
+          task.run();
+        });
     runSome();
   }
 
@@ -33,7 +44,7 @@ final class Trickle {
       if (--left == 0) {
         loop.schedule(this::resume, 1, MILLISECONDS);
       }
-      waiting.remove().run();
+      requireNonNull(waiting.poll()).run();
     }
   }
 

@@ -66,9 +66,9 @@ final class Leg implements Tap, AutoCloseable {
   /** Waits for the next message. Null means that there are no more. */
   byte @Nullable [] next() throws InterruptedException {
     while (messages.isEmpty() && ending == null) {
-      long left = order.timeoutAt() + Desk.LATE_REPLY_MILLIS - http.now();
+      long left = order.dueAt() + Desk.LATE_REPLY_MILLIS - http.now();
       switch (parts.poll(left, MILLISECONDS)) {
-        case null -> ending = new Ending.TimedOut();
+        case null -> ending = left <= 0 ? new Ending.TimedOut() : null;
         case Bytes(var bytes) -> messages.addAll(events.read(bytes));
         case End(Ending.TimedOut _) when order.write() -> onWriteTimedOut.run();
         case End(Ending.Replied reply) when reply.isSuccess() && !reply.tooLarge() -> read(reply);
@@ -133,6 +133,5 @@ final class Leg implements Tap, AutoCloseable {
   @Override
   public void close() {
     closed.complete(true);
-    order.portion().close();
   }
 }

@@ -160,7 +160,7 @@ final class Session implements McpClientTransport {
 
   private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
     try (Leg leg = post(notification, false, new EventStream())) {
-      leg.awaitStart(order.timeoutAt() - http.now());
+      leg.awaitStart(order.dueAt() - http.now());
       if (!leg.isStream()) {
         awaitAnswer(leg, null);
         if (!(leg.ending() instanceof Ending.Replied reply && reply.isSuccess())) {
@@ -205,11 +205,11 @@ final class Session implements McpClientTransport {
   /** A server may close a stream while the tool runs, and send the rest to a GET. */
   private @Nullable JSONRPCResponse resume(
       JSONRPCRequest request, EventStream events, boolean write) throws InterruptedException {
-    long until = order.timeoutAt() + (write ? Desk.LATE_REPLY_MILLIS : 0);
+    long until = order.dueAt() + (write ? Desk.LATE_REPLY_MILLIS : 0);
     var timeout = new CompletableFuture<Boolean>();
     if (write) {
       timeout
-          .completeOnTimeout(true, order.timeoutAt() - http.now(), MILLISECONDS)
+          .completeOnTimeout(true, order.dueAt() - http.now(), MILLISECONDS)
           .thenRun(onWriteTimedOut);
     }
     try {
@@ -280,9 +280,7 @@ final class Session implements McpClientTransport {
     if (isCall) {
       called = true;
     }
-    var post =
-        new Order(
-            order.origin(), request, isCall && order.write(), order.sendBy(), order.timeoutAt());
+    var post = order.then(request, isCall && order.write(), order.sendBy(), order.timeoutAt());
     return Leg.send(http, post, events, onWriteTimedOut);
   }
 
@@ -291,15 +289,15 @@ final class Session implements McpClientTransport {
     if (events.lastId() != null) {
       request.headers().put("Last-Event-ID", events.lastId());
     }
-    var get = new Order(order.origin(), request, false, Long.MAX_VALUE, timeoutAt);
+    var get = order.then(request, false, Long.MAX_VALUE, timeoutAt);
     return Leg.send(http, get, events, () -> {});
   }
 
   /** Sends a request whose reply does not matter. */
   private void aside(Request request) {
-    var aside =
-        new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS);
-    http.send(aside, _ -> aside.portion().close());
+    http.send(
+        new Order(order.origin(), request, false, Long.MAX_VALUE, http.now() + ASIDE_MILLIS),
+        _ -> {});
   }
 
   private Request request(String method, byte[] body, boolean isCall) {

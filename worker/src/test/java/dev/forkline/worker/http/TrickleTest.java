@@ -17,14 +17,14 @@ class TrickleTest {
     var burst = IntStream.range(0, 3 * Trickle.AT_A_STRETCH).boxed().toList();
     var done = new ArrayList<Integer>();
 
-    burst.forEach(number -> trickle.execute(() -> done.add(number)));
+    burst.forEach(number -> trickle.execute(ReplyRoom.unlimited(), () -> done.add(number)));
 
     for (int stretches = 1; stretches <= 3; stretches++) {
       assertThat(done).isEqualTo(burst.subList(0, stretches * Trickle.AT_A_STRETCH));
       channel.advanceTimeBy(1, MILLISECONDS);
       channel.runScheduledPendingTasks();
     }
-    trickle.execute(done::clear);
+    trickle.execute(ReplyRoom.unlimited(), done::clear);
     assertThat(done).as("a lone task does not wait").isEmpty();
   }
 }

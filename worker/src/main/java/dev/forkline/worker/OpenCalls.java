@@ -1,0 +1,235 @@
+package dev.forkline.worker;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.room.Room;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Parcel;
+import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.http.ReplyRoom;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each call through the worker's rooms: for its order, its connection, and its reply until
+ * that has left. Only the worker's thread uses it.
+ */
+final class OpenCalls {
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  // The workers of one process share its heap.
+  static final Room ORDERS = new Room(HEAP_BYTES / 20);
+  private static final Room CONNECTIONS = new Room(HEAP_BYTES / 4);
+  private static final Room REPLIES = new Room(HEAP_BYTES / 12);
+
+  /** A connection, and what it may read before its reply asks for room. */
+  private static final int CONNECTION_BYTES = 2 * Room.SMALL_BYTES;
+
+  /** For results that pass to a new leader. Their namespaces are no longer known here. */
+  private static final Room.Line HANDED_OVER = new Room.Line("", "");
+
+  private record Shipment(Link link, CallId call) {}
+
+  private final Caller caller;
+  private final EventLoop loop;
+  private final LongSupplier clock;
+  private final Consumer<DeskEvent> desk;
+  private final Map<CallId, OpenCall> calls = new HashMap<>();
+  private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
+
+  OpenCalls(Caller caller, EventLoop loop, LongSupplier clock, Consumer<DeskEvent> desk) {
+    this.caller = caller;
+    this.loop = loop;
+    this.clock = clock;
+    this.desk = desk;
+  }
+
+  void read(ToolCall call, long deadline) {
+    var open = new OpenCall(call, false);
+    Room.Portion connection = CONNECTIONS.portion(open.room.line());
+    open.heldUntilEnd.add(connection);
+    Runnable start =
+        () -> {
+          if (open.room.isUnwanted()) {
+            open.ended(new Outcome.NotSent());
+          } else {
+            caller.read(call, deadline, open.room, open::ended);
+          }
+        };
+    Runnable startLate =
+        () -> {
+          open.room.endWait();
+          start.run();
+        };
+    if (connection.growTo(CONNECTION_BYTES, () -> loop.execute(startLate))) {
+      start.run();
+    } else {
+      open.room.beginWait();
+    }
+  }
+
+  void write(ToolCall call, long deadline) {
+    var open = new OpenCall(call, true);
+    caller.write(call, deadline, open.room, open::ended);
+  }
+
+  /** Keeps the room of a large order for as long as its call is open. */
+  void keepUntilEnd(CallId call, Room.Portion order) {
+    OpenCall open = calls.get(call);
+    if (open == null || open.hasEnded) {
+      order.close();
+    } else {
+      open.heldUntilEnd.add(order);
+    }
+  }
+
+  void discard(CallId call) {
+    OpenCall open = calls.get(call);
+    if (open != null) {
+      open.room.giveUp();
+      if (open.leaving instanceof FromWorker.ReadEnded ended) {
+        open.leaving = ended.dropped();
+      }
+      if (open.hasEnded) {
+        open.close();
+      }
+    }
+  }
+
+  /** Sends a report. A write's small outcome passes all reads' results, as a heartbeat does. */
+  void report(@Nullable Link link, FromWorker report) {
+    switch (report) {
+      case FromWorker.ReadEnded ended -> reportRead(link, ended);
+      case FromWorker.WriteEnded ended when link != null && isLarge(ended.outcome()) ->
+          reportLargeWrite(link, ended);
+      case FromWorker.ReadsDelayed _
+          when link != null && link.peer().format() < Formats.SECOND -> {}
+      default -> {
+        if (link != null) {
+          link.send(encode(report));
+        }
+      }
+    }
+  }
+
+  private void reportRead(@Nullable Link link, FromWorker.ReadEnded ended) {
+    CallId call = ended.call();
+    boolean large = isLarge(ended.outcome());
+    OpenCall open = calls.get(call);
+    Runnable waitEnds = large ? () -> tellLater(new DeskEvent.WaitEnded(call)) : () -> {};
+    int offered = large ? ended.outcome().bytes() : 0;
+    Parcel parcel;
+    if (open == null || open.leaving != null) {
+      parcel = new Parcel(HANDED_OVER, offered, () -> encode(ended), waitEnds);
+    } else {
+      open.leaving = ended;
+      Runnable onGone =
+          () -> {
+            open.close();
+            waitEnds.run();
+          };
+      parcel = new Parcel(open.room.line(), offered, open::encodeLeaving, onGone);
+    }
+    if (link == null) {
+      parcel.onGone().run();
+    } else {
+      link.send(parcel);
+    }
+  }
+
+  /** Its leader asks again and again meanwhile, and would take silence for a doubt. */
+  private void reportLargeWrite(Link link, FromWorker.WriteEnded ended) {
+    var shipment = new Shipment(link, ended.call());
+    if (largeOutcomesOnTheirWay.add(shipment)) {
+      link.send(
+          new Parcel(
+              Room.Line.ofWrites(ended.write().workflow().namespace(), ended.write().step()),
+              ended.outcome().bytes(),
+              () -> encode(ended),
+              () -> largeOutcomesOnTheirWay.remove(shipment)));
+    } else {
+      link.send(encode(new FromWorker.WriteOpen(ended.call(), ended.write())));
+    }
+  }
+
+  private void tellLater(DeskEvent event) {
+    loop.execute(() -> desk.accept(event));
+  }
+
+  private static boolean isLarge(Outcome outcome) {
+    return outcome.bytes() > Room.SMALL_BYTES;
+  }
+
+  private static byte[] encode(FromWorker report) {
+    return Codec.encode(new Uplink.Report(report));
+  }
+
+  private final class OpenCall {
+    final CallId id;
+    final boolean write;
+    final ReplyRoom room;
+    final List<Room.Portion> heldUntilEnd = new ArrayList<>(1);
+    boolean hasEnded;
+
+    /** A read's report, while it waits for its link. */
+    @Nullable FromWorker leaving;
+
+    OpenCall(ToolCall call, boolean write) {
+      id = call.id();
+      this.write = write;
+      room =
+          new ReplyRoom(
+              REPLIES.portion(call.line()),
+              clock,
+              began ->
+                  tellLater(began ? new DeskEvent.WaitBegan(id) : new DeskEvent.WaitEnded(id)));
+      calls.put(id, this);
+    }
+
+    /**
+     * On any thread, and before that makes another output, which this one may leave no room for.
+     */
+    void ended(Outcome outcome) {
+      room.hold(outcome.bytes());
+      loop.execute(() -> onEnded(outcome));
+    }
+
+    private void onEnded(Outcome outcome) {
+      hasEnded = true;
+      heldUntilEnd.forEach(Room.Portion::close);
+      desk.accept(new DeskEvent.CallEnded(id, outcome));
+      if (write && outcome instanceof Outcome.Unknown) {
+        var _ = loop.schedule(this::close, Desk.LATE_REPLY_MILLIS, MILLISECONDS);
+      } else if (write ? !isLarge(outcome) : leaving == null) {
+        close();
+      }
+    }
+
+    byte[] encodeLeaving() {
+      return encode(requireNonNull(leaving));
+    }
+
+    void close() {
+      room.close();
+      calls.remove(id, this);
+    }
+  }
+}
