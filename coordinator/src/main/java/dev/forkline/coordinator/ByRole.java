@@ -1,5 +1,6 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.core.room.Room;
 import dev.forkline.transport.Link;
 
 /** Lets workers and coordinators share one port. */
@@ -12,6 +13,16 @@ record ByRole(Link.Handler coordinators, Link.Handler workers) implements Link.H
   @Override
   public void received(Link link, byte[] message) {
     handler(link).received(link, message);
+  }
+
+  @Override
+  public Room room(Link link) {
+    return handler(link).room(link);
+  }
+
+  @Override
+  public void received(Link link, byte[] message, Room.Portion portion) {
+    handler(link).received(link, message, portion);
   }
 
   @Override

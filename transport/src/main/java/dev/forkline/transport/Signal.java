@@ -23,6 +23,7 @@ sealed interface Signal {
         out.writeByte('O').writeLong(id).writeInt(bytes);
         Frames.write(out, line.namespace().getBytes(UTF_8));
         Frames.write(out, line.name().getBytes(UTF_8));
+        out.writeBoolean(line.ofWrites());
       }
       case Go(long id) -> out.writeByte('G').writeLong(id);
       case Piece(long id, int wholeBytes, var part) ->
@@ -34,7 +35,9 @@ sealed interface Signal {
   static Signal read(byte[] frame) {
     ByteBuf in = Unpooled.wrappedBuffer(frame);
     return switch (in.readByte()) {
-      case 'O' -> new Offer(in.readLong(), in.readInt(), new Room.Line(text(in), text(in)));
+      case 'O' ->
+          new Offer(
+              in.readLong(), in.readInt(), new Room.Line(text(in), text(in), in.readBoolean()));
       case 'G' -> new Go(in.readLong());
       case 'P' -> new Piece(in.readLong(), in.readInt(), in);
       default -> throw new IllegalArgumentException("it does not speak Forkline's protocol");

@@ -161,7 +161,7 @@ final class OpenCalls {
     if (largeOutcomesOnTheirWay.add(shipment)) {
       link.send(
           new Parcel(
-              Room.Line.ofWrites(ended.write().workflow().namespace(), ended.write().step()),
+              new Room.Line(ended.write().workflow().namespace(), ended.write().step(), true),
               ended.outcome().bytes(),
               () -> encode(ended),
               () -> largeOutcomesOnTheirWay.remove(shipment)));

@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The questions that are open on one link, in both directions. */
 final class Conversation {
+  private static final String FULL = "The link between two coordinators is full.";
+
   private final Link link;
   private final AtomicInteger quietPulses = new AtomicInteger();
 
@@ -45,8 +47,9 @@ final class Conversation {
     return quietPulses.get();
   }
 
-  void send(Frame frame) {
-    link.send(Codec.encode(frame));
+  /** Returns false if the frame is large, and has been dropped for want of room. */
+  boolean send(Frame frame) {
+    return LargeFrames.send(link, Codec.encode(frame));
   }
 
   <Q, A> CompletableFuture<A> ask(Question<Q, A> question, Q content) {
@@ -60,8 +63,9 @@ final class Conversation {
             send(new Frame.GiveUp(id));
           }
         });
-    send(new Frame.Ask(id, question.name(), Codec.encode(content)));
-    if (!link.isOpen()) {
+    if (!send(new Frame.Ask(id, question.name(), Codec.encode(content)))) {
+      failed(id, FULL);
+    } else if (!link.isOpen()) {
       abandon();
     }
     return answer;
@@ -85,11 +89,13 @@ final class Conversation {
     answering.put(id, answer);
     answer.whenComplete(
         (value, failure) -> {
-          if (answering.remove(id) != null) {
-            send(
-                failure == null
-                    ? new Frame.Answer(id, Codec.encode(value))
-                    : new Frame.Failure(id, UnavailableException.reason(failure)));
+          if (answering.remove(id) == null) {
+            return;
+          }
+          if (failure != null) {
+            send(new Frame.Failure(id, UnavailableException.reason(failure)));
+          } else if (!send(new Frame.Answer(id, Codec.encode(value)))) {
+            send(new Frame.Failure(id, FULL));
           }
         });
   }

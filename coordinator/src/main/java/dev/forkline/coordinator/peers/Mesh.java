@@ -8,6 +8,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.room.Room;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import java.util.Comparator;
@@ -181,7 +182,7 @@ public final class Mesh implements Peers, Link.Handler {
     neighbours.values().stream()
         .map(Neighbour::conversation)
         .filter(Objects::nonNull)
-        .forEach(conversation -> conversation.link().send(frame));
+        .forEach(conversation -> LargeFrames.send(conversation.link(), frame));
   }
 
   @Override
@@ -271,6 +272,11 @@ public final class Mesh implements Peers, Link.Handler {
       case Frame.PassOn request -> detours.passOn(link.peer(), request);
       case Frame.PassedOn passed -> detours.receive(from, passed);
     }
+  }
+
+  @Override
+  public Room room(Link link) {
+    return LargeFrames.ARRIVING;
   }
 
   @Override

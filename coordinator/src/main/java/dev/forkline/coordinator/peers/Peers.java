@@ -25,7 +25,7 @@ public interface Peers {
   /** Sets this node's handler, which gets the sender's id and the message. */
   <T> void listen(Topic<T> topic, BiConsumer<String, T> handler);
 
-  /** Sends a message, or drops it if there is no link. */
+  /** Sends a message, or drops it if there is no link. A large one may be overtaken or dropped. */
   <T> void send(String coordinator, Topic<T> topic, T message);
 
   /** Sends to every other live coordinator. */

@@ -16,6 +16,7 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Seat;
@@ -154,6 +155,16 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   @Override
   public void reported(WorkerId worker, FromWorker message) {
     post(message.shard(), new Event.Reported(worker, message));
+  }
+
+  @Override
+  public void reported(WorkerId worker, FromWorker message, Room.Portion portion) {
+    Term term = term(message.shard());
+    if (term == null) {
+      portion.close();
+    } else {
+      term.post(new Event.Reported(worker, message), portion);
+    }
   }
 
   @Override

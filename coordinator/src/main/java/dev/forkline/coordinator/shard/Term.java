@@ -10,6 +10,7 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.shard.Census;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
@@ -21,8 +22,10 @@ import dev.forkline.replication.Log;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.StoreFailedException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,6 +57,8 @@ final class Term {
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
   private final List<CompletableFuture<ShardStore>> awaitingRound = new ArrayList<>();
+  private final Set<Room.Portion> portions = new HashSet<>();
+
   private @Nullable Leader leader;
   private long now;
   private long batches;
@@ -88,6 +93,25 @@ final class Term {
 
   void post(Event event) {
     loop.execute(() -> handle(event));
+  }
+
+  /** The event keeps its room until what it leads to is committed, so a slow log lets less in. */
+  void post(Event event, Room.Portion portion) {
+    loop.execute(
+        () -> {
+          portions.add(portion);
+          handle(event);
+          if (leader == null) {
+            giveBack(portion);
+          } else {
+            leader.afterCommit(portion.line().namespace(), () -> giveBack(portion));
+          }
+        });
+  }
+
+  private void giveBack(Room.Portion portion) {
+    portions.remove(portion);
+    portion.close();
   }
 
   CompletableFuture<Reply> ask(Request request) {
@@ -175,6 +199,7 @@ final class Term {
         report(bug);
       }
     }
+    List.copyOf(portions).forEach(this::giveBack);
     requests.values().forEach(reply -> reply.completeExceptionally(deposed()));
     awaitingRound.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
   }

@@ -2,11 +2,13 @@ package dev.forkline.coordinator.workers;
 
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /** One worker over one link, and what its heartbeats say. */
 final class WorkerLink {
@@ -14,6 +16,7 @@ final class WorkerLink {
 
   final Link link;
   final WorkerId id;
+  final LargeOrders largeOrders;
   final Window window = new Window();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
@@ -23,9 +26,11 @@ final class WorkerLink {
   volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0);
   volatile boolean up;
 
-  WorkerLink(Link link) {
+  /** {@code leaders} gets what this node reports in the worker's place. */
+  WorkerLink(Link link, BiConsumer<WorkerId, FromWorker> leaders) {
     this.link = link;
     id = new WorkerId(link.peer().id(), link.peer().incarnation());
+    largeOrders = new LargeOrders(link, report -> leaders.accept(id, report));
   }
 
   void send(Downlink message) {

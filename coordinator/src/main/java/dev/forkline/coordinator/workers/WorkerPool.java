@@ -9,6 +9,8 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -31,6 +33,13 @@ public final class WorkerPool implements Workers, Link.Handler {
   public interface Listener {
     void reported(WorkerId worker, FromWorker message);
 
+    /** A large report keeps its room until what it leads to is committed. */
+    default void reported(WorkerId worker, FromWorker message, Room.Portion portion) {
+      try (portion) {
+        reported(worker, message);
+      }
+    }
+
     void joined(WorkerId worker);
 
     void lost(WorkerId worker);
@@ -51,6 +60,13 @@ public final class WorkerPool implements Workers, Link.Handler {
   /** Windows open at each heartbeat, so a pause that short does not end a shortage. */
   private static final int RELIEF_PULSES = Pulse.count(Uplink.HEARTBEAT_MILLIS);
 
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+  /** Enough to keep the logs busy. Any more would only stand in their queues. */
+  private static final long MAX_ARRIVING_BYTES = 32 << 20;
+
+  private final ReadRoom readRoom = new ReadRoom(HEAP_BYTES / 4, Room.SMALL_BYTES);
+  private final Room arriving = new Room(Math.min(HEAP_BYTES / 32, MAX_ARRIVING_BYTES));
   private final Listener listener;
   private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
@@ -126,6 +142,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
+  public ReadRoom readRoom() {
+    return readRoom;
+  }
+
+  @Override
   public boolean isCutOff() {
     return cutOff;
   }
@@ -143,7 +164,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     if (link != null && message instanceof ToWorker.Forget) {
       // Among hundreds of workers each names about one call, and nobody waits for it.
       link.sendWithNext(new Downlink.Order(message));
-    } else if (link != null) {
+    } else if (link != null && !link.largeOrders.take(message)) {
       link.send(new Downlink.Order(message));
     }
   }
@@ -180,7 +201,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public synchronized void opened(Link link) {
-    var worker = new WorkerLink(link);
+    var worker = new WorkerLink(link, this::pass);
     byLink.put(link, worker);
     WorkerLink replaced = byId.put(worker.id, worker);
     if (replaced != null) {
@@ -197,13 +218,28 @@ public final class WorkerPool implements Workers, Link.Handler {
     WorkerLink worker = requireNonNull(byLink.get(link));
     worker.heard();
     switch (Codec.decode(message, Uplink.class)) {
-      case Uplink.Report(var report) -> {
-        listener.reported(worker.id, report);
-        goBetween.reported(worker.id, report);
-      }
+      case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
     }
+  }
+
+  @Override
+  public Room room(Link link) {
+    return arriving;
+  }
+
+  @Override
+  public void received(Link link, byte[] message, Room.Portion portion) {
+    WorkerLink worker = requireNonNull(byLink.get(link));
+    FromWorker report = ((Uplink.Report) Codec.decode(message, Uplink.class)).message();
+    listener.reported(worker.id, report, portion);
+    goBetween.reported(worker.id, report);
+  }
+
+  private void pass(WorkerId worker, FromWorker report) {
+    listener.reported(worker, report);
+    goBetween.reported(worker, report);
   }
 
   @Override
@@ -219,6 +255,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       worker.window.beat(heartbeat.clockMillis() - worker.heartbeat.clockMillis());
     }
     worker.heartbeat = heartbeat;
+    worker.largeOrders.reportDelays();
     worker.load.set(heartbeat.openCalls());
     if (changed) {
       up(worker);

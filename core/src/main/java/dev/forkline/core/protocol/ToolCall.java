@@ -45,9 +45,7 @@ public record ToolCall(
 
   /** Where its order and its reply wait for room. */
   public Room.Line line() {
-    return idempotencyKey == null
-        ? new Room.Line(workflow.namespace(), step)
-        : Room.Line.ofWrites(workflow.namespace(), step);
+    return new Room.Line(workflow.namespace(), step, idempotencyKey != null);
   }
 
   public ToolCall refused(String why) {

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * What the reads of a node's leaders may hold, from their orders until their steps are confirmed.
+ * What the reads of a node's leaders may hold, from their orders until their steps are committed.
  * An open read counts for the reply that it is expected to bring. Thread-safe.
  */
 public final class ReadRoom {

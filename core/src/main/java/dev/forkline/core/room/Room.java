@@ -29,10 +29,14 @@ public final class Room {
   static final long UNLIMITED_BYTES = 1L << 50;
 
   /** Portions of one namespace that wait in order, and so can hold each other up. */
-  public record Line(String namespace, String name) {
+  public record Line(String namespace, String name, boolean ofWrites) {
+    public Line(String namespace, String name) {
+      this(namespace, name, false);
+    }
+
     /** A namespace's writes have a share of their own, so that its reads never hold them up. */
-    public static Line ofWrites(String namespace, String name) {
-      return new Line(namespace + " writes", name);
+    private String tenant() {
+      return ofWrites ? namespace + " writes" : namespace;
     }
   }
 
@@ -150,7 +154,7 @@ public final class Room {
     /** Whether it could still grow without overdrawing. */
     public boolean isWithinShare() {
       synchronized (Room.this) {
-        if (closed || !tenants.containsKey(line.namespace())) {
+        if (closed || !tenants.containsKey(line.tenant())) {
           return closed || countedBytes < capacityBytes;
         }
         join();
@@ -283,7 +287,7 @@ public final class Room {
         return true;
       }
       for (Portion elder : overdrawing) {
-        if (heldBytes >= 2 * capacityBytes || elder.line.namespace().equals(line.namespace())) {
+        if (heldBytes >= 2 * capacityBytes || elder.line.tenant().equals(line.tenant())) {
           return equals(elder);
         }
       }
@@ -308,7 +312,7 @@ public final class Room {
 
     private Queue join() {
       if (queue == null) {
-        Tenant tenant = tenants.computeIfAbsent(line.namespace(), _ -> new Tenant());
+        Tenant tenant = tenants.computeIfAbsent(line.tenant(), _ -> new Tenant());
         queue = tenant.queues.computeIfAbsent(line.name(), _ -> new Queue(tenant));
         queue.members++;
         number = number == 0 ? ++portions : number;
@@ -331,7 +335,7 @@ public final class Room {
         if (--queue.members == 0) {
           queue.tenant.queues.remove(line.name());
           if (queue.tenant.queues.isEmpty()) {
-            tenants.remove(line.namespace());
+            tenants.remove(line.tenant());
           }
         }
         queue = null;

@@ -44,6 +44,16 @@ final class Agenda {
     return claimant;
   }
 
+  /** Runs the action after the moves that a namespace has queued. */
+  void afterQueued(String namespace, Runnable action) {
+    Claimant claimant = claimants.get(namespace);
+    if (claimant == null || claimant.moves.isEmpty()) {
+      action.run();
+    } else {
+      claimant.offer(action);
+    }
+  }
+
   /** Deficit round robin: a queue whose last move overran its slice sits rounds out. */
   private void serve() {
     Claimant next = queued.remove();

@@ -143,6 +143,11 @@ public final class Leader {
                     new KeyMessage.Settled(granted.key(), granted.holder(), null)));
   }
 
+  /** Runs the action once what a namespace's events so far lead to is committed, if ever. */
+  public void afterCommit(String namespace, Runnable action) {
+    context.agenda.afterQueued(namespace, () -> context.journal.then(namespace, action));
+  }
+
   /** When {@link Event.TimePassed} is next due. */
   public long nextWakeAt() {
     return untouched ? context.now() : context.alarms.nextAt();

@@ -203,7 +203,10 @@ final class Reads {
   void retire(int step, List<Call> used) {
     errands.forget(step);
     while (!rooms.isEmpty() && rooms.firstKey() <= step) {
-      rooms.pollFirstEntry().getValue().close();
+      StepRoom room = rooms.pollFirstEntry().getValue();
+      room.retire();
+      // The step's output stays on the heap until it is committed.
+      context.journal.eventually(prefix.submission().key().namespace(), room::close);
     }
     retire(call -> call.version().step() <= step, used);
   }

@@ -21,6 +21,7 @@ final class StepRoom {
   private long heldBytes;
   private boolean waiting;
   private boolean grown;
+  private boolean retired;
 
   /** {@code onGrant} runs on any thread, and must lead to {@link #onGrown} on the leader's. */
   StepRoom(
@@ -79,8 +80,10 @@ final class StepRoom {
 
   /** Takes a change in what a call holds, and gives back what was granted but not used. */
   void add(long bytes) {
-    heldBytes += bytes;
-    portion.resize(heldBytes);
+    if (!retired) {
+      heldBytes += bytes;
+      portion.resize(heldBytes);
+    }
   }
 
   boolean isWaiting() {
@@ -98,6 +101,14 @@ final class StepRoom {
     if (grown) {
       grown = false;
       add(0);
+    }
+  }
+
+  /** It keeps what it holds, and asks for no more. */
+  void retire() {
+    retired = true;
+    if (waiting) {
+      portion.stopWaiting();
     }
   }
 

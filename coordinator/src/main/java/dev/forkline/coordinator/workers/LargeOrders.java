@@ -1,0 +1,71 @@
+package dev.forkline.coordinator.workers;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.transport.Link;
+import dev.forkline.transport.Parcel;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * The orders with large arguments that wait for one worker to have room. The worker knows nothing
+ * of them yet, so this answers for it.
+ */
+final class LargeOrders {
+  /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
+  private static final int SMALL_ARGS_BYTES = 4 << 10;
+
+  private final Link link;
+  private final Consumer<FromWorker> leaders;
+  private final Map<CallId, ToWorker> waiting = new ConcurrentHashMap<>();
+
+  LargeOrders(Link link, Consumer<FromWorker> leaders) {
+    this.link = link;
+    this.leaders = leaders;
+  }
+
+  /** Returns false for an order that is to be sent plainly. */
+  boolean take(ToWorker order) {
+    return switch (order) {
+      case ToWorker.Read read -> offer(read.call(), order, 2);
+      case ToWorker.Release release -> offer(release.call(), order, 1);
+      // It would overtake its write, and so stop that from ever being sent.
+      case ToWorker.Inquire(var call, var write, _) when waiting.containsKey(call) -> {
+        leaders.accept(new FromWorker.WriteOpen(call, write));
+        yield true;
+      }
+      default -> false;
+    };
+  }
+
+  private boolean offer(ToolCall call, ToWorker order, int copiesOfArgs) {
+    // A worker of the first format refuses a read that later ones have overtaken.
+    if (call.args().size() <= SMALL_ARGS_BYTES || link.peer().format() < Formats.SECOND) {
+      return false;
+    }
+    waiting.put(call.id(), order);
+    link.send(
+        new Parcel(
+            call.line(),
+            copiesOfArgs * call.args().size() + call.tool().size(),
+            () -> Codec.encode(new Downlink.Order(order)),
+            () -> waiting.remove(call.id())));
+    return true;
+  }
+
+  /** Keeps the leaders from giving up on the reads. */
+  void reportDelays() {
+    waiting.entrySet().stream()
+        .filter(each -> each.getValue() instanceof ToWorker.Read)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.groupingBy(CallId::shard))
+        .forEach((shard, calls) -> leaders.accept(new FromWorker.ReadsDelayed(shard, calls)));
+  }
+}
