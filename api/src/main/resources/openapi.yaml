@@ -364,6 +364,41 @@ paths:
           description: The limit. Without one, it allows "*".
           content: {application/json: {schema: {$ref: "#/components/schemas/Hosts"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/quota:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    put:
+      operationId: putQuota
+      summary: Replace the namespace's quota
+      tags: [definitions]
+      x-role: cluster admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+      responses:
+        "200":
+          description: Set. Workflows that are already live go on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: getQuota
+      summary: Read the namespace's quota
+      tags: [definitions]
+      x-role: read
+      responses:
+        "200":
+          description: The quota. A missing field is no limit.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteQuota
+      summary: Remove the namespace's quota
+      tags: [definitions]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: Removed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/tools:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -1408,6 +1443,12 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         tools: {type: integer}
         runbooks: {type: integer}
+    Quota:
+      type: object
+      additionalProperties: false
+      properties:
+        max_live: {type: integer, minimum: 0, maximum: 100000000, description: Workflows that have not ended.}
+        max_rate: {type: number, minimum: 0, maximum: 100000000, description: New workflows a second.}
     Hosts:
       type: object
       required: [allow, barred_tools]

@@ -20,6 +20,7 @@ import dev.forkline.api.admin.Cluster;
 import dev.forkline.api.admin.Controls;
 import dev.forkline.api.admin.Hosts;
 import dev.forkline.api.admin.Namespaces;
+import dev.forkline.api.admin.Quotas;
 import dev.forkline.api.admin.Runbooks;
 import dev.forkline.api.admin.ServerLimits;
 import dev.forkline.api.admin.Tokens;
@@ -89,6 +90,9 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(PUT, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::put)),
         Route.of(GET, NAMESPACE + "/hosts", READ, blocking(Hosts::get)),
         Route.of(PUT, NAMESPACE + "/hosts", CLUSTER_ADMIN, blocking(Hosts::put)),
+        Route.of(GET, NAMESPACE + "/quota", READ, blocking(Quotas::get)),
+        Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::put)),
+        Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::delete)),
         Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)),
         Route.of(GET, TOOL, READ, blocking(Tools::get)),
         Route.of(PUT, TOOL, ADMIN, blocking(Tools::put)).withLargeBody(),

@@ -13,11 +13,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "namespace",
-    description = "List or create namespaces, or limit the hosts that one may call.",
+    description = "List or create namespaces, or limit one's hosts or workflows.",
     subcommands = {
       NamespacesCommand.ListAll.class,
       NamespacesCommand.Create.class,
-      NamespacesCommand.LimitHosts.class
+      NamespacesCommand.LimitHosts.class,
+      NamespacesCommand.SetQuota.class
     })
 public final class NamespacesCommand {
   private NamespacesCommand() {}
@@ -41,6 +42,49 @@ public final class NamespacesCommand {
       return show(
           cluster.send(Request.to("namespaces", name).put(object())),
           () -> terminal.line("Namespace " + name + " is ready."));
+    }
+  }
+
+  @Command(
+      name = "quota",
+      description = "Show a namespace's quota, or replace it with the limits that are given.",
+      footer = "%nExample: forkline namespace quota payments --max-live 5000 --max-rate 50")
+  static final class SetQuota extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The namespace.")
+    String name;
+
+    @Option(names = "--max-live", paramLabel = "N", description = "Workflows that have not ended.")
+    @Nullable Integer maxLive;
+
+    @Option(
+        names = "--max-rate",
+        paramLabel = "N",
+        description = "New workflows a second, which may be a fraction.")
+    @Nullable Double maxRate;
+
+    @Option(names = "--none", description = "Remove the quota.")
+    boolean none;
+
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      JsonNode quota = cluster.send(request());
+      return show(
+          quota,
+          () -> {
+            terminal.line("Live workflows: " + quota.path("max_live").asText("no limit"));
+            terminal.line("New workflows a second: " + quota.path("max_rate").asText("no limit"));
+          });
+    }
+
+    private Request request() {
+      Request request = Request.to("namespaces", name, "quota");
+      ObjectNode body = object().put("max_live", maxLive).put("max_rate", maxRate).removeNulls();
+      if (body.isEmpty()) {
+        return none ? request.delete() : request;
+      } else if (none) {
+        throw terminal.misuse("Give either limits or --none.");
+      }
+      return request.put(body);
     }
   }
 
