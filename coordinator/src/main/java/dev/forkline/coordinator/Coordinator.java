@@ -119,6 +119,11 @@ public interface Coordinator extends AutoCloseable {
   /** Counts the time that requests wait in front of this node as part of its load. */
   void watchQueue(LongSupplier waitMillis);
 
+  /** Counts a client of a namespace that gets a 429, and says when it should ask again. */
+  default long retryAfterSeconds(String namespace) {
+    return 1;
+  }
+
   NodeStatus nodeStatus();
 
   /** Never fails: it leaves out what cannot be learned within a second or two. */

@@ -83,6 +83,11 @@ final class Node implements Coordinator {
   }
 
   @Override
+  public long retryAfterSeconds(String namespace) {
+    return parts.door.retryAfterSeconds(namespace);
+  }
+
+  @Override
   public void watchQueue(LongSupplier waitMillis) {
     parts.requestWaitMillis = waitMillis;
   }

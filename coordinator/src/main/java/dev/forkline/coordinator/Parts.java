@@ -1,9 +1,12 @@
 package dev.forkline.coordinator;
 
-import dev.forkline.coordinator.admission.Doorman;
+import dev.forkline.coordinator.admission.Door;
 import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
+import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.NamespaceQuota;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.format.ClusterFormat;
@@ -84,7 +87,6 @@ final class Parts {
   private final Deque<AutoCloseable> started;
   private final long startedAt = ClusterClock.monotonicMillis();
   final ClusterClock clock = ClusterClock.ofThisMachine();
-  private final Doorman doorman = new Doorman(ClusterClock::monotonicMillis);
   private final DataDirectory data;
   private final Preloader preloader;
 
@@ -92,6 +94,7 @@ final class Parts {
   final Upgrade upgrade;
   final Mesh mesh;
   final MetadataCopy metadata;
+  final Door door;
   final Speculator speculator;
   final Limiter limiter;
   private final Hearing hearing;
@@ -133,9 +136,11 @@ final class Parts {
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     var allegiance = new Allegiance(data.allegiance(), mesh);
+    door = new Door(ClusterClock::monotonicMillis, QuotaKeeper.among(mesh, this::quotaOf));
     metadata = own(new MetadataCopy(mesh, founding, format::get, this::take));
     upgrade = new Upgrade(mesh, metadata, network::peers);
-    Catalog catalog = doorman.guarding(metadata.catalog(), metadata::isCurrent);
+    Catalog catalog =
+        metadata.catalog().pausingWhile(() -> door.closedFor() != null || !metadata.isCurrent());
     speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
     shards =
@@ -151,13 +156,13 @@ final class Parts {
                         clock,
                         workers,
                         catalog,
-                        doorman,
+                        door,
                         limiter.guard(),
                         speculator,
                         observer)));
     hearing = new Hearing(mesh, shards.workers(), this::members);
-    health = own(new Health(mesh, metadata, doorman));
-    router = new Router(mesh, metadata);
+    health = own(new Health(mesh, metadata, door));
+    router = new Router(mesh, metadata, door);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var seeds = new Seeds(mesh, config.coordinators());
@@ -266,14 +271,22 @@ final class Parts {
 
   /** Giving shards away comes first, and refusing work only where that does not help. */
   private void judge(Gauges gauges) {
-    long queuedMillis = Math.max(shards.commitDelayMillis(), requestWaitMillis.getAsLong());
-    Load own = gauges.read(shards.lagMillis(), queuedMillis, shards.liveWorkflows());
-    health.take(own);
-    long fullMillis = shards.workers().fullMillis();
-    doorman.update(
-        health.excusesDelay()
-            ? own.withDelays(fullMillis, 0)
-            : own.withDelays(Math.max(own.lagMillis(), fullMillis), queuedMillis));
+    var load =
+        new Load(
+            gauges.heap(),
+            gauges.diskFreeBytes(),
+            shards.lagMillis(),
+            requestWaitMillis.getAsLong(),
+            shards.commitDelayMillis(),
+            shards.workers().lateMillis(),
+            shards.liveWorkflows());
+    health.take(load);
+    door.read(load, health.excusesDelay());
+  }
+
+  private @Nullable NamespaceQuota quotaOf(String namespace) {
+    Namespace in = metadata.catalog().state().namespaces().get(namespace);
+    return in == null ? null : in.quota();
   }
 
   private boolean isFitToLead() {
@@ -299,7 +312,7 @@ final class Parts {
 
   private void take(Metadata copy) {
     format.reached(copy.format());
-    doorman.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
+    door.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
     follow(copy);
     preloader.take(copy.catalog());
   }
@@ -323,7 +336,7 @@ final class Parts {
   }
 
   private @Nullable String whyNotCaughtUp() {
-    String closed = stopping ? "This coordinator is stopping." : doorman.closedFor();
+    String closed = stopping ? "This coordinator is stopping." : door.closedFor();
     return closed != null
         ? closed
         : Readiness.check(
@@ -336,7 +349,7 @@ final class Parts {
     return new NodeStatus(
         config.id(),
         whyNotReady(),
-        doorman.refusing(),
+        door.refusing(),
         ClusterClock.monotonicMillis() - startedAt,
         System.currentTimeMillis() - clock.now(),
         shards.lagMillis(),

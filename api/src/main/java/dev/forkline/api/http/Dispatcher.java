@@ -2,7 +2,6 @@ package dev.forkline.api.http;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
-import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.health.Ailment;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
@@ -21,7 +20,6 @@ final class Dispatcher {
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
   private final Parking parking;
-  private final Comebacks comebacks = new Comebacks(ClusterClock::monotonicMillis);
   private final BodyReader bodies;
   private final Server.Listener listener;
 
@@ -44,7 +42,11 @@ final class Dispatcher {
     String namespace = routing.pathParam("namespace");
     routing.addHeadersEndHandler(_ -> markIfSick(routing.response()));
     var responder =
-        new Responder(request, parking, () -> comebacks.nextSeconds(namespace), patience.idle());
+        new Responder(
+            request,
+            parking,
+            () -> namespace == null ? 1 : coordinator.retryAfterSeconds(namespace),
+            patience.idle());
     var answered = new CompletableFuture<Boolean>();
     CompletableFuture<Answer> answer;
     try {

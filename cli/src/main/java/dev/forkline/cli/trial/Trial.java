@@ -57,12 +57,7 @@ final class Trial {
     var worker = new LoneWorker(() -> now);
     var around =
         new Surroundings(
-            catalog,
-            worker,
-            (_, _, _) -> null,
-            new OpenGate(),
-            new Speculator(catalog),
-            events::add);
+            catalog, worker, (_, _) -> null, new OpenGate(), new Speculator(catalog), events::add);
     leader = new Leader(new Seat(0, 1, 1), store, around, now);
   }
 

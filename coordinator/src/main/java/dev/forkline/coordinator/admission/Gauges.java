@@ -7,7 +7,7 @@ import java.lang.management.MemoryType;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Measures the node's {@link Load}. */
+/** Reads the heap and the disk for the node's {@link Load}. */
 public final class Gauges {
   public static final long EVERY_MILLIS = 200;
 
@@ -28,12 +28,12 @@ public final class Gauges {
     this.data = data;
   }
 
-  /** Adds the heap and the disk to what the leaders say of themselves. */
-  public Load read(long lagMillis, long queuedMillis, int liveWorkflows) {
-    return new Load(heap(), data.toFile().getUsableSpace(), lagMillis, queuedMillis, liveWorkflows);
+  public long diskFreeBytes() {
+    return data.toFile().getUsableSpace();
   }
 
-  private double heap() {
+  /** The share of the heap that collections could not free. */
+  public double heap() {
     long used = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
     double share = (double) used / Runtime.getRuntime().maxMemory();
     long now = ClusterClock.monotonicMillis();

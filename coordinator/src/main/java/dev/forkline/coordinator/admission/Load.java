@@ -4,29 +4,42 @@ package dev.forkline.coordinator.admission;
  * One reading of how full the node is.
  *
  * @param heap the share of the heap that collections could not free
- * @param lagMillis how long events are waiting for leaders, or calls for workers
- * @param queuedMillis how much longer commits take than the disks and the network need, or how long
- *     requests wait for the API
+ * @param lagMillis how long events wait for leaders
+ * @param apiMillis how long requests wait for the API
+ * @param commitMillis how much longer commits take than the disks and the network need
+ * @param workerMillis how long work waits on the workers, which is no fault of this node
  * @param liveWorkflows in the shards that the node leads
  */
 public record Load(
-    double heap, long diskFreeBytes, long lagMillis, long queuedMillis, int liveWorkflows) {
-  public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0);
+    double heap,
+    long diskFreeBytes,
+    long lagMillis,
+    long apiMillis,
+    long commitMillis,
+    long workerMillis,
+    int liveWorkflows) {
+  public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0, 0, 0);
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;
-  private static final int LIGHT_WORKFLOWS = 250;
+
+  /** Disks are uneven even when idle, and only some steps wait for a commit. */
+  private static final double COMMIT_WEIGHT = 0.3;
 
   /** With so little work, a delay comes from the machine, and refusing would not shorten it. */
   public boolean isLight() {
-    return liveWorkflows < LIGHT_WORKFLOWS;
+    return liveWorkflows < Door.FEW_WORKFLOWS;
   }
 
+  /** The longest wait inside this node. */
   public long delayMillis() {
-    return isLight() ? lagMillis : Math.max(lagMillis, queuedMillis);
+    return isLight() ? lagMillis : Math.max(lagMillis, Math.max(apiMillis, commitMillis));
   }
 
-  boolean lacksRoomToGuess() {
-    return heap > 0.7 || lacksRoomForAny();
+  /** About what queues add to a step. */
+  double pressureMillis() {
+    return isLight()
+        ? Math.max(lagMillis, workerMillis)
+        : lagMillis + workerMillis + Math.max((double) apiMillis, COMMIT_WEIGHT * commitMillis);
   }
 
   public boolean lacksRoomForTheBiggest() {
@@ -41,16 +54,7 @@ public record Load(
     return diskFreeBytes < DISK_RESERVE_BYTES;
   }
 
-  public Load withDelays(long lag, long queued) {
-    return new Load(heap, diskFreeBytes, lag, queued, liveWorkflows);
-  }
-
-  String cause() {
-    if (lacksDisk()) {
-      return "The coordinator's disk is nearly full.";
-    }
-    return lacksRoomForTheBiggest()
-        ? "The coordinator's memory is nearly full."
-        : "The coordinator is overloaded.";
+  String shortage() {
+    return "The coordinator's " + (lacksDisk() ? "disk" : "memory") + " is nearly full.";
   }
 }

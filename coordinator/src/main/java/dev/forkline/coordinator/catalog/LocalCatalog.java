@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's latest catalog, indexed for the leaders, which ask at every step. Thread-safe. */
 public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
+  private volatile BooleanSupplier unsafe = () -> false;
   private volatile Index index = new Index(CatalogState.INITIAL);
 
   public LocalCatalog(IntSupplier format) {
@@ -31,6 +33,17 @@ public final class LocalCatalog implements Catalog {
   @Override
   public int format() {
     return format.getAsInt();
+  }
+
+  /** From now on, writes pause whenever this says so. */
+  public LocalCatalog pausingWhile(BooleanSupplier unsafe) {
+    this.unsafe = unsafe;
+    return this;
+  }
+
+  @Override
+  public boolean pausesWrites() {
+    return unsafe.getAsBoolean();
   }
 
   public CatalogState state() {

@@ -2,7 +2,7 @@ package dev.forkline.coordinator.health;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.coordinator.admission.Doorman;
+import dev.forkline.coordinator.admission.Door;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
@@ -51,7 +51,7 @@ public final class Health implements AutoCloseable {
 
   private final Peers peers;
   private final MetadataCopy metadata;
-  private final Doorman doorman;
+  private final Door door;
   private final ScheduledExecutorService thread = Threads.pool("health", 1);
   private final CpuTimer cpu = new CpuTimer();
   private final Headroom headroom = new Headroom();
@@ -67,10 +67,10 @@ public final class Health implements AutoCloseable {
   private volatile Finding finding =
       new Finding(new Vitals(0, 0, 0, true, 0, 0, false, false, false, false, false), null, true);
 
-  public Health(Peers peers, MetadataCopy metadata, Doorman doorman) {
+  public Health(Peers peers, MetadataCopy metadata, Door door) {
     this.peers = peers;
     this.metadata = metadata;
-    this.doorman = doorman;
+    this.door = door;
     peers.listen(VITALS, others::put);
   }
 
@@ -86,7 +86,7 @@ public final class Health implements AutoCloseable {
         Halt.onFailure("the health check", check), 0, CHECK_EVERY_MILLIS, MILLISECONDS);
   }
 
-  /** Takes the node's load, without the workers' part in it, which is no fault of this node. */
+  /** Takes the node's load. */
   public void take(Load next) {
     load = next;
   }
@@ -114,8 +114,8 @@ public final class Health implements AutoCloseable {
             cpu.machineShare(),
             last.lacksDisk(),
             last.lacksRoomForTheBiggest(),
-            doorman.isStrained(),
-            doorman.refusing() != null,
+            door.isStrained(),
+            door.refusing() != null,
             metadata.isCurrent());
     var diagnosis = new Diagnosis(own, known);
     Ailment found = diagnosis.ailment(illness.isUnproven());

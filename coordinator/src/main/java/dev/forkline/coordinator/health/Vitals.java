@@ -13,7 +13,7 @@ import dev.forkline.core.codec.Since;
  * @param light whether it leads so little that giving some away would not shorten that delay
  * @param busyShare of its cores, which the process itself has used in the last second or so
  * @param machineShare of the cores, which all processes together have used
- * @param strained whether it has stopped guessing for lack of something
+ * @param strained whether it guesses less for lack of something
  * @param refusing whether it refuses new workflows
  * @param leased whether its copy of the metadata is current
  */

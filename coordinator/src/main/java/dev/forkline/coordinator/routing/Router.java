@@ -2,6 +2,7 @@ package dev.forkline.coordinator.routing;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.forkline.coordinator.admission.Door;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Futures;
@@ -20,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   private final Peers peers;
   private final MetadataCopy metadata;
-  private final Rebuffs rebuffs = new Rebuffs(ClusterClock::monotonicMillis);
+  private final Door door;
 
-  public Router(Peers peers, MetadataCopy metadata) {
+  public Router(Peers peers, MetadataCopy metadata, Door door) {
+    this.door = door;
     this.peers = peers;
     this.metadata = metadata;
   }
@@ -61,7 +63,7 @@ public final class Router {
       return failedFuture(e);
     }
     if (request instanceof Request.Submit submit) {
-      return submit(shard, submit, patienceMillis);
+      return forward(shard, submit, patienceMillis);
     }
     if (refusesItsRepeat(request)) {
       return askOnceForSure(shard, request, patienceMillis);
@@ -74,34 +76,23 @@ public final class Router {
         shard, Shards.REQUEST, () -> restOf(get, until), get.waitMillis(), patienceMillis);
   }
 
-  private CompletableFuture<Reply> submit(int shard, Request.Submit submit, long patienceMillis) {
-    String leader = peers.leader(shard);
-    if (leader == null) {
-      return forward(shard, submit, patienceMillis);
-    }
-    var flow = new Rebuffs.Flow(leader, submit.key().namespace(), submit.runbook());
-    Reply refusal = rebuffs.refusal(flow);
-    if (refusal != null) {
-      return CompletableFuture.completedFuture(refusal);
-    }
-    CompletableFuture<Reply> reply = forward(shard, submit, patienceMillis);
-    reply.thenAccept(answer -> rebuffs.answered(flow, answer));
-    return reply;
-  }
-
   /** Our own second try may find what the first has made. To the client, that is no repeat. */
   private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
-    return peers
-        .askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis)
-        .thenApply(
-            reply ->
-                reply
-                            instanceof
-                            Reply.Found(var submission, var progress, var steps, _, var remarks)
-                        && submission.ticket() == marked.ticket()
-                    ? new Reply.Found(submission, progress, steps, true, remarks)
-                    : reply);
+    CompletableFuture<Reply> asked =
+        peers.askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis);
+    asked.thenAccept(
+        reply -> {
+          if (reply instanceof Reply.Found) {
+            door.passedOn(submit.key().namespace());
+          }
+        });
+    return asked.thenApply(
+        reply ->
+            reply instanceof Reply.Found(var submission, var progress, var steps, _, var remarks)
+                    && submission.ticket() == marked.ticket()
+                ? new Reply.Found(submission, progress, steps, true, remarks)
+                : reply);
   }
 
   private static boolean refusesItsRepeat(Request request) {

@@ -18,8 +18,7 @@ final class CommitTime {
     beganAt = now;
   }
 
-  /** Returns this commit's excess. */
-  synchronized long ended(long now) {
+  synchronized void ended(long now) {
     lastMillis = now - beganAt;
     beganAt = NONE;
     if (now >= spellEndsAt) {
@@ -28,7 +27,6 @@ final class CommitTime {
       quickest = NONE;
     }
     quickest = Math.min(quickest, lastMillis);
-    return excess(lastMillis);
   }
 
   /** Of the commit that is under way or the last one, if that ended since the previous call. */

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.shard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.forkline.coordinator.clock.ClusterClock;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,8 +22,7 @@ final class Loop {
   private final Runnable turn;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean queued = new AtomicBoolean();
-  private volatile long probedAt = Pace.NEVER;
-  private volatile long lagMillis;
+  private final Lag lag = new Lag();
   private @Nullable ScheduledFuture<?> alarm;
   private long alarmAt = Pace.NEVER;
 
@@ -33,9 +31,11 @@ final class Loop {
     this.threads = threads;
     turn =
         () -> {
+          lag.served(System.nanoTime());
           around.accept(this::runTasks);
           queued.set(false);
           if (!tasks.isEmpty()) {
+            lag.arrived();
             queueTurn();
           }
         };
@@ -43,6 +43,7 @@ final class Loop {
 
   void execute(Runnable task) {
     tasks.add(task);
+    lag.arrived();
     queueTurn();
   }
 
@@ -57,20 +58,9 @@ final class Loop {
     }
   }
 
-  /** How long a task waited lately, or has been waiting. Each call sends the next probe. */
-  long probeLagMillis() {
-    long now = ClusterClock.monotonicMillis();
-    long sentAt = probedAt;
-    if (sentAt != Pace.NEVER) {
-      return Math.max(lagMillis, now - sentAt);
-    }
-    probedAt = now;
-    execute(
-        () -> {
-          lagMillis = ClusterClock.monotonicMillis() - now;
-          probedAt = Pace.NEVER;
-        });
-    return lagMillis;
+  /** How long tasks have waited for a turn since the last call, or have been waiting. */
+  long takeLagMillis() {
+    return lag.take(System.nanoTime());
   }
 
   /** From within a turn: lets go of the alarm, which would keep the leader on the heap. */

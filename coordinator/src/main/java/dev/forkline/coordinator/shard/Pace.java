@@ -9,9 +9,8 @@ import dev.forkline.core.shard.Urgency;
  * <p>A shard with few facts has nothing to gather, and lingers in proportion. So a lone client on a
  * calm cluster never waits, however fast it asks.
  *
- * <p>On a node that is short of CPU, rounds queue for it, and every shard would always have one in
- * that queue, ahead of the threads that serve clients and start reads. So there a leader rests
- * after each round. The facts wait here, where it costs nothing, and the rounds get quicker.
+ * <p>On a node that is strained, every shard lingers in full, which leaves the CPU to reads and
+ * clients.
  */
 final class Pace {
   static final long NEVER = Long.MAX_VALUE;
@@ -24,15 +23,6 @@ final class Pace {
   /** Enough for one workflow's submission, writes and end to follow each other with no linger. */
   private static final long SAVED_ROUNDS = 8;
 
-  private static final double HARMLESS_QUEUEING_MILLIS = 20;
-  private static final double REST_PER_QUEUEING = 2;
-  private static final double LONGEST_REST_MILLIS = 200;
-
-  /** So that one stalled round is soon forgotten. */
-  private static final long MOST_QUEUEING_MILLIS = 400;
-
-  private double queueingMillis;
-  private long restUntil;
   private double factsPerSecond;
   private long cutAt;
   private long urgentAt;
@@ -45,28 +35,22 @@ final class Pace {
   long dueAt(Urgency urgency, long now) {
     return switch (urgency) {
       case NONE -> NEVER;
-      case URGENT -> Math.max(urgentAt, restUntil);
+      case URGENT -> urgentAt;
       case LAZY -> {
         lazySince = Math.min(lazySince, now);
-        yield Math.max(lazySince + LAZY_MILLIS, restUntil);
+        yield lazySince + LAZY_MILLIS;
       }
     };
   }
 
-  void cut(int facts, int leadersHere, long now) {
+  void cut(int facts, int leadersHere, boolean strained, long now) {
     factsPerSecond = factsPerSecond * Math.exp((cutAt - now) / 1000.0) + facts;
     double share = Math.min(1000.0 * leadersHere / NODE_ROUNDS_PER_SECOND, LONGEST_LINGER_MILLIS);
-    long interval = (long) (share * Math.min(1, factsPerSecond / BUSY_FACTS_PER_SECOND));
+    double busy = strained ? 1 : Math.min(1, factsPerSecond / BUSY_FACTS_PER_SECOND);
+    long interval = (long) (share * busy);
     paidAt = Math.min(Math.max(paidAt, now) + interval, now + SAVED_ROUNDS * interval);
     urgentAt = paidAt - (SAVED_ROUNDS - 1) * interval;
     cutAt = now;
     lazySince = NEVER;
-  }
-
-  /** {@code queuedMillis} is how much longer the round took than it needed to. */
-  void committed(long queuedMillis, boolean strained, long now) {
-    queueingMillis += (Math.min(queuedMillis, MOST_QUEUEING_MILLIS) - queueingMillis) / 4;
-    double rest = REST_PER_QUEUEING * (queueingMillis - HARMLESS_QUEUEING_MILLIS);
-    restUntil = strained ? now + (long) Math.clamp(rest, 0, LONGEST_REST_MILLIS) : 0;
   }
 }

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.shard;
 
-import dev.forkline.coordinator.admission.Doorman;
+import dev.forkline.coordinator.admission.Door;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.metadata.MetadataCopy;
@@ -18,7 +18,7 @@ public record Services(
     ClusterClock clock,
     WorkerPool workers,
     Catalog catalog,
-    Doorman admission,
+    Door admission,
     Gate gate,
     Planner planner,
     Observer observer) {}

@@ -59,6 +59,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final AtomicInteger leaders = new AtomicInteger();
   private final ScheduledExecutorService threads =
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+  private final SideThreads side;
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
 
@@ -66,6 +67,9 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public Shards(Stores stores, Peers peers, Function<WorkerPool, Services> services) {
     this.stores = stores;
     node = services.apply(new WorkerPool(this, peers));
+    side =
+        new SideThreads(
+            node.admission(), Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }
@@ -203,6 +207,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   @Override
   public void close() {
+    side.close();
     threads.close();
   }
 
@@ -217,7 +222,15 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
             node.metadata().requireTopology().shards(),
             term,
             ClusterClock.MAX_SKEW_MILLIS);
-    return new Term(seat, log, store, mishap, node, leaders::get, threads);
+    return new Term(
+        seat,
+        log,
+        store,
+        mishap,
+        node,
+        leaders::get,
+        new TermTime(node.admission(), side),
+        threads);
   }
 
   /** An entry can tell of a new format before the metadata does, and this node may lead next. */

@@ -51,6 +51,7 @@ final class Term {
   private final Mishap mishap;
   private final ScheduledExecutorService threads;
   private final IntSupplier leadersHere;
+  private final TermTime time;
   private final Loop loop;
   private final Pace pace = new Pace();
   private final CommitTime commitTime = new CommitTime();
@@ -75,12 +76,14 @@ final class Term {
       Mishap mishap,
       Services node,
       IntSupplier leadersHere,
+      TermTime time,
       ScheduledExecutorService threads) {
     this.seat = seat;
     this.log = log;
     this.store = store;
     this.node = node;
     this.mishap = mishap;
+    this.time = time;
     this.threads = threads;
     this.leadersHere = leadersHere;
     loop = new Loop(threads, tasks -> Halt.onFailure(name(), () -> turn(tasks)).run());
@@ -179,7 +182,7 @@ final class Term {
       return 0;
     }
     loop.execute(this::takeCensus);
-    return loop.probeLagMillis();
+    return loop.takeLagMillis();
   }
 
   long takeCommitDelayMillis() {
@@ -200,6 +203,7 @@ final class Term {
       }
     }
     List.copyOf(portions).forEach(this::giveBack);
+    time.end();
     requests.values().forEach(reply -> reply.completeExceptionally(deposed()));
     awaitingRound.forEach(confirmed -> confirmed.completeExceptionally(deposed()));
   }
@@ -242,6 +246,7 @@ final class Term {
             node.admission(),
             node.gate(),
             node.planner(),
+            time,
             this::post);
     leader = Leader.askingFirst(seat, store, surroundings, tick(), this::perform);
     takeCensus();
@@ -266,7 +271,7 @@ final class Term {
         "every replica reads what is logged",
         seat);
 
-    pace.cut(batch.facts().size(), leadersHere.getAsInt(), now);
+    pace.cut(batch.facts().size(), leadersHere.getAsInt(), node.admission().isStrained(), now);
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);
@@ -277,8 +282,7 @@ final class Term {
 
   private void appended(@Nullable Throwable failure) {
     inFlight = null;
-    long queuedMillis = commitTime.ended(ClusterClock.monotonicMillis());
-    pace.committed(queuedMillis, node.admission().isStrained(), tick());
+    commitTime.ended(ClusterClock.monotonicMillis());
     if (failure == null) {
       handle(new Event.Committed());
 
@@ -314,7 +318,12 @@ final class Term {
         }
       }
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
-      case Effect.Observe(var workflow, var what) -> observe(o -> o.observe(workflow, what));
+      case Effect.Observe(var workflow, var what) -> {
+        if (what instanceof Effect.Observation.StepCommitted(var step, _)) {
+          time.committed(workflow.key().namespace(), step.bytes());
+        }
+        observe(o -> o.observe(workflow, what));
+      }
       case Effect.NoticeLost(var notice, var reason) -> {
         LOG.warn(
             "The {} notice of {} may not have reached anyone, so look at that workflow: {}",

@@ -17,7 +17,6 @@ final class WorkerLink {
   final Link link;
   final WorkerId id;
   final LargeOrders largeOrders;
-  final Window window = new Window();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
@@ -25,6 +24,9 @@ final class WorkerLink {
 
   volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0);
   volatile boolean up;
+
+  /** Of its last heartbeat, on its own clock, so that a pause of this node does not count. */
+  volatile long lateMillis;
 
   /** {@code leaders} gets what this node reports in the worker's place. */
   WorkerLink(Link link, BiConsumer<WorkerId, FromWorker> leaders) {

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.workers;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
@@ -55,11 +54,6 @@ public final class WorkerPool implements Workers, Link.Handler {
       Comparator.<WorkerLink, String>comparing(worker -> worker.id.name())
           .thenComparing(worker -> worker.id.incarnation());
 
-  private static final int PICKS = 8;
-
-  /** Windows open at each heartbeat, so a pause that short does not end a shortage. */
-  private static final int RELIEF_PULSES = Pulse.count(Uplink.HEARTBEAT_MILLIS);
-
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** Enough to keep the logs busy. Any more would only stand in their queues. */
@@ -75,9 +69,6 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile Roster roster = new Roster(List.of(), List.of());
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean cutOff;
-  private volatile boolean turnedAway;
-  private volatile long fullPulses;
-  private long calmPulses = RELIEF_PULSES;
 
   public WorkerPool(Listener listener, Peers peers) {
     this.listener = listener;
@@ -101,22 +92,17 @@ public final class WorkerPool implements Workers, Link.Handler {
       return null;
     }
     var random = ThreadLocalRandom.current();
-    for (int i = 0; i < PICKS; i++) {
-      WorkerLink one = candidates.get(random.nextInt(candidates.size()));
-      WorkerLink other = candidates.get(random.nextInt(candidates.size()));
-      WorkerLink picked = i == 0 && other.load.get() < one.load.get() ? other : one;
-      if (picked.window.take()) {
-        picked.load.incrementAndGet();
-        return picked.id;
-      }
-    }
-    turnedAway = true;
-    return null;
+    WorkerLink one = candidates.get(random.nextInt(candidates.size()));
+    WorkerLink other = candidates.get(random.nextInt(candidates.size()));
+    WorkerLink picked = other.load.get() < one.load.get() ? other : one;
+    picked.load.incrementAndGet();
+    return picked.id;
   }
 
-  /** For how long calls have kept finding the workers full. */
-  public long fullMillis() {
-    return fullPulses * Pulse.MILLIS;
+  /** How long work waits on the median worker: as long as its heartbeats are late. */
+  public long lateMillis() {
+    long[] all = roster.takingCalls().stream().mapToLong(w -> w.lateMillis).sorted().toArray();
+    return all.length == 0 ? 0 : all[all.length / 2];
   }
 
   @Override
@@ -194,9 +180,6 @@ public final class WorkerPool implements Workers, Link.Handler {
       }
     }
     departed.takeToCheck().forEach(this::checkExit);
-    calmPulses = turnedAway ? 0 : calmPulses + 1;
-    turnedAway = false;
-    fullPulses = calmPulses < RELIEF_PULSES ? fullPulses + 1 : 0;
   }
 
   @Override
@@ -252,7 +235,8 @@ public final class WorkerPool implements Workers, Link.Handler {
   private void onHeartbeat(WorkerLink worker, Uplink.Heartbeat heartbeat) {
     boolean changed = !worker.up || heartbeat.draining() != worker.heartbeat.draining();
     if (worker.heartbeat.clockMillis() > 0) {
-      worker.window.beat(heartbeat.clockMillis() - worker.heartbeat.clockMillis());
+      long gapMillis = heartbeat.clockMillis() - worker.heartbeat.clockMillis();
+      worker.lateMillis = Math.max(0, gapMillis - Uplink.HEARTBEAT_MILLIS);
     }
     worker.heartbeat = heartbeat;
     worker.largeOrders.reportDelays();

@@ -12,7 +12,7 @@ class PaceTest {
   void aLoneReaderNeverWaits() {
     for (long now = 0; now < 1_000; now++) {
       assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
-      pace.cut(0, 8, now);
+      pace.cut(0, 8, false, now);
     }
   }
 
@@ -20,49 +20,34 @@ class PaceTest {
   void oneWorkflowOnACalmShardNeverWaits() {
     for (long now = 0; now < 6; now++) {
       assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
-      pace.cut(5, 8, now);
+      pace.cut(5, 8, false, now);
     }
   }
 
   @Test
   void aBusyShardKeepsToItsShareOfRounds() {
+    assertThat(roundsInTenSeconds(1, false)).isEqualTo(125);
+  }
+
+  @Test
+  void aQuietShardLingersInFullOnlyUnderStrain() {
+    assertThat(roundsInTenSeconds(40, false)).isEqualTo(250);
+    assertThat(roundsInTenSeconds(40, true)).isEqualTo(125);
+  }
+
+  private static int roundsInTenSeconds(int millisPerFact, boolean strained) {
+    var pace = new Pace();
     int rounds = 0;
     int facts = 0;
     for (long now = 0; now < 20_000; now++) {
-      facts++;
-      if (pace.dueAt(Urgency.URGENT, now) <= now) {
-        pace.cut(facts, 8, now);
+      facts += now % millisPerFact == 0 ? 1 : 0;
+      if (facts > 0 && pace.dueAt(Urgency.URGENT, now) <= now) {
+        pace.cut(facts, 8, strained, now);
         facts = 0;
         rounds += now >= 10_000 ? 1 : 0;
       }
     }
-    assertThat(rounds).isEqualTo(125);
-  }
-
-  @Test
-  void aStrainedLeaderRestsWhileItsRoundsQueue() {
-    commitOften(70, true);
-    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isBetween(1_099L, 1_100L);
-
-    commitOften(5_000, true);
-    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isEqualTo(1_200);
-    assertThat(pace.dueAt(Urgency.LAZY, 1_000)).isEqualTo(1_200);
-
-    commitOften(10, true);
-    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isLessThanOrEqualTo(1_000);
-  }
-
-  @Test
-  void anUnevenDiskAloneCausesNoRest() {
-    commitOften(300, false);
-
-    assertThat(pace.dueAt(Urgency.URGENT, 1_000)).isLessThanOrEqualTo(1_000);
-  }
-
-  private void commitOften(long queuedMillis, boolean strained) {
-    for (int round = 0; round < 50; round++) {
-      pace.committed(queuedMillis, strained, 1_000);
-    }
+    return rounds;
   }
 
   @Test

@@ -1,12 +1,13 @@
 package dev.forkline.core.port;
 
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether the node can take another workflow. */
 public interface Admission {
-  /** Why a new workflow must be refused for now, or null. The counts are this shard's. */
-  @Nullable String refusal(String namespace, int liveInNamespace, int live);
+  /** Why a new workflow must be refused for now, or null. If null, the workflow is counted in. */
+  @Nullable String refusal(String namespace, Priority priority);
 
   /** What a speculative workflow may do beyond its sure reads. */
   enum Luxury {

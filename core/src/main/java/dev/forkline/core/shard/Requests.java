@@ -122,21 +122,14 @@ final class Requests {
     } catch (InvalidInputException e) {
       return new Reply.Refused(Reply.Cause.INVALID, String.valueOf(e.getMessage()));
     }
+    Priority priority = Priority.of(submit.priority());
     String refusal =
         context
             .node
-            .admission()
-            .refusal(key.namespace(), runs.countIn(key.namespace()), runs.count());
+            .gate()
+            .refusal(key.namespace(), program.tools().keySet(), priority, context.now());
     if (refusal == null) {
-      refusal =
-          context
-              .node
-              .gate()
-              .refusal(
-                  key.namespace(),
-                  program.tools().keySet(),
-                  Priority.of(submit.priority()),
-                  context.now());
+      refusal = context.node.admission().refusal(key.namespace(), priority);
     }
     if (refusal != null) {
       return new Reply.Refused(Reply.Cause.OVERLOADED, refusal);

@@ -24,7 +24,6 @@ final class Runs {
   private final Services services;
   private final Context context;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
-  private final Map<String, Integer> liveByNamespace = new HashMap<>();
 
   /** When each namespace's programs were logged, oldest first. Stores drop one unless renewed. */
   private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
@@ -80,7 +79,6 @@ final class Runs {
     var prefix = new Prefix(context, submission, program, steps);
     var run = new Run(services, prefix, progress, () -> remove(submission.key()));
     live.put(submission.key(), run);
-    liveByNamespace.merge(submission.key().namespace(), 1, Integer::sum);
     run.wake();
     return run;
   }
@@ -88,7 +86,6 @@ final class Runs {
   private void remove(WorkflowKey key) {
     live.remove(key);
     services.watchers().onEndCommitted(key);
-    liveByNamespace.computeIfPresent(key.namespace(), (_, count) -> count > 1 ? count - 1 : null);
   }
 
   @Nullable Run get(WorkflowKey key) {
@@ -127,10 +124,6 @@ final class Runs {
 
   int count() {
     return live.size();
-  }
-
-  int countIn(String namespace) {
-    return liveByNamespace.getOrDefault(namespace, 0);
   }
 
   int calls() {

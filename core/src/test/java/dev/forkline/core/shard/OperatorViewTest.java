@@ -6,7 +6,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a leader tells those who run the cluster. */
@@ -76,15 +75,6 @@ class OperatorViewTest {
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
     story.pass(1000);
     assertThat(story.writes).hasSize(3);
-  }
-
-  @Test
-  void admissionIsToldHowManyWorkflowsOfTheNamespaceAreLive() {
-    var story = new Story("steps: [{id: look, tool: logs}]");
-    List.of("a", "b", "c").forEach(story::submit);
-    story.reply("look", "{}");
-    story.submit("d");
-    assertThat(story.stage.liveInNamespace).isEqualTo(2);
   }
 
   @Test

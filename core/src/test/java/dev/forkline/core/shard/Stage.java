@@ -10,6 +10,7 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.StepRecord;
@@ -45,7 +46,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Nullable String refusal;
   @Nullable Restore restore;
   int format = Formats.NEWEST;
-  int liveInNamespace;
 
   /** Of the workflow that was opened last. */
   @Nullable Outlook outlook;
@@ -69,8 +69,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   }
 
   @Override
-  public @Nullable String refusal(String namespace, int liveHere, int live) {
-    liveInNamespace = liveHere;
+  public @Nullable String refusal(String namespace, Priority priority) {
     return refusal;
   }
 

@@ -132,7 +132,7 @@ final class Drill implements Catalog {
     var store = new MemoryStore();
     var node =
         new Surroundings(
-            this, new LoneWorker(() -> now), (_, _, _) -> null, new OpenGate(), planner, _ -> {});
+            this, new LoneWorker(() -> now), (_, _) -> null, new OpenGate(), planner, _ -> {});
     start = now += 1_000_000;
     sent.clear();
     replies.clear();

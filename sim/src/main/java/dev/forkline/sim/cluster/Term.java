@@ -58,7 +58,7 @@ final class Term {
     world = cluster.world;
     world.tell(this, () -> "leads " + log);
     catchUp();
-    Admission admission = (_, _, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
+    Admission admission = (_, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
     var surroundings =
         new Surroundings(
             node.catalog,

@@ -47,7 +47,7 @@ final class LabNode {
     planner = new Speculator(catalog, predictor, setup.tactics());
     var node =
         new Surroundings(
-            catalog, new LoneWorker(agenda::now), (_, _, _) -> null, gate, planner, this::post);
+            catalog, new LoneWorker(agenda::now), (_, _) -> null, gate, planner, this::post);
     leader = new Leader(new Seat(shard, setup.coordinators(), 1), store, node, agenda.now());
     post(new Event.TimePassed());
   }

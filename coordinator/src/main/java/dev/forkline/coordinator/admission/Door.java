@@ -1,0 +1,191 @@
+package dev.forkline.coordinator.admission;
+
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.Submission;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's one admission controller. It keeps the node's delay short, first by letting fewer
+ * workflows guess, and once none does, by limiting the namespaces that use the most of its time.
+ *
+ * <p>Each namespace has a {@link Tab} with a limit of its own, which follows the delay that the
+ * namespace is to blame for: the wait in its own queues, or the node's delay in proportion to its
+ * use. So the limits of several storms meet at equal use, and a smaller namespace has none.
+ */
+public final class Door implements Admission {
+  /** Guessing saves seconds, so it is worth this delay. Past it, the node is overloaded. */
+  static final double BEARABLE_MILLIS = 100;
+
+  /** With fewer live workflows, a delay comes from the machine, and refusing would not help. */
+  static final int FEW_WORKFLOWS = 100;
+
+  /** How fast the share of workflows that guess can fall, in a second. It rises more slowly. */
+  private static final double SHED_PER_SECOND = 1;
+
+  private static final double RESUMED_PER_SECOND = 0.15;
+
+  record Reading(
+      double latestMillis,
+      double lastingMillis,
+      boolean guessing,
+      boolean passing,
+      double seconds) {}
+
+  private final LongSupplier clock;
+  private final QuotaKeeper quotas;
+  private final Map<String, Tab> tabs = new ConcurrentHashMap<>();
+  private final Median delay = new Median();
+  private long readAt;
+  private volatile Load load = Load.NONE;
+  private volatile double guessing = 1;
+  private volatile boolean overloaded;
+  private volatile int fairLive = FEW_WORKFLOWS;
+  private volatile @Nullable String unsafe;
+
+  public Door(LongSupplier clock, QuotaKeeper quotas) {
+    this.clock = clock;
+    this.quotas = quotas;
+    readAt = clock.getAsLong();
+  }
+
+  /**
+   * Takes the next reading. One thread calls it.
+   *
+   * @param passing whether the delay is about to be cured otherwise, so that nobody need be refused
+   */
+  public void read(Load next, boolean passing) {
+    long now = clock.getAsLong();
+    // The one reading after a pause does not stand for the whole pause.
+    double seconds = Math.min(now - readAt, 4 * Gauges.EVERY_MILLIS) / 1000.0;
+    load = next;
+    double delayMillis = delay.with(next.pressureMillis());
+    double most = Double.MIN_VALUE;
+    int active = 0;
+    for (Tab tab : tabs.values()) {
+      tab.age(now - readAt);
+      most = Math.max(most, tab.use());
+      active += tab.isActive() ? 1 : 0;
+    }
+    readAt = now;
+    fairLive = next.liveWorkflows() / (active + 1);
+    var reading = new Reading(next.pressureMillis(), delayMillis, guessing > 0, passing, seconds);
+    int few = FEW_WORKFLOWS / (next.isLight() ? 1 : Math.max(1, active));
+    boolean holding = false;
+    for (Map.Entry<String, Tab> each : tabs.entrySet()) {
+      Tab tab = each.getValue();
+      holding |= tab.steer(reading, tab.use() / most, few);
+      quotas.tell(each.getKey(), tab.live(), now);
+      tabs.computeIfPresent(each.getKey(), (_, still) -> still.isIdle() ? null : still);
+    }
+    overloaded = holding;
+    double error = error(delayMillis, BEARABLE_MILLIS);
+    double step = seconds * error * (error < 0 ? SHED_PER_SECOND : RESUMED_PER_SECOND);
+    guessing = holding || next.lacksRoomForTheBiggest() ? 0 : Math.clamp(guessing + step, 0, 1);
+  }
+
+  /** From -2 to 2, and positive if there is room. A queue's delay grows by factors. */
+  static double error(double delayMillis, double aimMillis) {
+    return Math.clamp(Math.log(aimMillis / Math.max(1, delayMillis)), -2, 2);
+  }
+
+  @Override
+  public @Nullable String refusal(String namespace, Priority priority) {
+    String closed = unsafe;
+    if (closed != null) {
+      return closed;
+    }
+    Tab tab = tab(namespace);
+    Load last = load;
+    if (last.lacksRoomForAny() || (last.lacksRoomForTheBiggest() && tab.live() > fairLive)) {
+      return last.shortage();
+    }
+    if (!tab.hasRoomFor(priority)) {
+      return "The coordinator is overloaded, and this namespace has had its share.";
+    }
+    String overQuota = quotas.take(namespace, tab.live(), clock.getAsLong());
+    if (overQuota == null) {
+      tab.start();
+    }
+    return overQuota;
+  }
+
+  /** The biggest namespace loses its guesses first, and within it the lowest priority. */
+  @Override
+  public Luxury luxury(Submission workflow) {
+    Tab tab = tab(workflow.key().namespace());
+    double all = guessing;
+    if (all == 0 || tab.isLimited()) {
+      return Luxury.NONE;
+    }
+    return all == 1 || lot(workflow) < Math.pow(all, tab.share()) ? Luxury.GUESSES : Luxury.HEDGES;
+  }
+
+  /** From 0 to 1, and the same throughout a workflow's life. */
+  private static double lot(Submission workflow) {
+    double draw = Integer.toUnsignedLong(workflow.nonce().hashCode() * 0x9E3779B9) / 0x1p32;
+    return switch (Priority.of(workflow.priority())) {
+      case HIGH -> draw / 4;
+      case NORMAL -> draw;
+      case LOW -> 1 - draw / 4;
+    };
+  }
+
+  /** A namespace has had so much of the node's time, after waiting so long in its own queue. */
+  public void used(String namespace, long nanos, long waitedMillis) {
+    tab(namespace).used(nanos, waitedMillis);
+  }
+
+  /** The same, for work that has no queue of its own. */
+  public void used(String namespace, long nanos) {
+    tab(namespace).used(nanos);
+  }
+
+  /** The node leads more live workflows of a namespace, or fewer. */
+  public void live(String namespace, int change) {
+    Tab tab =
+        tabs.compute(namespace, (_, known) -> (known == null ? new Tab() : known).live(change));
+    quotas.changed(namespace, tab.live(), clock.getAsLong());
+  }
+
+  /** This node has been asked for a new workflow, and the leader has taken it. */
+  public void passedOn(String namespace) {
+    tab(namespace).passedOn();
+  }
+
+  /** Counts a client that this node turns away, and says when it should ask again. */
+  public long retryAfterSeconds(String namespace) {
+    return tab(namespace).turnAway();
+  }
+
+  private Tab tab(String namespace) {
+    Tab tab = tabs.get(namespace);
+    return tab != null ? tab : tabs.computeIfAbsent(namespace, _ -> new Tab());
+  }
+
+  /** Refuses all workflows for this reason, until it is given null. */
+  public void closeFor(@Nullable String reason) {
+    unsafe = reason;
+  }
+
+  public @Nullable String closedFor() {
+    return unsafe;
+  }
+
+  /** Whether the node is short of something, and so saves where it can. */
+  public boolean isStrained() {
+    return guessing < 1;
+  }
+
+  /** Why the node refuses some new workflows for want of room, or null. */
+  public @Nullable String refusing() {
+    Load last = load;
+    if (last.lacksRoomForTheBiggest()) {
+      return last.shortage();
+    }
+    return overloaded ? "The coordinator is overloaded." : null;
+  }
+}

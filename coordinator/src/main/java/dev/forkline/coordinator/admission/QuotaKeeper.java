@@ -1,0 +1,195 @@
+package dev.forkline.coordinator.admission;
+
+import dev.forkline.coordinator.catalog.NamespaceQuota;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds namespaces to their quotas. Every node keeps the whole cluster's count, and tells the
+ * others of its own part: at once near the limit, and otherwise now and then. So a quota is passed
+ * only by workflows that arrive at different nodes within one message's time of each other.
+ */
+public final class QuotaKeeper {
+  /**
+   * @param live in the shards that the sender leads
+   * @param started since its last message
+   */
+  @Since(Formats.SECOND)
+  record Count(String namespace, int live, int started) {}
+
+  private record Heard(int live, long at) {}
+
+  private static final Topic<Count> COUNTS = new Topic<>("quota", Count.class);
+  private static final long RETELL_MILLIS = 500;
+
+  /** A node that is silent for so long has lost its shards to others, which count them now. */
+  private static final long STALE_MILLIS = 3 * RETELL_MILLIS;
+
+  /** At the limit, each node still gathers its news into this many parts of a large quota. */
+  private static final int PARTS = 100;
+
+  private final Consumer<Count> broadcast;
+  private final IntSupplier nodes;
+  private final Function<String, @Nullable NamespaceQuota> catalog;
+  private final Map<String, Book> books = new ConcurrentHashMap<>();
+
+  QuotaKeeper(
+      Consumer<Count> broadcast,
+      IntSupplier nodes,
+      Function<String, @Nullable NamespaceQuota> catalog) {
+    this.broadcast = broadcast;
+    this.nodes = nodes;
+    this.catalog = catalog;
+  }
+
+  /** Only a cluster of the second format has quotas, so no older node is told of one. */
+  public static QuotaKeeper among(Peers peers, Function<String, @Nullable NamespaceQuota> catalog) {
+    var keeper =
+        new QuotaKeeper(
+            count -> peers.broadcast(COUNTS, count), () -> peers.live().size(), catalog);
+    peers.listen(COUNTS, (from, count) -> keeper.hear(from, count, ClusterClock.monotonicMillis()));
+    return keeper;
+  }
+
+  void hear(String from, Count count, long now) {
+    Book book = book(count.namespace());
+    if (book != null) {
+      book.hear(from, count, now);
+    }
+  }
+
+  /** Counts a new workflow in, or says which part of the quota it would pass. */
+  @Nullable String take(String namespace, int liveHere, long now) {
+    Book book = book(namespace);
+    return book == null ? null : book.take(liveHere, now);
+  }
+
+  void changed(String namespace, int liveHere, long now) {
+    Book book = book(namespace);
+    if (book != null) {
+      book.tellIfClose(liveHere, now);
+    }
+  }
+
+  void tell(String namespace, int liveHere, long now) {
+    Book book = book(namespace);
+    if (book != null) {
+      book.tellIfDue(liveHere, now);
+    }
+  }
+
+  private @Nullable Book book(String namespace) {
+    NamespaceQuota quota = catalog.apply(namespace);
+    if (quota == null) {
+      books.remove(namespace);
+      return null;
+    }
+    Book book = books.computeIfAbsent(namespace, _ -> new Book(namespace, quota));
+    book.quota = quota;
+    return book;
+  }
+
+  /** One namespace's counts. */
+  private final class Book {
+    private final String namespace;
+    private final Map<String, Heard> others = new HashMap<>();
+    volatile NamespaceQuota quota;
+
+    /** Starts that the rate has not yet paid for. */
+    private double owed;
+
+    private long owedAt;
+    private int untoldStarts;
+    private int live;
+    private int toldLive;
+    private long toldAt = Long.MIN_VALUE;
+
+    Book(String namespace, NamespaceQuota quota) {
+      this.namespace = namespace;
+      this.quota = quota;
+    }
+
+    synchronized @Nullable String take(int liveHere, long now) {
+      if (liveRoom(liveHere, now) < 1) {
+        return "Namespace %s is at its quota of %d live workflows."
+            .formatted(namespace, quota.maxLive());
+      } else if (rateRoom(now) < 1) {
+        return "Namespace %s is at its quota of %s new workflows a second."
+            .formatted(namespace, quota.maxRate());
+      }
+      owed++;
+      untoldStarts++;
+      return null;
+    }
+
+    synchronized void hear(String from, Count count, long now) {
+      others.put(from, new Heard(count.live(), now));
+      pay(now);
+      owed += count.started();
+      tellIfClose(live, now);
+    }
+
+    synchronized void tellIfClose(int liveHere, long now) {
+      live = liveHere;
+      NamespaceQuota limits = quota;
+      int all = nodes.getAsInt();
+      if (matters(Math.abs(liveHere - toldLive) * all, liveRoom(liveHere, now), limits.maxLive())
+          || matters(untoldStarts * all, rateRoom(now), limits.maxRate())) {
+        tell(liveHere, now);
+      }
+    }
+
+    /** Whether the room could be half gone, if every node had as much untold. */
+    private static boolean matters(int untold, double room, @Nullable Number limit) {
+      return limit != null
+          && untold > 0
+          && 2 * untold >= Math.max(room, limit.doubleValue() / PARTS);
+    }
+
+    synchronized void tellIfDue(int liveHere, long now) {
+      if (toldAt <= now - RETELL_MILLIS || untoldStarts > 0) {
+        tell(liveHere, now);
+      }
+    }
+
+    private void tell(int liveHere, long now) {
+      var count = new Count(namespace, liveHere, untoldStarts);
+      live = liveHere;
+      toldLive = liveHere;
+      toldAt = now;
+      untoldStarts = 0;
+      broadcast.accept(count);
+    }
+
+    private double liveRoom(int liveHere, long now) {
+      Integer limit = quota.maxLive();
+      others.values().removeIf(heard -> heard.at() < now - STALE_MILLIS);
+      return limit == null
+          ? Double.MAX_VALUE
+          : limit - liveHere - others.values().stream().mapToInt(Heard::live).sum();
+    }
+
+    /** A second's worth may come at once. */
+    private double rateRoom(long now) {
+      Double rate = quota.maxRate();
+      pay(now);
+      return rate == null ? Double.MAX_VALUE : Math.ceil(rate) - owed;
+    }
+
+    private void pay(long now) {
+      Double rate = quota.maxRate();
+      owed = rate == null ? 0 : Math.max(0, owed - rate * Math.max(0, now - owedAt) / 1000);
+      owedAt = Math.max(owedAt, now);
+    }
+  }
+}

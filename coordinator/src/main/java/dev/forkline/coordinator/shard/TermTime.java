@@ -1,0 +1,60 @@
+package dev.forkline.coordinator.shard;
+
+import dev.forkline.coordinator.admission.Door;
+import dev.forkline.core.port.Timeshare;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One leader's use of its node's time, which goes on the namespaces' tabs at the door. */
+final class TermTime implements Timeshare {
+  /** A sixty-fourth of a step's budget, which takes a few milliseconds. */
+  static final long RATION = 1 << 20;
+
+  /** About what it costs to log a byte, replicate it, store it and show it to a client. */
+  private static final long NANOS_PER_BYTE = 10;
+
+  private final Door door;
+  private final SideThreads side;
+  private final Map<String, Integer> live = new HashMap<>();
+
+  TermTime(Door door, SideThreads side) {
+    this.door = door;
+    this.side = side;
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long ration() {
+    return RATION;
+  }
+
+  @Override
+  public void aside(String namespace, Runnable job) {
+    side.run(namespace, job);
+  }
+
+  @Override
+  public void used(String namespace, long nanos, long waitedMillis) {
+    door.used(namespace, nanos, waitedMillis);
+  }
+
+  void committed(String namespace, long bytes) {
+    door.used(namespace, bytes * NANOS_PER_BYTE);
+  }
+
+  @Override
+  public void live(String namespace, int change) {
+    live.merge(namespace, change, (before, _) -> before + change == 0 ? null : before + change);
+    door.live(namespace, change);
+  }
+
+  /** A leader that has failed may not have counted its workflows out. */
+  void end() {
+    live.forEach((namespace, count) -> door.live(namespace, -count));
+    live.clear();
+  }
+}
