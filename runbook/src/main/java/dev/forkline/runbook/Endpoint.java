@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param secrets the names of those that the templates read
  * @param args what the templates read of the arguments, or null if they read nothing
  * @param textReplies whether no reply is to be parsed as JSON
+ * @param job how to follow the query that this request submits, if that is all it does
  */
 public record Endpoint(
     URI url,
@@ -36,7 +37,8 @@ public record Endpoint(
     @Nullable OnReply output,
     @Nullable OnReply outcome,
     boolean textReplies,
-    @Nullable Pages pages) {
+    @Nullable Pages pages,
+    @Nullable Job job) {
 
   /** Every origin that a call can reach, since no redirect or page leaves its own. */
   public List<Destination> destinations() {
@@ -47,13 +49,39 @@ public record Endpoint(
 
   /** What any of the tool's expressions reads of the arguments. */
   Usage argsUsed() {
-    return Stream.concat(
-            Stream.of(args),
-            Stream.of(output, outcome, pages == null ? null : pages.next())
-                .filter(Objects::nonNull)
-                .map(OnReply::args))
-        .filter(Objects::nonNull)
-        .reduce(Usage.kind(), Usage::and);
+    Usage own =
+        Stream.concat(
+                Stream.of(args),
+                Stream.concat(
+                        Stream.of(output, outcome, pages == null ? null : pages.next()),
+                        job == null ? Stream.empty() : job.expressions())
+                    .filter(Objects::nonNull)
+                    .map(OnReply::args))
+            .filter(Objects::nonNull)
+            .reduce(Usage.kind(), Usage::and);
+    return job == null ? own : job.requests().map(Endpoint::argsUsed).reduce(own, Usage::and);
+  }
+
+  /** The same request as the submit of a job, whose pages are those of its fetch. */
+  Endpoint submitting(Job submitted) {
+    return new Endpoint(
+        url,
+        tls,
+        credentials,
+        mcpTool,
+        method,
+        path,
+        slashedArgs,
+        query,
+        headers,
+        body,
+        secrets,
+        args,
+        output,
+        outcome,
+        textReplies,
+        null,
+        submitted);
   }
 
   /** What a request's body holds. */

@@ -5,7 +5,6 @@ import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -28,48 +27,111 @@ final class EndpointReader {
           "host|content-length|transfer-encoding|connection|upgrade|expect|te|idempotency-key|forkline-.*",
           Pattern.CASE_INSENSITIVE);
 
-  private final Field tool;
+  /** The tool, or one of the requests of its job. */
+  private final Field request;
+
   private final Set<String> secrets = new TreeSet<>();
   private final TemplateReader templates;
 
-  private EndpointReader(Field tool, @Nullable ToolEffect effect) {
-    this.tool = tool;
-    var allowed = new ArrayList<>(List.of(Variable.SECRETS));
-    // One MCP session serves many calls, so its headers cannot depend on any one of them.
-    if (!tool.get("mcp").present()) {
-      allowed.addFirst(Variable.ARGS);
-      if (effect == null || effect == ToolEffect.WRITE) {
-        allowed.add(Variable.IDEMPOTENCY_KEY);
-      }
-    }
+  private EndpointReader(Field request, List<Variable> allowed) {
+    this.request = request;
     templates = new TemplateReader(allowed, this::checkSecret);
+  }
+
+  private static List<Variable> variables(Field tool, @Nullable ToolEffect effect) {
+    // One MCP session serves many calls, so its headers cannot depend on any one of them.
+    if (tool.get("mcp").present()) {
+      return List.of(Variable.SECRETS);
+    }
+    return effect == null || effect == ToolEffect.WRITE || tool.get("job").present()
+        ? List.of(Variable.ARGS, Variable.SECRETS, Variable.IDEMPOTENCY_KEY)
+        : List.of(Variable.ARGS, Variable.SECRETS);
   }
 
   /** {@code effect} is null if the tool's own is missing or wrong. */
   static Endpoint read(Field tool, @Nullable ToolEffect effect) {
-    var reader = new EndpointReader(tool, effect);
+    var reader = new EndpointReader(tool, variables(tool, effect));
     URI url =
         AddressReader.url(
             tool.required(
                 "url", "Say where its calls go, such as url: http://127.0.0.1:9000/logs."));
-    String method = reader.method(effect);
+    String method =
+        reader.method(
+            "POST", effect == null || effect == ToolEffect.WRITE, "Declare effect: write.");
+    var endpoint =
+        new Endpoint(
+            url,
+            AddressReader.tls(tool.get("tls"), url),
+            CredentialsReader.read(tool),
+            reader.mcpTool(),
+            method,
+            reader.path(),
+            reader.slashedArgs(),
+            reader.query(),
+            reader.headers(tool.get("headers")),
+            reader.body(
+                method, METHODS_WITH_BODY.contains(method) ? new Body.Args() : new Body.None()),
+            Collections.unmodifiableSet(reader.secrets),
+            reader.templates.usage(Variable.ARGS),
+            onReply(tool.get("output"), false),
+            onReply(tool.get("outcome"), true),
+            tool.get("replies").oneOf(List.of("text")) != null,
+            pages(tool.get("pages")),
+            null);
+    Job job = JobReader.read(tool, endpoint, reader.reads(Variable.IDEMPOTENCY_KEY));
+    return job == null ? endpoint : endpoint.submitting(job);
+  }
+
+  /** A poll, fetch or cancel. It has the tool's address, credentials and headers. */
+  static Endpoint ofJob(Field tool, Field request, Endpoint submit) {
+    var reader =
+        new EndpointReader(
+            request,
+            List.of(Variable.JOB_ID, Variable.ARGS, Variable.SECRETS, Variable.IDEMPOTENCY_KEY));
+    String role = request.at().last().getMatchingProperty();
+    int mistakesBefore = request.mistakes().size();
+    boolean hasBody = request.get("body").present() || request.get("form").present();
+    String method =
+        reader.method(hasBody ? "POST" : "GET", role.equals("cancel"), "Use GET or POST.");
+    Template.Text path = reader.path();
+    Template query = reader.query();
+    Body body = reader.body(method, new Body.None());
+    Map<String, Template> own = reader.headers(request.get("headers"));
+    // A cancel is sent on guesses, so it must not be able to touch anything but its own job.
+    if (!reader.reads(Variable.JOB_ID) && request.mistakes().size() == mistakesBefore) {
+      request.reject(
+          request.label() + " does not say which job it is about.",
+          "Put ${{ job_id }} in its path, query, headers or body.");
+    }
+    var headers = new TreeMap<String, Template>(String.CASE_INSENSITIVE_ORDER);
+    headers.putAll(reader.headers(tool.get("headers").checked()));
+    headers.putAll(own);
     return new Endpoint(
-        url,
-        AddressReader.tls(tool.get("tls"), url),
-        CredentialsReader.read(tool),
-        reader.mcpTool(),
+        submit.url(),
+        submit.tls(),
+        submit.credentials(),
+        null,
         method,
-        reader.path(),
-        reader.slashedArgs(),
-        tool.get("query").present() ? reader.templates.object(tool.get("query")) : null,
-        reader.headers(),
-        reader.body(method),
+        path,
+        submit.slashedArgs(),
+        query,
+        Collections.unmodifiableMap(headers),
+        body,
         Collections.unmodifiableSet(reader.secrets),
         reader.templates.usage(Variable.ARGS),
-        onReply(tool.get("output")),
-        onReply(tool.get("outcome")),
-        tool.get("replies").oneOf(List.of("text")) != null,
-        pages(tool.get("pages")));
+        submit.output(),
+        submit.outcome(),
+        submit.textReplies(),
+        role.equals("fetch") ? submit.pages() : null,
+        null);
+  }
+
+  private boolean reads(Variable variable) {
+    return templates.usage(variable) != null;
+  }
+
+  private @Nullable Template query() {
+    return request.get("query").present() ? templates.object(request.get("query")) : null;
   }
 
   private void checkSecret(Access access, Field field) {
@@ -85,29 +147,27 @@ final class EndpointReader {
     }
   }
 
-  private String method(@Nullable ToolEffect effect) {
-    Field field = tool.get("method");
-    String method = Objects.toString(field.oneOf(METHODS), "POST");
-    if (effect != null && effect != ToolEffect.WRITE && METHODS_THAT_CHANGE.contains(method)) {
-      field.reject(
-          "a read is repeated freely, but " + method + " changes things.",
-          "Declare effect: write.");
+  private String method(String usual, boolean mayChange, String fix) {
+    Field field = request.get("method");
+    String method = Objects.toString(field.oneOf(METHODS), usual);
+    if (!mayChange && METHODS_THAT_CHANGE.contains(method)) {
+      field.reject("a read is repeated freely, but " + method + " changes things.", fix);
     }
     return method;
   }
 
   private @Nullable String mcpTool() {
-    Field field = tool.get("mcp");
+    Field field = request.get("mcp");
     if (!field.object(List.of("tool"))) {
       return null;
     }
-    tool.forbid(
-        "does not apply to an MCP tool", "method", "path", "query", "body", "form", "pages");
+    request.forbid(
+        "does not apply to an MCP tool", "method", "path", "query", "body", "form", "pages", "job");
     return field.required("tool", "Give the tool's name on the MCP server.").text();
   }
 
   private Template.@Nullable Text path() {
-    Field field = tool.get("path");
+    Field field = request.get("path");
     String text = field.text();
     if (text == null || !field.expect(text.startsWith("/"), "a path", "Start it with /.")) {
       return null;
@@ -123,10 +183,10 @@ final class EndpointReader {
   }
 
   private Set<String> slashedArgs() {
-    if (!tool.get("path").present()) {
-      tool.forbid("means nothing without \"path\"", "encode_slashes");
+    if (!request.get("path").present()) {
+      request.forbid("means nothing without \"path\"", "encode_slashes");
     }
-    return tool.get("encode_slashes").setOf(Field::text);
+    return request.get("encode_slashes").setOf(Field::text);
   }
 
   private static Endpoint.@Nullable Pages pages(Field field) {
@@ -134,12 +194,13 @@ final class EndpointReader {
       return null;
     }
     Field max = field.required("max", "Say how many pages one read may fetch.");
-    return new Endpoint.Pages(max.integer(1, Limits.MAX_PAGES, 1), onReply(field.get("next")));
+    return new Endpoint.Pages(
+        max.integer(1, Limits.MAX_PAGES, 1), onReply(field.get("next"), false));
   }
 
-  private Map<String, Template> headers() {
+  private Map<String, Template> headers(Field given) {
     var headers = new TreeMap<String, Template>(String.CASE_INSENSITIVE_ORDER);
-    tool.get("headers")
+    given
         .members()
         .forEach(
             (name, field) -> {
@@ -157,23 +218,26 @@ final class EndpointReader {
     return Collections.unmodifiableMap(headers);
   }
 
-  private Body body(String method) {
+  private Body body(String method, Body usual) {
     if (method.equals("GET") || method.equals("HEAD")) {
-      tool.forbid("cannot go with " + method, "body", "form");
+      request.forbid("cannot go with " + method, "body", "form");
     }
-    if (tool.get("form").present()) {
-      tool.forbid("cannot go with \"form\"", "body");
-      return new Body.AsForm(templates.object(tool.get("form")));
+    if (request.get("form").present()) {
+      request.forbid("cannot go with \"form\"", "body");
+      return new Body.AsForm(templates.object(request.get("form")));
     }
-    Field body = tool.get("body");
+    Field body = request.get("body");
     if (body.present()) {
       return body.node().isNull() ? new Body.None() : new Body.Given(templates.value(body));
     }
-    return METHODS_WITH_BODY.contains(method) ? new Body.Args() : new Body.None();
+    return usual;
   }
 
-  /** A string is a bare expression. An object or a list may hold placeholders. */
-  private static Endpoint.@Nullable OnReply onReply(Field field) {
+  /**
+   * A string is a bare expression. Unless it must be {@code bare}, an object or a list may hold
+   * placeholders.
+   */
+  static Endpoint.@Nullable OnReply onReply(Field field, boolean bare) {
     if (!field.present()) {
       return null;
     }
@@ -194,10 +258,7 @@ final class EndpointReader {
                 headers.add(access.member());
               }
             });
-    Template value =
-        field.at().matchesProperty("outcome")
-            ? reader.bare(field)
-            : reader.expressionOrValue(field);
+    Template value = bare ? reader.bare(field) : reader.expressionOrValue(field);
     return new Endpoint.OnReply(
         value, reader.usage(Variable.BODY), reader.usage(Variable.ARGS), headers);
   }

@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,11 @@ public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> m
 
   public Field get(String key) {
     return new Field(node.path(key), at.appendProperty(key), Wording.quote(key), mistakes);
+  }
+
+  /** The same place, for a second reading: its mistakes have been recorded already. */
+  Field checked() {
+    return new Field(node, at, label, new ArrayList<>());
   }
 
   public boolean present() {

@@ -41,6 +41,7 @@ public final class Tool extends Definition {
           "outcome",
           "replies",
           "pages",
+          "job",
           "encode_slashes",
           "oauth",
           "aws",
@@ -68,7 +69,7 @@ public final class Tool extends Definition {
   private final NeverGuess neverGuess;
   private final Endpoint endpoint;
 
-  private Tool(Json source, Field tool) {
+  private Tool(Json source, Field tool, @Nullable Endpoint given) {
     super("tool", FIELDS, source, tool);
     ToolEffect declared = readEffect(tool);
     effect = declared == null ? ToolEffect.WRITE : declared;
@@ -93,7 +94,7 @@ public final class Tool extends Definition {
     maxRatePer = maxRate == 0 ? null : ratePer;
 
     neverGuess = NeverGuess.read(tool.get("never_guess"));
-    endpoint = EndpointReader.read(tool, declared);
+    endpoint = given == null ? EndpointReader.read(tool, declared) : given;
   }
 
   /**
@@ -107,7 +108,7 @@ public final class Tool extends Definition {
 
   private static Tool compile(Json source) {
     var mistakes = new ArrayList<Mistake>();
-    var tool = new Tool(source, Field.root(source.tree(), "a tool", mistakes));
+    var tool = new Tool(source, Field.root(source.tree(), "a tool", mistakes), null);
     Mistake.requireNone(mistakes);
     return tool;
   }
@@ -115,7 +116,7 @@ public final class Tool extends Definition {
   /** Every mistake in a definition. */
   public static List<Mistake> check(JsonNode definition) {
     var mistakes = new ArrayList<Mistake>();
-    var _ = new Tool(Json.NULL, Field.root(definition, "a tool", mistakes));
+    var _ = new Tool(Json.NULL, Field.root(definition, "a tool", mistakes), null);
     return mistakes;
   }
 
@@ -128,7 +129,7 @@ public final class Tool extends Definition {
         ToolEffect.named(
             field.oneOf(Stream.of(ToolEffect.values()).map(ToolEffect::word).toList()));
     if (effect == ToolEffect.WRITE) {
-      tool.forbid("is for reads only", "pages", "fresh_for");
+      tool.forbid("is for reads only", "pages", "job", "fresh_for");
     } else if (effect != null) {
       tool.forbid("is for writes only", "deduplicates", "not_applied", "affects");
     }
@@ -232,6 +233,11 @@ public final class Tool extends Definition {
 
   public Endpoint endpoint() {
     return endpoint;
+  }
+
+  /** This tool as it makes one of its {@link Job}'s requests. */
+  public Tool through(Endpoint request) {
+    return new Tool(source(), Field.root(source().tree(), "a tool", new ArrayList<>()), request);
   }
 
   public URI url() {

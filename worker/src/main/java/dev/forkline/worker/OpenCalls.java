@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ final class OpenCalls {
           if (open.room.isUnwanted()) {
             open.ended(new Outcome.NotSent());
           } else {
-            caller.read(call, deadline, open.room, open::ended);
+            caller.read(call, deadline, open.room, open.stopped, open::ended);
           }
         };
     Runnable startLate =
@@ -98,6 +99,13 @@ final class OpenCalls {
       order.close();
     } else {
       open.heldUntilEnd.add(order);
+    }
+  }
+
+  void stopJob(CallId call, Outcome outcome) {
+    OpenCall open = calls.get(call);
+    if (open != null) {
+      open.stopped.complete(outcome);
     }
   }
 
@@ -187,6 +195,7 @@ final class OpenCalls {
     final boolean write;
     final ReplyRoom room;
     final List<Room.Portion> heldUntilEnd = new ArrayList<>(1);
+    final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
 
     /** A read's report, while it waits for its link. */

@@ -53,7 +53,8 @@ public final class Worker implements AutoCloseable {
         new Caller(
             new Http(network.bootstrap(), new Proxies(System.getenv()), loop, this::now),
             secrets,
-            new McpCarrier());
+            new McpCarrier(),
+            loop);
     calls = new OpenCalls(caller, loop, this::now, this::handle);
   }
 
@@ -145,6 +146,7 @@ public final class Worker implements AutoCloseable {
       }
       case DeskEffect.SendWrite(var call, var deadline) -> calls.write(call, deadline);
       case DeskEffect.Discard(var call) -> calls.discard(call);
+      case DeskEffect.StopJob(var call, var outcome) -> calls.stopJob(call, outcome);
       case DeskEffect.Connect(var tool) -> caller.warm(tool);
     }
   }

@@ -13,6 +13,9 @@ public final class Desk {
   /** How long after its time-out a write's connection is kept open for a reply. */
   public static final long LATE_REPLY_MILLIS = 60_000;
 
+  /** A drain that waited for every job could be ended by a kill, which would leave them running. */
+  static final long DRAIN_JOBS_MILLIS = 15_000;
+
   private static final long SWEEP_MILLIS = 500;
 
   private final List<DeskEffect> effects = new ArrayList<>();
@@ -20,6 +23,7 @@ public final class Desk {
   private final Reads reads;
   private final Attempts attempts;
   private boolean draining;
+  private long stopJobsAt = Long.MAX_VALUE;
   private long sweepAt = Long.MAX_VALUE;
 
   public Desk() {
@@ -50,7 +54,10 @@ public final class Desk {
         attempts.ended(call, outcome, now);
       }
       case DeskEvent.TimePassed() -> sweep(now);
-      case DeskEvent.DrainBegan() -> draining = true;
+      case DeskEvent.DrainBegan() -> {
+        draining = true;
+        stopJobsAt = now + DRAIN_JOBS_MILLIS;
+      }
     }
     if (sweepAt == Long.MAX_VALUE && (remembered() > 0 || reads.hasDelayed())) {
       sweepAt = now + SWEEP_MILLIS;
@@ -117,6 +124,10 @@ public final class Desk {
 
   private void sweep(long now) {
     reads.reportOverdue(now);
+    if (now >= stopJobsAt) {
+      stopJobsAt = Long.MAX_VALUE;
+      reads.stopJobs();
+    }
     reads.sweep(now);
     attempts.sweep(now);
     sweepAt = Long.MAX_VALUE;

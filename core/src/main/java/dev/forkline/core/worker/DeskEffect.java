@@ -1,6 +1,7 @@
 package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
@@ -15,6 +16,12 @@ public sealed interface DeskEffect {
 
   /** Make this read, once. {@code deadline} is as for a write. */
   record MakeRead(ToolCall call, long deadline) implements DeskEffect {}
+
+  /**
+   * This open read is no longer wanted. If it is a job, cancel that, and then end it with {@code
+   * outcome}. Any other read is left to finish.
+   */
+  record StopJob(CallId call, Outcome outcome) implements DeskEffect {}
 
   /**
    * Send this write, once. If the clock has passed {@code deadline} when its first byte is about to

@@ -177,7 +177,15 @@ final class Reads {
     Read running = open.get(call);
     if (running != null) {
       running.forgotten = true;
+      // A refusal, since nothing about the tool's speed or room is to be learned from it.
+      effects.accept(new DeskEffect.StopJob(call, new Outcome.Rejected("not wanted", false)));
     }
+  }
+
+  /** Leaves the open jobs to other workers, which their leaders ask at once. */
+  void stopJobs() {
+    open.keySet()
+        .forEach(call -> effects.accept(new DeskEffect.StopJob(call, new Outcome.NotSent())));
   }
 
   /** Gives the shard's reads of earlier terms to a new leader. */

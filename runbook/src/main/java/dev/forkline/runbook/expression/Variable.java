@@ -16,6 +16,7 @@ public enum Variable {
   ARGS,
   SECRETS,
   IDEMPOTENCY_KEY,
+  JOB_ID,
   STATUS,
   HEADERS,
   BODY;

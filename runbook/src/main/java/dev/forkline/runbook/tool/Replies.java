@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Endpoint.OnReply;
 import dev.forkline.runbook.Evaluated;
+import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
@@ -102,11 +103,63 @@ public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxVa
       // APIs end with a cursor that is absent, null or empty.
       return next.valueStream().allMatch(Replies::isBlank) ? null : next;
     }
-    if (isBlank(next)) {
+    var _ = expect("next", next, isBlank(next), "an object, a URL or null");
+    return null;
+  }
+
+  /**
+   * The id in the reply to a submit, or null if it names no job.
+   *
+   * @throws ExpressionException if the job's {@code id} gives neither text nor a number
+   */
+  public @Nullable JsonNode jobId(Job job, ToolReply reply) {
+    JsonNode id = unmasked("id", job.id(), reply);
+    if (isBlank(id)) {
       return null;
     }
-    throw new ExpressionException(
-        "the tool's next is " + Expression.kindOf(next) + ", not an object, a URL or null");
+    return expect("id", id, id.isTextual() || id.isNumber(), "text or a number");
+  }
+
+  /**
+   * Whether the reply says that the job has succeeded.
+   *
+   * @throws ExpressionException if the job's {@code done} cannot tell
+   */
+  public boolean isDone(Job job, ToolReply reply) {
+    JsonNode done = masked("done", job.done(), reply);
+    return expect("done", done, done.isBoolean(), "true or false").booleanValue();
+  }
+
+  /**
+   * Why the job has failed, which is empty if the tool's {@code failed} says only that it has. Null
+   * if it has not.
+   *
+   * @throws ExpressionException if that cannot tell
+   */
+  public @Nullable String failure(Job job, ToolReply reply) {
+    JsonNode failed = job.failed() == null ? null : masked("failed", job.failed(), reply);
+    if (failed == null || isBlank(failed)) {
+      return null;
+    } else if (failed.isBoolean()) {
+      return failed.booleanValue() ? "" : null;
+    }
+    return expect("failed", failed, failed.isTextual(), "true, false, text or null").textValue();
+  }
+
+  private JsonNode masked(String field, OnReply expression, ToolReply reply) {
+    Evaluated picked = picked(field, expression, reply);
+    if (picked.value() == null) {
+      throw new ExpressionException(String.valueOf(picked.error()));
+    }
+    return picked.value().tree();
+  }
+
+  private static JsonNode expect(String field, JsonNode value, boolean fits, String wanted) {
+    if (!fits) {
+      throw new ExpressionException(
+          "the tool's " + field + " is " + Expression.kindOf(value) + ", not " + wanted);
+    }
+    return value;
   }
 
   private static boolean isBlank(JsonNode value) {

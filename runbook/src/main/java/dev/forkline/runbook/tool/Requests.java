@@ -43,8 +43,19 @@ public final class Requests {
       @Nullable String idempotencyKey,
       Function<String, @Nullable String> secrets)
       throws RequestException {
+    return build(tool, args, idempotencyKey, NullNode.getInstance(), secrets);
+  }
+
+  /** The same, for a request about a job. */
+  public static Request build(
+      Tool tool,
+      Json args,
+      @Nullable String idempotencyKey,
+      JsonNode jobId,
+      Function<String, @Nullable String> secrets)
+      throws RequestException {
     Endpoint endpoint = tool.endpoint();
-    Bindings bindings = bindings(endpoint, args, idempotencyKey, secrets);
+    Bindings bindings = bindings(endpoint, args, idempotencyKey, jobId, secrets);
     try {
       Map<String, String> headers = headers(endpoint, bindings);
       byte[] body = body(endpoint.body(), args, bindings, headers);
@@ -59,6 +70,7 @@ public final class Requests {
       Endpoint endpoint,
       Json args,
       @Nullable String idempotencyKey,
+      JsonNode jobId,
       Function<String, @Nullable String> secrets)
       throws RequestException {
     ObjectNode values = JsonNodeFactory.instance.objectNode();
@@ -75,6 +87,7 @@ public final class Requests {
         switch (variable) {
           case ARGS -> used;
           case SECRETS -> values;
+          case JOB_ID -> jobId;
           default ->
               idempotencyKey == null ? NullNode.getInstance() : TextNode.valueOf(idempotencyKey);
         };

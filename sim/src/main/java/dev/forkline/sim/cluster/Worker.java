@@ -112,7 +112,7 @@ final class Worker extends Host {
           cluster.coordinators.forEach(node -> tell(node, report));
       case DeskEffect.MakeRead(var call, long deadline) -> makeRead(call, deadline);
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
-      case DeskEffect.Connect _, DeskEffect.Discard _ -> {}
+      case DeskEffect.Connect _, DeskEffect.Discard _, DeskEffect.StopJob _ -> {}
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,24 +51,44 @@ public final class Caller {
   private final Http http;
   private final Secrets secrets;
   private final Carrier mcp;
+  private final JobCall.Means jobs;
   private final AccessTokens tokens;
   private final Set<Json> plainTools = ConcurrentHashMap.newKeySet();
 
-  public Caller(Http http, Secrets secrets, Carrier mcp) {
+  /** {@code loop} is the worker's own thread. */
+  public Caller(Http http, Secrets secrets, Carrier mcp, ScheduledExecutorService loop) {
+    this.jobs = new JobCall.Means(secrets, loop, http::now, this::send);
     this.http = http;
     this.secrets = secrets;
     this.mcp = mcp;
     this.tokens = new AccessTokens(http, ASIDE.ofNoCall());
   }
 
-  /** Reports one outcome, from any thread. */
-  public void read(ToolCall call, long deadline, ReplyRoom room, Consumer<Outcome> report) {
-    threadFor(call).execute(() -> start(call, false, deadline, room, report));
+  /**
+   * Reports one outcome, from any thread. If the read is a job, {@code stopped} cancels it, and
+   * gives the outcome to report then.
+   */
+  public void read(
+      ToolCall call,
+      long deadline,
+      ReplyRoom room,
+      CompletableFuture<Outcome> stopped,
+      Consumer<Outcome> report) {
+    start(
+        call,
+        report,
+        tool -> {
+          if (tool.endpoint().job() == null) {
+            send(whole(call, tool, false, deadline, room), report);
+          } else {
+            new JobCall(call, tool, room, jobs, report).start(deadline, stopped);
+          }
+        });
   }
 
   /** As {@link #read}, but a reply may follow a time-out. */
   public void write(ToolCall call, long deadline, ReplyRoom room, Consumer<Outcome> report) {
-    threadFor(call).execute(() -> start(call, true, deadline, room, report));
+    start(call, report, tool -> send(whole(call, tool, true, deadline, room), report));
   }
 
   /** Compiles the tool, and opens a connection to it. */
@@ -87,28 +108,59 @@ public final class Caller {
             });
   }
 
-  private void start(
-      ToolCall call, boolean write, long deadline, ReplyRoom room, Consumer<Outcome> report) {
-    if (call.refusal() != null) {
-      report.accept(new Outcome.Rejected(call.refusal(), false));
-      return;
-    }
+  private void start(ToolCall call, Consumer<Outcome> report, Consumer<Tool> make) {
+    threadFor(call)
+        .execute(
+            () -> {
+              if (call.refusal() != null) {
+                report.accept(new Outcome.Rejected(call.refusal(), false));
+                return;
+              }
+              Tool tool;
+              try {
+                tool = compile(call.tool());
+              } catch (RuntimeException e) {
+                report.accept(unsent(e, secrets.keyring(call.workflow().namespace())));
+                return;
+              }
+              make.accept(tool);
+            });
+  }
+
+  /** For a call that is no job. */
+  private CallPart whole(ToolCall call, Tool tool, boolean write, long deadline, ReplyRoom room) {
     Keyring keyring = secrets.keyring(call.workflow().namespace());
-    HttpCall.Maker maker;
-    Verdicts verdicts;
+    return new CallPart(
+        call,
+        room,
+        new Verdicts(tool, call.args(), write, keyring),
+        args -> Requests.build(tool, args, call.idempotencyKey(), keyring::get),
+        Verdicts::success,
+        deadline,
+        // What it has waited so far will be added again.
+        http.now() + tool.timeoutMillis() - room.waitedMillis());
+  }
+
+  private void send(CallPart part, Consumer<Outcome> report) {
+    ToolCall call = part.call();
+    Verdicts verdicts = part.verdicts();
+    Keyring keyring = verdicts.keyring();
+    boolean write = verdicts.write();
+    HttpCall.Maker maker = args -> withIds(part.maker().requestFor(args), call);
     Order order;
     CompletableFuture<Signer> signing;
     try {
-      Tool tool = compile(call.tool());
-      maker =
-          args -> withIds(Requests.build(tool, args, call.idempotencyKey(), keyring::get), call);
-      verdicts = new Verdicts(tool, call.args(), write, keyring);
       Request request = maker.requestFor(call.args());
-      var origin = Origins.of(tool.url(), tool.tls(), keyring);
-      // What it has waited so far will be added again.
-      long timeoutAt = http.now() + tool.timeoutMillis() - room.waitedMillis();
+      var origin = Origins.of(verdicts.tool().url(), verdicts.tool().tls(), keyring);
       order =
-          new Order(origin, request, write, deadline, timeoutAt, verdicts.maxReplyBytes(), room);
+          new Order(
+              origin,
+              request,
+              write,
+              part.sendBy(),
+              part.timeoutAt(),
+              verdicts.maxReplyBytes(),
+              part.room());
       signing = signer(call.workflow().namespace(), verdicts);
     } catch (RequestException | IOException | RuntimeException e) {
       report.accept(unsent(e, keyring));
@@ -125,7 +177,8 @@ public final class Caller {
           if (verdicts.tool().mcpTool() != null) {
             mcp.carry(http, order, verdicts, signer, told);
           } else {
-            new HttpCall(http, order, verdicts, signer, maker, threadFor(call), told).start();
+            new HttpCall(http, order, verdicts, signer, maker, part.reader(), threadFor(call), told)
+                .start();
           }
         });
   }
@@ -203,6 +256,7 @@ public final class Caller {
         && endpoint.args() == null
         && endpoint.credentials() == null
         && endpoint.pages() == null
+        && endpoint.job() == null
         && endpoint.output() == null
         && endpoint.outcome() == null;
   }

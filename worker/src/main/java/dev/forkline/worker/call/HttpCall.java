@@ -45,6 +45,7 @@ final class HttpCall {
   private final Order first;
   private final Signer signer;
   private final Maker maker;
+  private final Verdicts.AnswerReader reader;
   private final Executor thread;
   private final Consumer<Outcome> report;
   private final PagedList list = new PagedList();
@@ -58,6 +59,7 @@ final class HttpCall {
       Verdicts verdicts,
       Signer signer,
       Maker maker,
+      Verdicts.AnswerReader reader,
       Executor thread,
       Consumer<Outcome> report) {
     this.http = http;
@@ -65,6 +67,7 @@ final class HttpCall {
     this.verdicts = verdicts;
     this.signer = signer;
     this.maker = maker;
+    this.reader = reader;
     this.thread = thread;
     this.report = report;
   }
@@ -138,7 +141,7 @@ final class HttpCall {
       return redirect(request, reply.status(), location);
     }
     redirects = 0;
-    Outcome outcome = verdicts.of(reply);
+    Outcome outcome = verdicts.of(reply, reader);
     Endpoint.Pages pages = verdicts.tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
       return turnPage(request, reply, page.output(), pages);

@@ -41,6 +41,15 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
   }
 
   public Outcome of(ToolReply reply) {
+    return of(reply, Verdicts::success);
+  }
+
+  /** What a reply means, once it is known to be the tool's answer. */
+  interface AnswerReader {
+    Outcome read(Verdicts verdicts, ToolReply reply);
+  }
+
+  Outcome of(ToolReply reply, AnswerReader reader) {
     int status = reply.status();
     dev.forkline.runbook.tool.Outcome judged;
     try {
@@ -50,7 +59,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
       return write ? new Outcome.Unknown(why, 0) : new Outcome.Rejected(why, false);
     }
     return switch (judged != null ? judged : byStatus(status)) {
-      case APPLIED -> success(reply);
+      case APPLIED -> reader.read(this, reply);
       case NOT_APPLIED -> {
         long pause = RetryAfter.millis(reply.headers());
         yield new Outcome.NotApplied(describe(reply), pause, status == 429 || status == 503);
@@ -122,7 +131,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
     return refused ? FAILED : UNKNOWN;
   }
 
-  private Outcome success(ToolReply reply) {
+  Outcome success(ToolReply reply) {
     Evaluated output = replies().output(reply);
     if (output.value() != null) {
       return new Outcome.Succeeded(output.value(), null);
@@ -131,7 +140,7 @@ public record Verdicts(Tool tool, Json args, boolean write, Keyring keyring) {
     return write ? new Outcome.Succeeded(Json.NULL, error) : new Outcome.Rejected(error, false);
   }
 
-  private String describe(ToolReply reply) {
+  String describe(ToolReply reply) {
     int status = reply.status();
     String said = quote(new String(keyring.scrub(reply.bytes()), UTF_8));
     return "HTTP "

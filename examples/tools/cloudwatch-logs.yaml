@@ -1,0 +1,40 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+kind: tool
+name: logs-insights
+description: >
+  A CloudWatch Logs Insights query. Takes group and query, and start and end in seconds since 1970.
+  Gives the rows, each a list of {field, value}.
+# AWS charges for the bytes that a query scans, also if it was started on a wrong guess.
+effect: read
+url: https://logs.eu-west-1.amazonaws.com
+aws:
+  region: eu-west-1
+  service: logs
+  access_key_id: AWS_ID
+  secret_access_key: AWS_KEY
+headers:
+  Content-Type: application/x-amz-json-1.1
+  X-Amz-Target: Logs_20140328.StartQuery
+body:
+  logGroupName: ${{ args.group }}
+  queryString: ${{ args.query }}
+  startTime: ${{ args.start }}
+  endTime: ${{ args.end }}
+job:
+  id: body.queryId
+  every: 1s
+  poll:
+    headers: {X-Amz-Target: Logs_20140328.GetQueryResults}
+    body: {queryId: "${{ job_id }}"}
+  done: body.status == 'Complete'
+  failed: "body.status in ['Failed', 'Cancelled', 'Timeout'] ? body.status : null"
+  cancel:
+    headers: {X-Amz-Target: Logs_20140328.StopQuery}
+    body: {queryId: "${{ job_id }}"}
+# AWS says "not now" with a 400.
+outcome: "status == 400 && body['__type'].matches('Throttling|LimitExceeded') ? 'not_applied' : null"
+output: body.results
+timeout: 2m
+retry_for: 3m
+# Each open query polls once a second, and the account's quota of polls is shared.
+max_concurrency: 5

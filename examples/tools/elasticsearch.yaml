@@ -1,0 +1,29 @@
+# yaml-language-server: $schema=../../schema/forkline.schema.json
+kind: tool
+name: elasticsearch
+description: An asynchronous search. Takes index, and the search's body as request. Gives its response.
+effect: read
+url: https://elasticsearch.example:9200
+headers:
+  Authorization: ApiKey ${{ secrets.ELASTIC_KEY }}
+path: /${{ args.index }}/_async_search
+# Each poll extends the search's life, so it ends a minute after its worker does.
+query: {keep_alive: 1m}
+body: ${{ args.request }}
+job:
+  # A search that ends within a second has no id: the submit's reply is its result.
+  id: body.?id
+  poll:
+    path: /_async_search/${{ job_id }}
+    query: {keep_alive: 1m, wait_for_completion_timeout: 5s}
+  every: 10ms
+  done: "!body.is_running"
+  failed: "!body.is_running && body.is_partial"
+  cancel:
+    method: DELETE
+    path: /_async_search/${{ job_id }}
+# A search that has failed is described with the status of its error.
+outcome: "has(body.is_running) ? 'applied' : null"
+output: body.response
+timeout: 2m
+retry_for: 3m

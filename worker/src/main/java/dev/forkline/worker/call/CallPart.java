@@ -1,0 +1,19 @@
+package dev.forkline.worker.call;
+
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.worker.http.ReplyRoom;
+
+/**
+ * One request to make for a call, with its redirects and pages. Only a job has more than one.
+ *
+ * @param sendBy no byte leaves after this, on the worker's clock
+ * @param timeoutAt as in an {@code Order}
+ */
+record CallPart(
+    ToolCall call,
+    ReplyRoom room,
+    Verdicts verdicts,
+    HttpCall.Maker maker,
+    Verdicts.AnswerReader reader,
+    long sendBy,
+    long timeoutAt) {}
