@@ -20,6 +20,7 @@ public final class Trace implements BiConsumer<String, Outcome>, AutoCloseable {
 
   private record Line(
       String id,
+      String runbook,
       String mode,
       long due,
       long ended,
@@ -38,6 +39,7 @@ public final class Trace implements BiConsumer<String, Outcome>, AutoCloseable {
     var line =
         new Line(
             outcome.arrival().id(),
+            outcome.arrival().runbook().name(),
             mode,
             outcome.due(),
             outcome.ended(),

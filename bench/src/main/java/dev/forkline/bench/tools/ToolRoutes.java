@@ -30,9 +30,11 @@ final class ToolRoutes {
 
   private final Map<String, Simulation> simulations = new ConcurrentHashMap<>();
   private final Vertx vertx;
+  private final JobRoutes jobs;
 
   ToolRoutes(Vertx vertx) {
     this.vertx = vertx;
+    jobs = new JobRoutes(vertx);
   }
 
   void handle(HttpServerRequest request) {
@@ -49,6 +51,9 @@ final class ToolRoutes {
   }
 
   private void route(HttpServerRequest request, byte[] body) throws IOException {
+    if (jobs.serves(request)) {
+      return;
+    }
     var path = requireNonNullElse(request.path(), "").split("/");
     var response = request.response();
     if (path.length < 3 || !path[1].equals("simulations")) {
@@ -109,7 +114,13 @@ final class ToolRoutes {
                 "true".equals(request.getHeader("Forkline-Speculative")),
                 request.getHeader("Idempotency-Key")),
             Micros.now());
-    atEnd(work, () -> answer(simulation, call, work, response));
+    var setup = simulation.setup();
+    long trip = Micros.of(setup.workload().tool(tool).job() * setup.timeScale());
+    if (trip > 0 && work.record().status() == 200) {
+      atEnd(work, jobs.start(work, () -> simulation.reply(call, work), trip, response));
+    } else {
+      atEnd(work, () -> answer(simulation, call, work, response));
+    }
   }
 
   /** On a shared processor, a call's end moves away as other calls arrive. */
@@ -137,11 +148,11 @@ final class ToolRoutes {
     }
   }
 
-  private static void refuse(HttpServerResponse response, int status, String problem) {
+  static void refuse(HttpServerResponse response, int status, String problem) {
     send(response, status, Map.of("error", problem));
   }
 
-  private static void send(HttpServerResponse response, int status, Object body) {
+  static void send(HttpServerResponse response, int status, Object body) {
     response
         .setStatusCode(status)
         .putHeader("Content-Type", "application/json")

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the seconds that Forkline gives an attempt; 0 leaves its default
  * @param alike the share of a latency's variance that all attempts at one call have in common
  * @param stalls the share of attempts that stall, whatever the other attempts at their call do
+ * @param job if not 0, each call is a job, and each request about it takes this many seconds
  */
 public record ToolSpec(
     String effect,
@@ -28,7 +29,16 @@ public record ToolSpec(
     double loses,
     int timeout,
     Double alike,
-    double stalls) {
+    double stalls,
+    double job) {
+
+  private static final Map<String, Object> JOB =
+      Map.of(
+          "id", "body.id",
+          "poll", Map.of("path", "/jobs/${{ job_id }}"),
+          "done", "body.done",
+          "fetch", Map.of("path", "/jobs/${{ job_id }}/result"),
+          "cancel", Map.of("method", "DELETE", "path", "/jobs/${{ job_id }}"));
 
   public ToolSpec {
     alike = alike == null ? 0.75 : alike;
@@ -36,6 +46,7 @@ public record ToolSpec(
     require(stalls >= 0 && stalls <= 1, "stalls must be from 0 to 1");
     require("read".equals(effect) || "write".equals(effect), "effect must be read or write");
     require(median > 0 && sigma >= 0, "median must be more than 0, and sigma 0 or more");
+    require(job == 0 || (job > 0 && effect.equals("read")), "job is seconds, and for reads only");
     require(fails + loses < 1, "some attempts must succeed");
   }
 
@@ -60,6 +71,9 @@ public record ToolSpec(
     }
     if (affects != null) {
       document.put("affects", affects);
+    }
+    if (job > 0) {
+      document.put("job", JOB);
     }
     if (timeout > 0) {
       document.put("timeout", timeout + "s");

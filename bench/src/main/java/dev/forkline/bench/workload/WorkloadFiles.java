@@ -25,6 +25,8 @@ public final class WorkloadFiles {
           "incident-moment",
           "storm-moment",
           "storm-wide",
+          "public",
+          "searches",
           "noise",
           "churn",
           "steady",

@@ -18,7 +18,9 @@ class OracleTest {
       var oracle = new Oracle(new World(workload, 1));
       assertThat(new Arrivals(workload, 1, "w").atOnce(300).map(oracle::run))
           .allMatch(run -> run.ceilingSeconds() <= run.seconds() + 1e-9 && run.seconds() > 0);
-      int least = workload.server() == null ? 8 : 5;
+      // These two copy the shapes of real runbooks, which are shorter.
+      boolean copied = name.equals("public") || name.equals("searches");
+      int least = copied ? 4 : workload.server() == null ? 8 : 5;
       assertThat(workload.runbooks())
           .allSatisfy(r -> assertThat(r.steps()).hasSizeBetween(least, 15));
     }
