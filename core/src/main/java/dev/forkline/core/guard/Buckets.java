@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +88,8 @@ final class Buckets {
   }
 
   /** Moves tokens towards the needs of {@code active}, and says what to tell each of them. */
-  Map<Holder, List<Transfer>> share(List<Holder> active, Collection<Holder> all, long now) {
+  Map<Holder, List<Transfer>> share(
+      List<Holder> active, Collection<Holder> all, UnaryOperator<Need> counted, long now) {
     fill(quota, all, now);
     var users = new TreeMap<String, List<Holder>>();
     for (Holder holder : active) {
@@ -97,14 +99,19 @@ final class Buckets {
           .forEach(key -> users.computeIfAbsent(key, _ -> new ArrayList<>()).add(holder));
     }
     var transfers = new LinkedHashMap<Holder, List<Transfer>>();
-    users.forEach((key, holders) -> share(key, holders, transfers, now));
+    users.forEach((key, holders) -> share(key, holders, counted, transfers, now));
     return transfers;
   }
 
-  private void share(String key, List<Holder> holders, Map<Holder, List<Transfer>> out, long now) {
+  private void share(
+      String key,
+      List<Holder> holders,
+      UnaryOperator<Need> counted,
+      Map<Holder, List<Transfer>> out,
+      long now) {
     Bucket bucket = bucket(key);
     List<Need> needs =
-        holders.stream().map(h -> h.tokenNeeds.getOrDefault(key, Need.NONE)).toList();
+        holders.stream().map(h -> h.tokenNeeds.getOrDefault(key, Need.NONE)).map(counted).toList();
     int level = (int) Math.max(0, bucket.free + held(key, holders));
     int[] shares = Shares.divide(level, needs);
     // Guesses may drain the upper half of the bucket. The lower is for a burst of confirmed calls.

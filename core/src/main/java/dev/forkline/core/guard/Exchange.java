@@ -1,6 +1,7 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.guard.Mail.Disuse;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Report;
 import dev.forkline.core.guard.Mail.Seat;
@@ -37,6 +38,7 @@ public final class Exchange {
   private final Cluster cluster;
   private final Map<ToolId, Ledger> ledgers = new HashMap<>();
   private final Schedule<ToolId> schedule = new Schedule<>();
+  private final RestingGates resting = new RestingGates();
   private final ServerExchange servers;
 
   /** The tools that the next {@link #send} looks at. */
@@ -61,17 +63,15 @@ public final class Exchange {
       guard.gate(grant.tool(), grant.quota()).obey(from, grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
-      if (report.isWaiting() || report.need().used() > 0) {
-        guard.keepIfDeleted(report.tool(), now);
-      } else if (!guard.knows(report.tool())) {
-        continue; // Or idle nodes would keep a deleted tool alive in each other for ever.
+      if (report.disuse() == Disuse.RESTING && !ledgers.containsKey(report.tool())) {
+        continue; // Or the answers to a ledger's last grants would open the next.
       }
       changed.add(report.tool());
       ToolGate gate = guard.gate(report.tool(), report.quota());
       if (!gate.quota().equals(report.quota())) {
         guard.redefine(gate);
       }
-      Ledger ledger = ledger(gate, guard.seats.sender(), now);
+      Ledger ledger = openLedger(gate, guard.seats.sender(), now);
       if (ledger != null) {
         ledger.hear(from, mail.sender(), report, now);
       }
@@ -92,6 +92,11 @@ public final class Exchange {
       }
     }
     changed.clear();
+    for (ToolGate gate : resting.takeSpare(guard::isDeleted, now)) {
+      if (guard.retire(gate)) {
+        ledgers.remove(gate.id);
+      }
+    }
     servers
         .send(now)
         .forEach(
@@ -105,15 +110,16 @@ public final class Exchange {
 
   private void attend(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
     if (now >= gate.reportAt()) {
-      if (!guard.refresh(gate, now)) {
-        ledgers.remove(gate.id);
-        return;
-      }
+      guard.redefine(gate);
       report(gate, self, mail, now);
     }
-    Ledger ledger = ledger(gate, self, now);
+    Ledger ledger = ledgers.containsKey(gate.id) ? openLedger(gate, self, now) : null;
     if (ledger != null && now >= ledger.dueAt()) {
       ledger.share(cluster.live(), (node, grant) -> to(node, self, mail).grants().add(grant), now);
+      if (ledger.isClosed()) {
+        ledgers.remove(gate.id);
+        ledger = null;
+      }
     }
     schedule.set(
         gate.id, Math.min(gate.reportAt(), ledger == null ? Long.MAX_VALUE : ledger.dueAt()));
@@ -128,6 +134,9 @@ public final class Exchange {
     gate.tick(now).forEach(Runnable::run);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));
     Report report = gate.report(keeper, !self.seats().isEmpty(), guard.format(), now);
+    if (gate.isResting()) {
+      resting.add(gate, now);
+    }
     if (keeper != null && report.quota().isDeclared()) {
       to(keeper, self, mail).reports().add(report);
     }
@@ -139,7 +148,7 @@ public final class Exchange {
   }
 
   /** The tool's ledger, if it declares a limit and this node leads its shard. */
-  private @Nullable Ledger ledger(ToolGate gate, Sender self, long now) {
+  private @Nullable Ledger openLedger(ToolGate gate, Sender self, long now) {
     int shard = gate.id.shard(cluster.shards());
     for (Seat seat : self.seats()) {
       if (seat.shard() == shard && gate.quota().isDeclared()) {

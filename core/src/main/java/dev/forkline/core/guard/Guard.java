@@ -12,9 +12,7 @@ import dev.forkline.runbook.Address;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,12 +27,8 @@ public final class Guard implements Gate {
 
   private static final long BACKLOG_MILLIS = 120_000;
 
-  /** The gate of a deleted tool goes once no running workflow has called it for this long. */
-  private static final long DELETED_MILLIS = 60_000;
-
   final Seats seats;
   private final Servers servers;
-  private final Map<ToolId, Long> deletedAndUsedAt = new HashMap<>();
   private final Catalog catalog;
   private final Runnable onNews;
   private final Queue<ToolId> news = new ConcurrentLinkedQueue<>();
@@ -61,7 +55,6 @@ public final class Guard implements Gate {
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
     Tool tool = current(target);
-    keepIfDeleted(new ToolId(target.namespace(), tool.name()), now);
     ToolGate gate = gate(target, tool);
     String bucket = bucket(tool, target.args());
     Guessing guessing = guessing(target);
@@ -114,13 +107,13 @@ public final class Guard implements Gate {
   @Override
   public Permit adopted(Target target, long now) {
     var id = new ToolId(target.namespace(), target.tool().name());
-    ToolGate gate = gateToAdopt(id, Quota.of(target.tool()), now);
+    ToolGate gate = gateToAdopt(id, Quota.of(target.tool()));
     return withServer(gate.adopted(route(gate, target), now), serverGate(gate, target.tool()));
   }
 
   @Override
   public Permit adopted(ToolId id, Quota quota, long now) {
-    ToolGate gate = gateToAdopt(id, quota, now);
+    ToolGate gate = gateToAdopt(id, quota);
     Tool tool = catalog.tool(id.namespace(), id.name());
     return withServer(gate.adopted(null, now), tool == null ? null : serverGate(gate, tool));
   }
@@ -129,8 +122,7 @@ public final class Guard implements Gate {
     return server == null ? adopted : new StackedPermit(adopted, at -> server.adopted(null, at));
   }
 
-  private ToolGate gateToAdopt(ToolId id, Quota quota, long now) {
-    keepIfDeleted(id, now);
+  private ToolGate gateToAdopt(ToolId id, Quota quota) {
     return gate(id, requireNonNullElse(declared(id), quota));
   }
 
@@ -187,7 +179,10 @@ public final class Guard implements Gate {
   /** The gate of a tool. {@code quota} counts only if there is none yet. */
   ToolGate gate(ToolId id, Quota quota) {
     ToolGate gate = gates.get(id);
-    if (gate == null) {
+    while (gate == null || !gate.claim()) {
+      if (gate != null) {
+        gates.remove(id, gate);
+      }
       gate = gates.computeIfAbsent(id, _ -> new ToolGate(id, quota, seats, () -> noteNews(id)));
       noteNews(id);
     }
@@ -259,7 +254,16 @@ public final class Guard implements Gate {
         return "Tool " + name + " is minutes behind with the workflows that are already accepted.";
       }
     }
+    tools.forEach(name -> expectCall(new ToolId(namespace, name), now));
     return null;
+  }
+
+  /** An unused tool has no leases. They are fetched while the workflow's first steps run. */
+  private void expectCall(ToolId id, long now) {
+    Quota quota = declared(id);
+    if (quota != null && quota.isDeclared()) {
+      gate(id, quota).expectCall(now);
+    }
   }
 
   private Backlog backlog(ToolGate gate, Priority priority) {
@@ -270,7 +274,7 @@ public final class Guard implements Gate {
     return server == null ? own : own.plus(server.ahead(namespace, priority));
   }
 
-  /** The tools that have been called, in order. */
+  /** The tools that have been called lately, in order. */
   public List<ToolStatistics> statistics(long now) {
     return gates.values().stream()
         .filter(gate -> !gate.id.namesServer())
@@ -286,40 +290,24 @@ public final class Guard implements Gate {
     return gates.get(id);
   }
 
-  /** Brings a gate up to date with the catalog. Returns false if its tool has been deleted. */
-  boolean redefine(ToolGate gate) {
+  /** Brings a gate up to date with the catalog. That of a deleted tool stays as it is. */
+  void redefine(ToolGate gate) {
     Quota quota = declared(gate.id);
     if (quota != null || gate.id.namesServer()) {
       gate.redefine(requireNonNullElse(quota, Quota.ofServer(0)));
     }
-    return quota != null;
   }
 
-  /** Returns false if the gate is gone, with its tool. */
-  boolean refresh(ToolGate gate, long now) {
-    boolean defined = redefine(gate);
-    synchronized (deletedAndUsedAt) {
-      if (defined || !gate.isUnused()) {
-        deletedAndUsedAt.remove(gate.id);
-      } else if (now - deletedAndUsedAt.computeIfAbsent(gate.id, _ -> now) > DELETED_MILLIS) {
-        deletedAndUsedAt.remove(gate.id);
-        gates.remove(gate.id);
-        return false;
-      }
+  boolean isDeleted(ToolId id) {
+    return declared(id) == null;
+  }
+
+  /** Forgets a gate, and says so, unless it has been used since it came to rest. */
+  boolean retire(ToolGate gate) {
+    boolean retired = gate.retireIfResting();
+    if (retired) {
+      gates.remove(gate.id, gate);
     }
-    return true;
-  }
-
-  /** Call it before fetching a gate to queue at, so that the gate cannot go in between. */
-  void keepIfDeleted(ToolId id, long now) {
-    if (declared(id) == null) {
-      synchronized (deletedAndUsedAt) {
-        deletedAndUsedAt.put(id, now);
-      }
-    }
-  }
-
-  boolean knows(ToolId id) {
-    return gates.containsKey(id) || declared(id) != null;
+    return retired;
   }
 }

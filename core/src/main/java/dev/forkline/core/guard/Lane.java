@@ -89,6 +89,10 @@ final class Lane {
     return report;
   }
 
+  boolean hasTokens() {
+    return tokens > 0 || returned > 0 || unused != null;
+  }
+
   boolean isIdle(long now) {
     return !key.equals(COMMON) && waiting.isEmpty() && now - usedAt > IDLE_MILLIS;
   }

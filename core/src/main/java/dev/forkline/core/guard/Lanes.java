@@ -131,6 +131,11 @@ final class Lanes {
     lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer, now);
   }
 
+  /** Whether it holds any, or has yet to say that it has given some back. */
+  boolean hasTokens() {
+    return metered && lanes.values().stream().anyMatch(Lane::hasTokens);
+  }
+
   void deferReturned() {
     lanes.values().forEach(Lane::deferReturned);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Shares one tool among the nodes, for one term of its shard. It logs nothing: the next keeper
@@ -34,6 +35,7 @@ final class Ledger {
 
   private boolean news;
   private boolean wanting;
+  private boolean closed;
 
   /** {@code serials} gives ever later ones of this term. */
   Ledger(ToolGate local, int shards, Supplier<Serial> serials, long now) {
@@ -41,7 +43,7 @@ final class Ledger {
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
-    roll = new Roll(first, local.id.shard(shards), shards, now);
+    roll = new Roll(first, local.id.shard(shards), shards, local.takeClosing(term), now);
     buckets = new Buckets(local.fullAt(), local.quota(), now);
   }
 
@@ -76,6 +78,12 @@ final class Ledger {
     news = false;
     buckets.fill(quota, roll.holders(), now);
     roll.review(live, quota, now);
+    // A bucket that is not full keeps it open, since only the nodes' leases outlive a keeper.
+    closed = roll.isAtRest(quota) && buckets.count() == 0;
+    if (closed) {
+      local.ledgerClosed(term);
+      return;
+    }
     for (String node : roll.toAsk(live, now)) {
       out.accept(node, new Grant(local.id, quota, serials.get(), null));
     }
@@ -86,9 +94,15 @@ final class Ledger {
     }
   }
 
+  /** Whether it has nothing left to keep. The next report of a call opens another. */
+  boolean isClosed() {
+    return closed;
+  }
+
   private void share(List<Holder> active, Quota quota, BiConsumer<String, Grant> out, long now) {
     var needs = new ArrayList<Need>();
-    active.forEach(holder -> needs.add(holder.report.need()));
+    UnaryOperator<Need> counted = roll.isUnused() ? Need::bare : need -> need;
+    active.forEach(holder -> needs.add(counted.apply(holder.report.need())));
     int limit = quota.concurrency() > 0 ? roll.usable(quota) : Quota.UNLIMITED;
     int free = limit - roll.held();
     // What a silent node holds may all be in use.
@@ -96,7 +110,7 @@ final class Ledger {
     int capacity = quota.concurrency() > 0 ? Math.max(0, limit - frozen) : limit;
     int[] shares = Shares.divide(capacity, needs);
     int[] guesses = guessShares(capacity, needs);
-    Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), now);
+    Map<Holder, List<Transfer>> transfers = buckets.share(active, roll.holders(), counted, now);
     for (int i = 0; i < shares.length; i++) {
       Holder holder = active.get(i);
       if (holder.takesChanges(now)) {

@@ -43,6 +43,7 @@ public record Mail(
    * @param number orders one gate's reports
    * @param obeyed the latest grant that the gate has taken in
    * @param slots how many calls it may have open
+   * @param disuse null while the node uses the tool
    */
   public record Report(
       ToolId tool,
@@ -52,10 +53,20 @@ public record Mail(
       int slots,
       Need need,
       List<Tokens> tokens,
-      Signs signs) {
+      Signs signs,
+      @Since(Formats.SECOND) @Nullable Disuse disuse) {
     boolean isWaiting() {
       return need.queued() > 0 || tokens.stream().anyMatch(each -> each.need().queued() > 0);
     }
+  }
+
+  /** How far a gate whose tool is not in use has come towards silence. */
+  @Since(Formats.SECOND)
+  public enum Disuse {
+    /** It still has a share, or knows of a bucket that is not full, and goes on reporting. */
+    HOLDING,
+    /** It has neither, and reports again only when it is used or sent a grant. */
+    RESTING
   }
 
   /**
@@ -67,6 +78,11 @@ public record Mail(
    */
   public record Need(int used, int queued, long oldest, double weight) {
     static final Need NONE = new Need(0, 0, Long.MAX_VALUE, 0);
+
+    /** The same, but for no spare share. */
+    Need bare() {
+      return new Need(used, queued, oldest, 0);
+    }
   }
 
   /** A gate's tokens of one bucket, and how many it has given back since its last report. */

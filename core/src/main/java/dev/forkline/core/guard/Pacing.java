@@ -8,7 +8,10 @@ final class Pacing {
   static final long IDLE_MILLIS = 2_500;
   static final long BUSY_MILLIS = 100;
 
-  /** How often a node looks whether an idle tool that declares nothing has been deleted. */
+  /** When no node has used a tool for this long, its ledger takes every share back, and closes. */
+  static final long UNUSED_MILLIS = 10_000;
+
+  /** How often a node looks whether a tool that declares nothing is still in use. */
   static final long UNDECLARED_MILLIS = 30_000;
 
   /** The least pause, however urgent the news. */

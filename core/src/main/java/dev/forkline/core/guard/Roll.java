@@ -26,12 +26,14 @@ final class Roll {
   private boolean complete;
 
   /** Whether a node that never reported here can still hold a lease from an earlier keeper. */
-  private boolean unsure = true;
+  private boolean unsure;
 
   /** What the nodes had when they first reported, which is safe to move whoever else there is. */
   private long brought;
 
-  Roll(Serial first, int shard, int shards, long now) {
+  /** {@code followsClosed} says that the ledger before it had this term, and took all back. */
+  Roll(Serial first, int shard, int shards, boolean followsClosed, long now) {
+    unsure = !followsClosed;
     this.first = first;
     openedAt = now;
     coverage = new Coverage(shards, shard, first.term());
@@ -102,6 +104,20 @@ final class Roll {
   /** Whether enough is known to grant anything. */
   boolean isReady() {
     return ready;
+  }
+
+  /** Whether nobody has used the tool lately, as far as is known. */
+  boolean isUnused() {
+    return holders.values().stream().allMatch(holder -> holder.report.disuse() != null);
+  }
+
+  /** Whether no node has any share, whichever grants have reached it, or will report unasked. */
+  boolean isAtRest(Quota quota) {
+    return ready
+        && !unsure
+        && (quota.concurrency() == 0 || held() == 0)
+        && holders.values().stream()
+            .allMatch(holder -> holder.isInStep() && holder.report.disuse() == Mail.Disuse.RESTING);
   }
 
   boolean isComplete() {

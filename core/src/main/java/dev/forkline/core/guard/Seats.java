@@ -16,6 +16,7 @@ final class Seats {
 
   private volatile long oldestRevision = Long.MAX_VALUE;
   private volatile Sender sender;
+  private long reports;
 
   Seats(long life) {
     this.life = life;
@@ -67,6 +68,11 @@ final class Seats {
 
   Sender sender() {
     return sender;
+  }
+
+  /** Counts for all gates, so that one which is made again goes on where the last left off. */
+  long nextReport() {
+    return reports++;
   }
 
   long life() {

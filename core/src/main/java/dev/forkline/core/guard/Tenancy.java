@@ -72,6 +72,10 @@ final class Tenancy {
     return obeyed;
   }
 
+  boolean knowsOfRefill(long now) {
+    return fullAt.values().stream().anyMatch(at -> at > now);
+  }
+
   Map<String, Long> fullAt() {
     return new TreeMap<>(fullAt);
   }

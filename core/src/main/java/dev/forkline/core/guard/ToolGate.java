@@ -2,6 +2,7 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate.Bid;
+import dev.forkline.core.guard.Mail.Disuse;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Lease;
 import dev.forkline.core.guard.Mail.Report;
@@ -47,6 +48,12 @@ final class ToolGate {
   private boolean busy;
   private boolean urgent;
   private boolean cramped;
+  private long usedAt = Long.MIN_VALUE / 2;
+  private volatile boolean resting;
+  private boolean retired;
+
+  /** The term in which this node last closed the tool's ledger, with every share accounted for. */
+  private long closedInTerm;
 
   /** {@code onNews} runs, under the lock, when a report should not wait for its time. */
   ToolGate(ToolId id, Quota quota, Seats seats, Runnable onNews) {
@@ -73,6 +80,7 @@ final class ToolGate {
   synchronized void redefine(Quota next) {
     if (!next.equals(quota)) {
       quota = next;
+      closedInTerm = 0;
       lanes.setMetered(next.rate() > 0);
       lanes.dropTokens();
       hurry();
@@ -219,6 +227,8 @@ final class ToolGate {
   private Pass ask(@Nullable Route route, long now) {
     endLapsedLease(now);
     demand.add(1, now);
+    usedAt = now;
+    rouse();
     if (!busy && quota.isDeclared()) {
       busy = true;
       onNews.run();
@@ -275,6 +285,7 @@ final class ToolGate {
       return List.of();
     }
     calls--;
+    usedAt = now;
     busy = quota.isDeclared();
     if (pass.visit != null) {
       pass.visit.end(outcome, took);
@@ -345,7 +356,9 @@ final class ToolGate {
 
   synchronized void seatsChanged() {
     endOutlivedLease();
-    hurry();
+    if (!resting) {
+      hurry();
+    }
   }
 
   private void endOutlivedLease() {
@@ -372,7 +385,51 @@ final class ToolGate {
     }
   }
 
+  /** Keeps it from being retired for a while. False if it has been, and another must be made. */
+  boolean claim() {
+    return !resting || rouse();
+  }
+
+  private synchronized boolean rouse() {
+    if (resting && !retired) {
+      resting = false;
+      onNews.run();
+    }
+    return !retired;
+  }
+
+  /** Asks for a share now, for a call that is to come. */
+  synchronized void expectCall(long now) {
+    if (now - usedAt >= Pacing.UNUSED_MILLIS) {
+      hurry();
+    }
+    usedAt = now;
+  }
+
+  boolean isResting() {
+    return resting;
+  }
+
+  synchronized boolean retireIfResting() {
+    retired = resting;
+    return retired;
+  }
+
+  synchronized void ledgerClosed(long term) {
+    closedInTerm = term;
+  }
+
+  /** Asked once, by the next ledger. */
+  synchronized boolean takeClosing(long term) {
+    boolean closed = closedInTerm == term;
+    closedInTerm = 0;
+    return closed;
+  }
+
   synchronized long reportAt() {
+    if (resting) {
+      return Long.MAX_VALUE;
+    }
     if (urgent) {
       return reportedAt + Pacing.urgentMillis(calls, lanes.count());
     }
@@ -395,10 +452,12 @@ final class ToolGate {
     }
     var signs = new Mail.Signs(guessesHeld, List.of());
     guessesHeld = 0;
+    Disuse disuse = disuse(format, now);
+    resting = disuse == Disuse.RESTING;
     return new Report(
         id,
         quota,
-        numbers++,
+        seats.nextReport(),
         tenancy.obeyed(),
         tenancy.slots(quota),
         lanes.need(open(), weight, !id.namesServer(), now),
@@ -407,7 +466,23 @@ final class ToolGate {
             quota.hasRareTokens(),
             format >= Formats.SECOND && tenancy.isKeptBy(keeper),
             now),
-        signs);
+        signs,
+        disuse);
+  }
+
+  /** An older keeper would take silence for a fault. */
+  private @Nullable Disuse disuse(int format, long now) {
+    if (open() > 0 || lanes.queued() > 0 || now - usedAt < Pacing.UNUSED_MILLIS) {
+      return null;
+    } else if (!quota.isDeclared()) {
+      return Disuse.RESTING;
+    } else if (format < Formats.SECOND) {
+      return null;
+    }
+    boolean hasSlots = quota.concurrency() > 0 && tenancy.slots(quota) > 0;
+    return hasSlots || lanes.hasTokens() || tenancy.knowsOfRefill(now)
+        ? Disuse.HOLDING
+        : Disuse.RESTING;
   }
 
   private int slots(long now) {
@@ -416,10 +491,6 @@ final class ToolGate {
 
   private int open() {
     return calls + lingering.count();
-  }
-
-  synchronized boolean isUnused() {
-    return open() == 0 && lanes.queued() == 0;
   }
 
   synchronized Backlog ahead(String namespace, Priority priority) {

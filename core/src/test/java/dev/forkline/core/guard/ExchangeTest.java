@@ -16,7 +16,7 @@ class ExchangeTest implements Exchange.Cluster {
   void oneBusyToolAmongThousandsCostsNoLookAtTheOthers() {
     var quota = new Quota(5, 0, 0, 30_000);
     for (int i = 0; i < 5_000; i++) {
-      guard.gate(new ToolId("default", "tool" + i), quota);
+      guard.gate(new ToolId("default", "tool" + i), quota).expectCall(10_000);
     }
     assertThat(reportsAt(10_000)).hasSize(5_000);
 

@@ -133,14 +133,17 @@ class GuessAdmissionTest {
   }
 
   @Test
-  void aRunbookThatRunsTenTimesADayGuessesAtOnceOnAnyNode() {
+  void aRunbookThatRunsTenTimesADayGuessesAtItsSecondAskOnAnyNode() {
     var site = new Site(3, "'max_concurrency':20", 1);
     site.confirmed();
 
     for (int run = 0; run < 10; run++) {
       site.run(8_640_000);
-      assertThat(List.of(site.guess(0.8, true), site.guess(0.6, true), site.guess(0.5, false)))
-          .containsOnly(true);
+      int shard = run;
+      site.guess(shard, new Gate.Bid(0.8, 800, false), true);
+      site.run(25);
+      assertThat(List.of(0.8, 0.6, 0.5))
+          .allMatch(odds -> site.guess(shard, new Gate.Bid(odds, 1_000 * odds, false), true));
     }
   }
 
