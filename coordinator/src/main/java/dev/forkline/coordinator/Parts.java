@@ -39,6 +39,7 @@ import dev.forkline.coordinator.routing.Router;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Services;
 import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.coordinator.sharing.Courier;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
@@ -143,6 +144,7 @@ final class Parts {
         metadata.catalog().pausingWhile(() -> door.closedFor() != null || !metadata.isCurrent());
     speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
+    Courier courier = own(new Courier(mesh, clock));
     shards =
         own(
             new Shards(
@@ -159,6 +161,7 @@ final class Parts {
                         door,
                         limiter.guard(),
                         speculator,
+                        courier.commons(),
                         observer)));
     hearing = new Hearing(mesh, shards.workers(), this::members);
     health = own(new Health(mesh, metadata, door));
@@ -170,6 +173,7 @@ final class Parts {
     own(new Lessons(speculator, mesh, clock, data.lessons())).start();
     own(new CapacityFile(limiter.guard().servers(), data.capacity()));
     limiter.start();
+    courier.start();
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));

@@ -13,6 +13,7 @@ record StepView(
     @Nullable Json args,
     @Nullable Json output,
     @Nullable String error,
+    @Nullable Boolean shared,
     @Nullable String sharedFrom,
     @Nullable Resolved resolved,
     @Nullable Boolean carriedOn) {
@@ -34,6 +35,7 @@ record StepView(
         step.args(),
         step.output(),
         step.error(),
+        step.timing().isShared() ? true : null,
         step.sharedFrom(),
         step.resolved() == null ? null : Resolved.of(step.resolved()),
         step.carriedOn() ? true : null);

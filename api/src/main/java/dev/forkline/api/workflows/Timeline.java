@@ -42,6 +42,7 @@ record Timeline(
       long serialEndAtMs,
       @Nullable Integer items,
       int attempts,
+      boolean shared,
       boolean guessed,
       int guessedCalls) {}
 
@@ -106,6 +107,7 @@ record Timeline(
         timing.confirmedAt() - start + savedBefore + Timings.savedMillis(timing),
         items(step.args()),
         timing.attempts(),
+        timing.isShared(),
         timing.guessed(),
         timing.guessedCalls());
   }

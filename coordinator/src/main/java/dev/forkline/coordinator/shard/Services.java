@@ -8,6 +8,7 @@ import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.speculation.Planner;
 
 /** What a node gives to all its leaders. */
@@ -21,4 +22,5 @@ public record Services(
     Door admission,
     Gate gate,
     Planner planner,
+    Commons commons,
     Observer observer) {}

@@ -247,6 +247,7 @@ final class Term {
             node.gate(),
             node.planner(),
             time,
+            node.commons(),
             this::post);
     leader = Leader.askingFirst(seat, store, surroundings, tick(), this::perform);
     takeCensus();

@@ -37,6 +37,9 @@ final class Attempt {
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 
+  /** Set while other workflows may be waiting for its reply. */
+  @Nullable Offering offering;
+
   Attempt(
       CallId id,
       WorkerId worker,

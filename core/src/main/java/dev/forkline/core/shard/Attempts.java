@@ -68,7 +68,7 @@ final class Attempts {
   void onEnded(CallId id, Outcome outcome, long tookMillis) {
     Attempt attempt = close(id, outcome, tookMillis);
     if (attempt != null) {
-      attempt.call.onEnded(attempt, outcome);
+      deliver(attempt, outcome);
     }
   }
 
@@ -76,7 +76,18 @@ final class Attempts {
   void onDropped(CallId id, Outcome outcome, long tookMillis) {
     Attempt attempt = close(id, outcome, tookMillis);
     if (attempt != null) {
-      attempt.call.onEnded(attempt, new Outcome.NotSent());
+      deliver(attempt, new Outcome.NotSent());
+    }
+  }
+
+  private static void deliver(Attempt attempt, Outcome outcome) {
+    tellSharers(attempt, outcome);
+    attempt.call.onEnded(attempt, outcome);
+  }
+
+  private static void tellSharers(Attempt attempt, Outcome outcome) {
+    if (attempt.offering != null) {
+      attempt.offering.onEnded(attempt, outcome);
     }
   }
 
@@ -122,6 +133,7 @@ final class Attempts {
   void onLost(WorkerId worker) {
     for (Open each : open.values()) {
       if (each.attempt().worker.equals(worker)) {
+        tellSharers(each.attempt(), new Outcome.NotSent());
         each.attempt().call.onLost(each.attempt());
       }
     }

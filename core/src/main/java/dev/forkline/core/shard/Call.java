@@ -5,6 +5,7 @@ import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
+import dev.forkline.core.sharing.Requirement;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.state.WorkerId;
@@ -35,6 +36,9 @@ final class Call implements Outlook.Call {
   private final CallLimits limits;
   private final Version version;
   private final CallRoom room;
+
+  /** Null unless its workflow may share the calls of this tool. */
+  private @Nullable Sharer sharer;
 
   /** Open attempts, and finished ones whose worker holds a result. */
   private final List<Attempt> attempts = new ArrayList<>(1);
@@ -76,6 +80,7 @@ final class Call implements Outlook.Call {
     limits = step.limits(tool);
     this.version = version;
     room = new CallRoom(reads.room(step), version.args());
+    sharer = reads.sharer(this, tool);
   }
 
   /**
@@ -101,7 +106,8 @@ final class Call implements Outlook.Call {
       this.freshFrom = Math.min(freshFrom, keptFrom);
       retryAt = allowedAt;
       timedOut = false;
-      if (winner != null && winner.sentAt < freshFrom) {
+      if ((winner != null && winner.sentAt < freshFrom)
+          || (sharer != null && sharer.dropIfSentBefore(freshFrom))) {
         winner = null;
         output = null;
         view = null;
@@ -114,7 +120,7 @@ final class Call implements Outlook.Call {
 
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
-    if (retired || winner != null || open() > 0) {
+    if (retired || isSettled() || ownOpen() > 0) {
       return;
     }
     // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
@@ -131,6 +137,17 @@ final class Call implements Outlook.Call {
       reads.wakeAt(retryAt);
       return;
     }
+    Sharer sharing = sharer;
+    if (sharing == null) {
+      queueOrSend();
+    } else if (!sharing.spares(
+        ticket == null ? !room().isWaiting() : ticket.isGranted(), this::require)) {
+      queueOrSend();
+      sharing.standBy();
+    }
+  }
+
+  private void queueOrSend() {
     if (ticket == null) {
       if (!room.admits(inTurn, context.now())) {
         return;
@@ -155,7 +172,7 @@ final class Call implements Outlook.Call {
   }
 
   private void account() {
-    room.hold(retired ? 0 : open(), retired ? null : output);
+    room.hold(retired ? 0 : ownOpen(), retired ? null : output);
   }
 
   StepRoom room() {
@@ -191,8 +208,28 @@ final class Call implements Outlook.Call {
    * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
    */
   void speculate(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
-    boolean useful = winner == null && ticket == null && open() == (bid.hedge() ? 1 : 0);
-    if (!useful || failures > 0 || !reads.maySend(version) || !room.admits(false, context.now())) {
+    boolean useful = !isSettled() && ticket == null && ownOpen() == (bid.hedge() ? 1 : 0);
+    if (!useful || failures > 0 || !reads.maySend(version)) {
+      return;
+    }
+    Sharer sharing = sharer;
+    if (sharing == null || bid.hedge()) {
+      bidAndSend(bid, guessed, watcher);
+    } else if (!sharing.sparesGuess(() -> speculate(bid, guessed, watcher))) {
+      bidAndSend(bid, guessed, watcher);
+      sharing.standBy();
+    }
+  }
+
+  /** Uses another workflow's call if there is one, which costs its tool nothing. */
+  void watch() {
+    if (sharer != null && !isSettled() && reads.maySend(version)) {
+      sharer.watch();
+    }
+  }
+
+  private void bidAndSend(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
+    if (!room.admits(false, context.now())) {
       return;
     }
     Gate.Target target = reads.target(tool, version);
@@ -219,6 +256,10 @@ final class Call implements Outlook.Call {
     var attempt =
         new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
     add(attempt);
+    if (sharer != null) {
+      sharer.onSending(
+          attempt, attempts.stream().filter(this::isAwaited).findFirst().orElse(attempt));
+    }
     reads.dispatch(attempt, step, limits.tool());
     return true;
   }
@@ -255,7 +296,7 @@ final class Call implements Outlook.Call {
       abandoned = null;
       queuedAt = context.now();
     }
-    if (retired || winner != null || attempt.overdue) {
+    if (retired || isSettled() || attempt.overdue) {
       return;
     }
     if (attempt.sentAt >= freshFrom) {
@@ -275,6 +316,9 @@ final class Call implements Outlook.Call {
       }
     }
     if (winner == null) {
+      if (sharer != null) {
+        sharer.onFailed(attempt);
+      }
       attempts.remove(attempt);
       attempt.settle(false, context.now());
       reads.forget(attempt);
@@ -295,7 +339,38 @@ final class Call implements Outlook.Call {
     winner = attempt;
     output = real;
     error = failure;
+    stopSeeking();
+  }
+
+  /** Takes the reply to another workflow's call, which has met this one's {@link Requirement}. */
+  void borrow(Json real) {
+    if (room.keeps(real, inTurn, !step.isForEach())) {
+      output = real;
+      leaveQueue();
+    } else {
+      sharer = null; // Or it would be handed the same reply again at once.
+    }
+    account();
+    reads.wake();
+  }
+
+  /** It waits for another workflow's call, and needs no place at the tool for that. */
+  void onJoined() {
+    if (ticket != null) {
+      excuseQueueing();
+    }
     leaveQueue();
+  }
+
+  /** Until when it may wait for another workflow's call that it joins at this time. */
+  long joinsUntil(long joinedAt) {
+    long from = inTurn ? Math.max(joinedAt, reads.turnAt()) : joinedAt;
+    long outOfTime = retryUntil == Alarms.NEVER ? from + retryMillisLeft() : retryUntil;
+    return Math.min(joinedAt + limits.timeoutMillis(), outOfTime);
+  }
+
+  private long retryMillisLeft() {
+    return limits.retryForMillis() - (sharer == null ? 0 : sharer.lostMillis());
   }
 
   private void retry(Attempt failed, String reason, long retryAfterMillis) {
@@ -305,7 +380,7 @@ final class Call implements Outlook.Call {
     // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
     boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && open() == 0;
     if (counts && retryUntil == Alarms.NEVER) {
-      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + limits.retryForMillis();
+      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + retryMillisLeft();
     }
     allowedAt = now + Math.min(retryAfterMillis, limits.retryForMillis());
     if (inTurn && !counts) {
@@ -334,7 +409,7 @@ final class Call implements Outlook.Call {
   /** Its step is confirmed, on this call or on others. Returns the attempts to forget. */
   List<Attempt> retire(boolean used) {
     retired = true;
-    leaveQueue();
+    stopSeeking();
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
     for (Attempt attempt : attempts) {
@@ -343,11 +418,36 @@ final class Call implements Outlook.Call {
     return attempts;
   }
 
+  private void stopSeeking() {
+    leaveQueue();
+    if (sharer != null) {
+      sharer.close();
+    }
+  }
+
   private void leaveQueue() {
     if (ticket != null) {
       ticket.giveUp();
       ticket = null;
     }
+  }
+
+  private boolean isSettled() {
+    return winner != null || isShared();
+  }
+
+  /** Whether its output is the reply to another workflow's call. */
+  boolean isShared() {
+    return sharer != null && sharer.hasTaken();
+  }
+
+  @Override
+  public boolean isFree() {
+    return sharer != null && tries == 0;
+  }
+
+  long freshFrom() {
+    return freshFrom;
   }
 
   boolean isWinner(Attempt attempt) {
@@ -366,6 +466,10 @@ final class Call implements Outlook.Call {
 
   @Override
   public int open() {
+    return ownOpen() + (sharer != null && sharer.isJoined() ? 1 : 0);
+  }
+
+  int ownOpen() {
     int open = 0;
     for (Attempt attempt : attempts) {
       if (isAwaited(attempt)) {
@@ -384,6 +488,9 @@ final class Call implements Outlook.Call {
     if (winner != null) {
       return winner.sentAt;
     }
+    if (sharer != null && (sharer.hasTaken() || sharer.isJoined())) {
+      return sharer.sentAt();
+    }
     for (Attempt attempt : attempts) {
       if (isAwaited(attempt)) {
         return attempt.sentAt;
@@ -392,12 +499,23 @@ final class Call implements Outlook.Call {
     return context.now();
   }
 
+  /** When this workflow began to wait for the attempt that gave the result. */
+  long awaitedAt() {
+    return sharer != null && sharer.hasTaken() ? sharer.joinedAt() : sentAt();
+  }
+
   long repliedAt() {
+    if (sharer != null && sharer.hasTaken()) {
+      return sharer.takenAt();
+    }
     return winner == null ? 0 : winner.repliedAt;
   }
 
   @Override
   public long tookMillis() {
+    if (sharer != null && sharer.hasTaken()) {
+      return sharer.tookMillis();
+    }
     return winner == null ? 0 : winner.tookMillis;
   }
 
@@ -406,13 +524,13 @@ final class Call implements Outlook.Call {
   }
 
   Reply.@Nullable Retrying retrying() {
-    return setback == null || winner != null
-        ? null
-        : new Reply.Retrying(step.id(), failures, setback);
+    return setback == null || isSettled() ? null : new Reply.Retrying(step.id(), failures, setback);
   }
 
   boolean wasGuessed() {
-    return winner != null && winner.guessed;
+    return sharer != null && sharer.hasTaken()
+        ? sharer.wasGuessed()
+        : winner != null && winner.guessed;
   }
 
   @Override

@@ -38,6 +38,7 @@ final class Context {
   final Allowances allowances;
   final Agenda agenda;
   final StepRooms rooms;
+  final Sharers sharers = new Sharers(this);
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
   private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
@@ -189,6 +190,7 @@ final class Context {
     endLeases();
     rooms.closeAll();
     List.copyOf(tickets.values()).forEach(Ticket::giveUp);
+    sharers.closeAll();
     node.gate().resigned(seat.shard(), now);
   }
 

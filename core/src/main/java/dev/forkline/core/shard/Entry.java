@@ -74,6 +74,7 @@ record Entry(Context context, Step step, long turnAt, long readyAt) {
         attempts,
         guessed,
         second && readyAt < turnAt ? Long.valueOf(readyAt) : null,
-        second ? sums : null);
+        second ? sums : null,
+        null);
   }
 }

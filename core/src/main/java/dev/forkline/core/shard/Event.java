@@ -35,6 +35,9 @@ public sealed interface Event {
   /** A job that the leader put aside has been run. */
   record RanAside(long ticket) implements Event {}
 
+  /** One of the leader's searches for a shared call has news. */
+  record SharingChanged(long search) implements Event {}
+
   /** The gate has granted a permit that was queued, or a step has got the room it waited for. */
   record Admitted(long ticket) implements Event {}
 }

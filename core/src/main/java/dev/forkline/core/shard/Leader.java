@@ -80,6 +80,7 @@ public final class Leader {
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);
       case Event.RanAside(long ticket) -> context.ranAside(ticket);
+      case Event.SharingChanged(long search) -> context.sharers.onChanged(search);
       case Event.WorkerJoined(var worker) -> adoption.onJoined(worker);
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);

@@ -122,6 +122,11 @@ final class Prefix {
             .anyMatch(name -> context.node.catalog().tool(namespace, name) == null);
   }
 
+  /** Whether its calls of this tool may be another workflow's, and the other way round. */
+  boolean shares(Tool tool) {
+    return tool.isShared() && submission.mode() != Mode.SERIAL;
+  }
+
   boolean isRead(Step step) {
     return step.tool() != null && tool(step).effect() != ToolEffect.WRITE;
   }

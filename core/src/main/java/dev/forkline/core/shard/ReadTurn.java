@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @see Prefix#version how a read is named
  * @see Call#takeTurn how a result that is too old is dropped
- * @see Call#onEnded the only way by which a call gets an output: from a worker
+ * @see Call#onEnded how a call gets an output: from a worker
+ * @see Call#borrow the only other way: from a call that met its workflow's requirement
  */
 final class ReadTurn implements Turn {
   /** Allows for the time between a step's confirmation and its commit. */
@@ -168,6 +169,7 @@ final class ReadTurn implements Turn {
     run.reads().retire(step.index(), calls);
     earlierTries += calls.getFirst().tries();
     earlierToolMillis += toolMillis(calls.getFirst());
+    run.reads().onRoundAnswered(step);
     round++;
     roundAt = next;
     run.wakeAt(next);
@@ -187,15 +189,17 @@ final class ReadTurn implements Turn {
         new StepRecord.Sums(
             earlierToolMillis + calls.stream().mapToLong(ReadTurn::toolMillis).sum(),
             (int) calls.stream().filter(Call::wasGuessed).count());
-    return entry.timing(
-        round == 0 ? last.sentAt() : entry.turnAt(),
-        last.repliedAt(),
-        earlierTries + calls.stream().mapToInt(Call::tries).sum(),
-        last.wasGuessed(),
-        demand.forEach() || step.poll() != null ? sums : null);
+    StepRecord.Timing timing =
+        entry.timing(
+            round == 0 ? last.awaitedAt() : entry.turnAt(),
+            last.repliedAt(),
+            earlierTries + calls.stream().mapToInt(Call::tries).sum(),
+            last.wasGuessed(),
+            demand.forEach() || step.poll() != null ? sums : null);
+    return calls.stream().anyMatch(Call::isShared) ? timing.asShared() : timing;
   }
 
   private static long toolMillis(Call call) {
-    return Math.max(0, call.repliedAt() - call.sentAt());
+    return Math.max(0, call.repliedAt() - call.awaitedAt());
   }
 }

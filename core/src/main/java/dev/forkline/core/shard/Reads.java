@@ -10,6 +10,8 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.sharing.Commons;
+import dev.forkline.core.sharing.Milestone;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
@@ -43,6 +45,7 @@ final class Reads {
   private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Errands errands;
+  private final @Nullable Precedents precedents;
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -51,6 +54,8 @@ final class Reads {
     this.context = services.context();
     this.attempts = services.attempts();
     this.prefix = prefix;
+    Commons commons = context.node.commons();
+    precedents = commons == null ? null : new Precedents(context, commons);
     errands = new Errands(context, prefix.submission().key().namespace(), this::wake);
   }
 
@@ -75,6 +80,31 @@ final class Reads {
     var name = new ReadRoom.StepName(submission.key().namespace(), submission.runbook(), step.id());
     return rooms.computeIfAbsent(
         step.index(), _ -> context.rooms.open(name, requireNonNull(step.tool()), this::wake));
+  }
+
+  @Nullable Sharer sharer(Call call, Tool tool) {
+    Commons commons = context.node.commons();
+    return commons != null && prefix.shares(tool)
+        ? new Sharer(call, this, context, commons, tool)
+        : null;
+  }
+
+  /** What another workflow's call must have come after, to stand for this version. */
+  @Nullable Milestone precedent(Version version) {
+    return requireNonNull(precedents).of(version, prefix);
+  }
+
+  /** A step that was not skipped has just been confirmed. */
+  void onStepRan(Step step) {
+    if (precedents != null) {
+      precedents.confirmed(step, prefix);
+    }
+  }
+
+  void onRoundAnswered(Step poll) {
+    if (precedents != null) {
+      precedents.roundAnswered(prefix.shares(prefix.tool(poll)));
+    }
   }
 
   @Nullable Call find(Version version) {
@@ -102,6 +132,8 @@ final class Reads {
     Call call = call(step, want.version());
     if (want.sure()) {
       call.require();
+    } else if (bid == null) {
+      call.watch();
     }
     if (bid != null && (bid.hedge() || !want.sure())) {
       call.speculate(bid, !want.sure(), want.watcher());
@@ -236,7 +268,11 @@ final class Reads {
   }
 
   void forget(Attempt attempt) {
-    attempts.forget(attempt.worker, attempt.id);
+    if (attempt.offering == null) {
+      attempts.forget(attempt.worker, attempt.id);
+    } else {
+      attempt.offering.whenOver(() -> forget(attempt));
+    }
   }
 
   Gate.Target target(Tool tool, Version version) {

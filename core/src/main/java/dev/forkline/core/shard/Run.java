@@ -197,6 +197,9 @@ final class Run implements ReadsOwner {
     prefix.extend(record, plain ? calls.getFirst().view() : null);
     turn = null;
     logbook.addStep(step, record);
+    if (record.result() != StepRecord.Result.SKIPPED) {
+      reads.onStepRan(step);
+    }
     lookahead.confirmed(step, record, List.copyOf(calls), context.now());
     reads.retire(step.index(), calls);
     if (record.endsWorkflow() && isCancelled()) {

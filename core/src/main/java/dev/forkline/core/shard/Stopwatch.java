@@ -35,7 +35,10 @@ final class Stopwatch {
   void add(Step step, StepRecord record, boolean isRead) {
     StepRecord.Timing timing = record.timing();
     boolean skipped = record.result() == StepRecord.Result.SKIPPED;
-    long endedAt = isRead && timing.attempts() > 0 ? timing.repliedAt() : timing.confirmedAt();
+    long endedAt =
+        isRead && (timing.attempts() > 0 || timing.isShared())
+            ? timing.repliedAt()
+            : timing.confirmedAt();
     laps.add(new Lap(step, timing, skipped, endedAt));
     readyAt = skipped ? readyAt : Math.max(readyAt, endedAt);
   }

@@ -5,12 +5,15 @@ import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Timeshare;
 import dev.forkline.core.port.Workers;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.speculation.Planner;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node around a leader.
  *
+ * @param commons null on a node that shares no reads
  * @param post queues an event for this leader, from any thread, and never delivers it re-entrantly
  */
 public record Surroundings(
@@ -20,6 +23,7 @@ public record Surroundings(
     Gate gate,
     Planner planner,
     Timeshare timeshare,
+    @Nullable Commons commons,
     Consumer<Event> post) {
   /** A node on which work takes no time. */
   public Surroundings(
@@ -29,6 +33,22 @@ public record Surroundings(
       Gate gate,
       Planner planner,
       Consumer<Event> post) {
-    this(catalog, workers, admission, gate, planner, Timeshare.BOUNDLESS, post);
+    this(catalog, workers, admission, gate, planner, Timeshare.BOUNDLESS, null, post);
+  }
+
+  /** A node that shares no reads. */
+  public Surroundings(
+      Catalog catalog,
+      Workers workers,
+      Admission admission,
+      Gate gate,
+      Planner planner,
+      Timeshare timeshare,
+      Consumer<Event> post) {
+    this(catalog, workers, admission, gate, planner, timeshare, null, post);
+  }
+
+  public Surroundings sharingThrough(Commons others) {
+    return new Surroundings(catalog, workers, admission, gate, planner, timeshare, others, post);
   }
 }

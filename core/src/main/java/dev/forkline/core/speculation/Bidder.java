@@ -66,6 +66,8 @@ final class Bidder {
       boolean started = candidate.premises().isSure() || candidate.unstarted() == 0;
       if (started || (quotes.allows(candidate.level().step) && start(candidate))) {
         running.add(candidate);
+      } else if (quotes.allows(candidate.level().step)) {
+        takeIfFree(candidate);
       }
     }
     wants.sort(Comparator.comparingDouble(want -> -requireNonNull(want.bid()).worth()));
@@ -99,6 +101,17 @@ final class Bidder {
     }
     want(candidate, new Bid(odds, saved / candidate.unstarted(), false), null);
     return true;
+  }
+
+  /** A call that another workflow makes anyway is worth joining at any odds. */
+  private void takeIfFree(Candidate candidate) {
+    if (outlook.tool(candidate.level().step).isShared()) {
+      Prospect prospect = candidate.fork().prospect();
+      prospect.expectCalls();
+      prospect
+          .versions(outlook)
+          .forEach(version -> draft.wants.add(new Want(version, false, null)));
+    }
   }
 
   private boolean waitingPays(Futures.Stakes stakes, double odds, double price) {

@@ -121,7 +121,7 @@ final class Evaluations {
     int refuted = 0;
     for (Prospect prospect : prospects) {
       for (Outlook.Call call : prospect.calls(outlook)) {
-        refuted += used.contains(call) ? 0 : 1;
+        refuted += used.contains(call) || call.isFree() ? 0 : 1;
       }
     }
     prospects.clear();

@@ -62,7 +62,12 @@ public interface Outlook {
     /** Whether its step's turn has come, and the step waits for this very call. */
     boolean isInTurn();
 
-    /** How many attempts are at the tool now. */
+    /** Whether it has cost its tool nothing, since it only uses another workflow's call. */
+    default boolean isFree() {
+      return false;
+    }
+
+    /** How many attempts are at the tool now, with any of another workflow's that it has joined. */
     int open();
 
     /** When the attempt that gave the result was sent, or else the oldest open one. */

@@ -42,7 +42,8 @@ public interface Planner {
    * @param sure whether its arguments and condition rest on real results alone. A sure read queues
    *     and is retried, so it must be in every plan until it ends; any other starts now or not at
    *     all
-   * @param bid null only for a sure read; a hedge starts a second attempt beside an open one
+   * @param bid null for a sure read, and for one that is wanted only if it can use another
+   *     workflow's call; a hedge starts a second attempt beside an open one
    * @param watcher hears how a hedge went
    */
   record Want(

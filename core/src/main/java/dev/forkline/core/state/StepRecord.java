@@ -54,6 +54,8 @@ public record StepRecord(
    * @param readyAt when every earlier step's result was in, if that was before turnAt, as it is
    *     when the leader changes
    * @param sums for a poll or a {@code for_each}
+   * @param shared set if a reply was given to another workflow's call. Its sentAt is then when this
+   *     workflow began to wait for that call, which is none of its attempts
    */
   public record Timing(
       long turnAt,
@@ -63,11 +65,21 @@ public record StepRecord(
       int attempts,
       boolean guessed,
       @Since(Formats.SECOND) @Nullable Long readyAt,
-      @Since(Formats.SECOND) @Nullable Sums sums) {
+      @Since(Formats.SECOND) @Nullable Sums sums,
+      @Since(Formats.SECOND) @Nullable Boolean shared) {
 
     public Timing(
         long turnAt, long sentAt, long repliedAt, long confirmedAt, int attempts, boolean guessed) {
-      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null);
+      this(turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, null, null, null);
+    }
+
+    public Timing asShared() {
+      return new Timing(
+          turnAt, sentAt, repliedAt, confirmedAt, attempts, guessed, readyAt, sums, true);
+    }
+
+    public boolean isShared() {
+      return shared != null;
     }
 
     /** When a serial run with the same earlier results could have begun the step. */

@@ -16,6 +16,7 @@ final class Permits implements Gate {
   /** While true, confirmed calls queue. */
   boolean full;
 
+  boolean refusingGuesses;
   boolean takingRetries = true;
   boolean tookOver;
 
@@ -50,8 +51,8 @@ final class Permits implements Gate {
   }
 
   @Override
-  public Permit speculative(Target target, Bid bid, long now) {
-    return new Counted(true);
+  public @Nullable Permit speculative(Target target, Bid bid, long now) {
+    return refusingGuesses ? null : new Counted(true);
   }
 
   @Override

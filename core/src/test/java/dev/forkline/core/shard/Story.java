@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
@@ -49,6 +50,8 @@ final class Story {
       ---
       {kind: tool, name: scarce, effect: read, url: "http://127.0.0.1/scarce", max_concurrency: 9}
       ---
+      {kind: tool, name: metrics, effect: read, url: "http://127.0.0.1/metrics", share_for: 10s}
+      ---
       {kind: tool, name: health, effect: live-read, url: "http://127.0.0.1/health"}
       ---
       {kind: tool, name: page, effect: write, url: "http://127.0.0.1/page", retry_for: 5s}
@@ -71,6 +74,10 @@ final class Story {
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
   final Permits permits = new Permits();
+
+  /** The node's, so it outlasts each leader. */
+  final Commons commons =
+      new Commons("c0", 1, Commons.MAX_KEPT_BYTES, () -> List.of("c0"), () -> {});
 
   /** While false, no batch commits. */
   boolean replicating = true;
@@ -100,7 +107,7 @@ final class Story {
 
   private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
-    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node, now);
+    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node.sharingThrough(commons), now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */
@@ -274,6 +281,10 @@ final class Story {
         .toList();
   }
 
+  long now() {
+    return now;
+  }
+
   Census census() {
     return leader.census();
   }
@@ -295,6 +306,10 @@ final class Story {
     }
     if (deliveringKeyMail && !keyMail.isEmpty()) {
       on(new Event.Told(keyMail.remove()));
+    }
+    commons.work(now);
+    if (posted.peek() instanceof Event.SharingChanged) {
+      on(posted.remove());
     }
   }
 

@@ -35,6 +35,7 @@ public final class Cluster {
   final List<Worker> workers = new ArrayList<>();
   final List<ShardLog> logs = new ArrayList<>();
   Definitions definitions;
+  long lives;
   @Nullable Restore restore;
   Consumer<Batch> onCommit = _ -> {};
   private final Map<WorkerId, Worker> everyWorker = new HashMap<>();
@@ -65,7 +66,7 @@ public final class Cluster {
   }
 
   Tool defineTool(String name) {
-    Tool tool = Toolbox.define(name, setting.declaredLimits(), world.dice());
+    Tool tool = Toolbox.define(name, setting.declaredLimits(), setting.sharesReads(), world.dice());
     world.tell("tool", () -> tool.source().toString());
     return tool;
   }

@@ -3,9 +3,11 @@ package dev.forkline.sim.cluster;
 import dev.forkline.core.guard.OpenGate;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Seat;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.sim.world.VirtualCourier;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,6 +20,7 @@ final class Coordinator extends Host {
   final CatalogCopy catalog;
   final Links links;
   final Limiter limiter;
+  final VirtualCourier courier;
   final CountedGate gate;
   final CountedPlanner planner;
 
@@ -37,6 +40,8 @@ final class Coordinator extends Host {
     catalog = new CatalogCopy(cluster.definitions, cluster.restore);
     links = new Links(cluster, this);
     limiter = new Limiter(cluster, this);
+    long keptBytes = world.dice().oneOf(2_000L, Commons.MAX_KEPT_BYTES, Commons.MAX_KEPT_BYTES);
+    courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
     gate = new CountedGate(world, cluster.setting.guarded() ? limiter.guard : new OpenGate());
     speculator = new Speculator(catalog);
     Planner chosen =
@@ -105,6 +110,9 @@ final class Coordinator extends Host {
     }
     if (!isDead() && links.readRoom().heldBytes() != 0) {
       return name + " has " + links.readRoom().heldBytes() + " bytes of room not given back";
+    }
+    if (!isDead() && (courier.commons.queries() > 0 || courier.commons.keptBytes() > 0)) {
+      return name + " still holds shared calls or replies";
     }
     return isDead() ? null : limiter.leftovers();
   }

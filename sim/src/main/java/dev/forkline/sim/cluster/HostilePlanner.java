@@ -73,6 +73,9 @@ record HostilePlanner(Dice dice) implements Planner {
     int after = dice.chance(0.2) ? dice.between(-1, step.index() - 1) : named.after();
     var version =
         new Version(named.workflow(), named.nonce(), step.index(), 0, named.tool(), args, after);
+    if (dice.chance(0.1)) {
+      return new Want(version, false, null);
+    }
     return new Want(version, dice.chance(0.15), new Gate.Bid(1, 1000, dice.chance(0.15)));
   }
 

@@ -20,6 +20,7 @@ public record Setting(
     boolean unlimitedGuessing,
     boolean guarded,
     boolean declaredLimits,
+    boolean sharesReads,
     boolean throughCodec) {
 
   /** Compiling a runbook costs more than running a seed, so neighbouring seeds share a few. */
@@ -51,6 +52,7 @@ public record Setting(
         fan || dice.chance(0.5),
         guarded,
         guarded && dice.chance(0.6),
+        !fan && dice.chance(0.4),
         dice.chance(0.03));
   }
 

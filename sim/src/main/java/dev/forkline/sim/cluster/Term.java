@@ -68,7 +68,8 @@ final class Term {
             node.planner,
             new ErraticTime(world, node),
             this::post);
-    leader = new Leader(seat, store, surroundings, node.clock());
+    leader =
+        new Leader(seat, store, surroundings.sharingThrough(node.courier.commons), node.clock());
     keepTime();
   }
 

@@ -205,7 +205,7 @@ final class Worker extends Host {
     private void onReply(Exchange exchange, Outcome outcome) {
       if (!ended) {
         ended = true;
-        exchange.ended(outcome);
+        exchange.ended(outcome, world.now());
         handle(new DeskEvent.CallEnded(call.id(), outcome));
       } else if (outcome instanceof Outcome.Succeeded && world.now() < lateUntil) {
         handle(new DeskEvent.CallEnded(call.id(), outcome));

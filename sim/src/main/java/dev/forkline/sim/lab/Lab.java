@@ -9,11 +9,13 @@ import dev.forkline.bench.workload.World;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.sim.world.Agenda;
+import dev.forkline.sim.world.VirtualCourier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -43,10 +45,22 @@ public final class Lab {
     tools = new LabTools(setup, world, agenda, congestion);
     var catalog = new LabCatalog(setup);
     var guards = new ArrayList<LabGuard>();
+    var couriers = new ArrayList<VirtualCourier>();
     for (int shard = 0; shard < setup.coordinators(); shard++) {
       guards.add(new LabGuard(shard, guards, catalog, agenda, congestion));
+      var links = new LabLinks(shard, couriers, agenda);
+      couriers.add(
+          new VirtualCourier(Integer.toString(shard), shard + 1, Commons.MAX_KEPT_BYTES, links));
       nodes.add(
-          new LabNode(shard, setup, catalog, guards.getLast(), agenda, tools, this::onEffect));
+          new LabNode(
+              shard,
+              setup,
+              catalog,
+              guards.getLast(),
+              couriers.getLast().commons,
+              agenda,
+              tools,
+              this::onEffect));
     }
     arrivals = new Arrivals(setup.workload(), setup.seed(), "w").schedule(setup.rate()).iterator();
   }

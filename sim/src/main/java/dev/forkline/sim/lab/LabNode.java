@@ -12,6 +12,7 @@ import dev.forkline.core.shard.Leader;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.shard.Surroundings;
 import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.MemoryStore;
@@ -37,6 +38,7 @@ final class LabNode {
       Setup setup,
       Catalog catalog,
       Gate gate,
+      Commons commons,
       Agenda agenda,
       LabTools tools,
       Consumer<Effect> outside) {
@@ -48,7 +50,12 @@ final class LabNode {
     var node =
         new Surroundings(
             catalog, new LoneWorker(agenda::now), (_, _) -> null, gate, planner, this::post);
-    leader = new Leader(new Seat(shard, setup.coordinators(), 1), store, node, agenda.now());
+    leader =
+        new Leader(
+            new Seat(shard, setup.coordinators(), 1),
+            store,
+            node.sharingThrough(commons),
+            agenda.now());
     post(new Event.TimePassed());
   }
 

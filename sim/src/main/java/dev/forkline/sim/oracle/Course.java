@@ -39,6 +39,8 @@ final class Course {
   /** By the tools' own times, the next step's turn cannot have come sooner than this. */
   long earliestTurn;
 
+  long endedAt = Long.MAX_VALUE;
+
   /** Whether a cancel or a deadline has stopped its last step between two items. */
   boolean cutShort;
 

@@ -30,6 +30,10 @@ public final class Exchange {
   @Nullable Outcome outcome;
 
   long answeredAt = Long.MAX_VALUE;
+
+  /** When its worker had the outcome. */
+  long endedAt = Long.MAX_VALUE;
+
   boolean hung;
   boolean garbled;
   boolean doomed;
@@ -69,7 +73,8 @@ public final class Exchange {
     answeredAt = now;
   }
 
-  public void ended(Outcome first) {
+  public void ended(Outcome first, long now) {
+    endedAt = now;
     outcome = first;
   }
 

@@ -153,6 +153,7 @@ final class LogRules {
     require(progress.committed() == course.steps.size(), "rule 6: progress counts commits", course);
     course.states.add(progress);
     if (progress.phase() instanceof Phase.Ended end) {
+      course.endedAt = world.now();
       new EndRules(world).check(course, end);
       course.dossier.writes.forEach(writes::checkShown);
       sightings.atEnd(course, end.status());

@@ -43,12 +43,16 @@ record ReadRules(World world, History history) {
       Exchange source =
           history.source(use.continuesPerItem() ? reply.path("output") : reply, course);
       require(
-          source.call.workflow().equals(course.submission.key())
-              && source.step == step
-              && source.tool.name().equals(use.tool())
-              && source.call.args().equals(args.get(item)),
-          "rule 1: a reply was given to this step, for these arguments",
+          source.tool.name().equals(use.tool()) && source.call.args().equals(args.get(item)),
+          "rule 1: a reply was given by this tool, for these arguments",
           source);
+      var sharing = new SharingRules(world, history);
+      if (!source.call.workflow().equals(course.submission.key()) || source.step != step) {
+        sharing.check(course, record, source);
+      }
+      if (source.tool.isShared()) {
+        sharing.noteTemptation(course, use.tool(), args.get(item));
+      }
       checkTimes(course, source, turnAt);
     }
   }
@@ -89,8 +93,15 @@ record ReadRules(World world, History history) {
   private void checkFailure(
       Course course, ScriptStep.Use use, List<Json> args, String error, long turnAt) {
     int step = course.steps.size();
-    for (Exchange read : course.dossier.reads) {
-      if (read.step == step
+    for (Exchange read : history.exchanges) {
+      boolean own = read.call.workflow().equals(course.submission.key()) && read.step == step;
+      // A poll can run out of time on another's reply, but no step fails on another's failure.
+      boolean shared =
+          read.tool.isShared()
+              && read.tool.name().equals(use.tool())
+              && read.outcome instanceof Outcome.Succeeded
+              && !error.startsWith("no reply");
+      if ((own || shared)
           && args.contains(read.call.args())
           && read.sentAt >= barrierEnd(course, use.tool())
           && isFresh(read, turnAt)

@@ -32,7 +32,7 @@ public final class Toolbox {
   }
 
   /** A definition. With {@code limited}, it declares how much the tool can take. */
-  public static Tool define(String name, boolean limited, Dice dice) {
+  public static Tool define(String name, boolean limited, boolean shared, Dice dice) {
     ObjectNode tool =
         JsonNodeFactory.instance
             .objectNode()
@@ -45,6 +45,9 @@ public final class Toolbox {
       boolean live = dice.chance(name.equals(HEALTH) ? 0.9 : 0.03);
       tool.put("effect", live ? "live-read" : "read");
       tool.put("fresh_for", dice.oneOf("300ms", "2s", "1m", "1m"));
+      if (shared && !live && dice.chance(0.85)) {
+        tool.put("share_for", dice.oneOf("0s", "500ms", "10s"));
+      }
     } else {
       describeWrite(tool.put("effect", "write"), name, dice);
     }

@@ -34,6 +34,13 @@ public enum Race {
   STEP_WAITS_FOR_ROOM("a step in its turn waits for room"),
   READ_WAITS_AT_WORKER("a read or its result waits for room at its worker"),
   KEY_SHARED("a workflow commits another's write"),
+  READ_SHARED("a workflow commits the reply to another's read"),
+  GUESS_SHARED("a workflow commits the reply to another's guessed read"),
+  SHARED_AFTER_BARRIER("a read that follows a write, wait or approval uses another's call"),
+  NEIGHBOUR_OUTLIVES_WRITE(
+      "a neighbour's call of a shared read is open from before a write until after it"),
+  NEIGHBOUR_OUTLIVES_SHARED_WRITE("the same, where another workflow sent the write"),
+  SHARER_OUTLIVES_OWNER("a workflow commits the reply to a call whose own workflow had ended"),
   DECIDED_AFTER_RESTORE("a write from before a restore is released on a person's word"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 

@@ -1,0 +1,67 @@
+package dev.forkline.coordinator.sharing;
+
+import java.util.List;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Topic;
+import dev.forkline.coordinator.process.Halt;
+import dev.forkline.core.sharing.Commons;
+import dev.forkline.core.sharing.ShareMail;
+import java.security.SecureRandom;
+import java.util.concurrent.Semaphore;
+
+/** Carries the mail of the node's commons, and keeps its time. */
+public final class Courier implements AutoCloseable {
+  private static final Topic<ShareMail> TOPIC = new Topic<>("sharing", ShareMail.class);
+
+  private final Peers peers;
+  private final ClusterClock clock;
+  private final Commons commons;
+  private final Semaphore wakeUps = new Semaphore(0);
+  private volatile boolean closed;
+
+  public Courier(Peers peers, ClusterClock clock) {
+    this.peers = peers;
+    this.clock = clock;
+    long life = new SecureRandom().nextLong() | 1;
+    commons =
+        new Commons(peers.self(), life, Commons.MAX_KEPT_BYTES, () -> List.of(peers.self()), wakeUps::release);
+  }
+
+  public Commons commons() {
+    return commons;
+  }
+
+  public void start() {
+    peers.listen(TOPIC, this::receive);
+    Thread.ofPlatform().name("sharing").daemon().start(Halt.onFailure("sharing", this::run));
+  }
+
+  /** A clock that is not agreed yet may still jump, and would then misjudge a reply's age. */
+  private void receive(String from, ShareMail mail) {
+    if (clock.isAgreed()) {
+      commons.receive(from, mail, clock.now());
+    }
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        commons.work(clock.now()).forEach(each -> peers.send(each.to(), TOPIC, each.mail()));
+        long now = clock.now();
+        wakeUps.tryAcquire(commons.dueAt(now) - now, MILLISECONDS);
+        wakeUps.drainPermits();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    wakeUps.release();
+  }
+}

@@ -1,0 +1,5 @@
+/** The thread and the links around a node's {@link dev.forkline.core.sharing.Commons}. */
+@NullMarked
+package dev.forkline.coordinator.sharing;
+
+import org.jspecify.annotations.NullMarked;
