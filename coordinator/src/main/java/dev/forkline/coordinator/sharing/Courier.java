@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.sharing;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -27,7 +26,7 @@ public final class Courier implements AutoCloseable {
     this.clock = clock;
     long life = new SecureRandom().nextLong() | 1;
     commons =
-        new Commons(peers.self(), life, Commons.MAX_KEPT_BYTES, () -> List.of(peers.self()), wakeUps::release);
+        new Commons(peers.self(), life, Commons.MAX_KEPT_BYTES, peers::live, wakeUps::release);
   }
 
   public Commons commons() {

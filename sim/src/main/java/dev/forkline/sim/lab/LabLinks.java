@@ -4,6 +4,7 @@ import dev.forkline.core.sharing.ShareMail;
 import dev.forkline.sim.world.Agenda;
 import dev.forkline.sim.world.VirtualCourier;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Carries one coordinator's mail about shared reads, in a millisecond. Nodes go by number. */
 record LabLinks(int self, List<VirtualCourier> all, Agenda agenda)
@@ -20,7 +21,7 @@ record LabLinks(int self, List<VirtualCourier> all, Agenda agenda)
 
   @Override
   public List<String> live() {
-    return List.of(Integer.toString(self));
+    return IntStream.range(0, all.size()).mapToObj(Integer::toString).toList();
   }
 
   @Override
