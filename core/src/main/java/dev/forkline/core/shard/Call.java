@@ -528,9 +528,10 @@ final class Call implements Outlook.Call {
   }
 
   boolean wasGuessed() {
-    return sharer != null && sharer.hasTaken()
-        ? sharer.wasGuessed()
-        : winner != null && winner.guessed;
+    if (sharer != null && sharer.hasTaken()) {
+      return sharer.wasGuessed();
+    }
+    return winner != null && winner.guessed;
   }
 
   @Override

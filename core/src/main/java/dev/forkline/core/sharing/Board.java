@@ -141,7 +141,7 @@ final class Board {
     if (own != null && success == null) {
       node.send(own.keeper(), new ShareMail.Withdrawn(query, id), now);
       close(id);
-    } else if (own != null) {
+    } else if (own != null && success != null) {
       SharedCall answered = own.call().answered(success);
       node.sendCall(own.keeper(), answered, call -> new ShareMail.Offered(query, call), now);
       deliver(answered, success);
