@@ -11,6 +11,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.protocol.Version;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -46,6 +47,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   final Address address;
   final CompletableFuture<Link> link = new CompletableFuture<>();
+  volatile Room room = Room.unlimited();
   private final BlockingQueue<Uplink> heard = new LinkedBlockingQueue<>();
   private final Network network;
   private long calls;
@@ -154,6 +156,11 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   @Override
   public void received(Link from, byte[] message) {
     heard.add(Codec.decode(message, Uplink.class));
+  }
+
+  @Override
+  public Room room(Link from) {
+    return room;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
+import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Priority;
@@ -46,6 +47,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Nullable String refusal;
   @Nullable Restore restore;
   int format = Formats.NEWEST;
+
+  /** For the next leader. */
+  ReadRoom room = ReadRoom.unlimited();
 
   /** Of the workflow that was opened last. */
   @Nullable Outlook outlook;
@@ -159,6 +163,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public long clockMillis(WorkerId worker) {
     return clock.getAsLong();
+  }
+
+  @Override
+  public ReadRoom readRoom() {
+    return room;
   }
 
   @Override

@@ -32,6 +32,8 @@ class DeskTest {
   private static final CallId CALL = new CallId(3, 1, 1);
   private static final long DEADLINE = 5_000;
   private static final Outcome PAGED = new Outcome.Succeeded(Json.parse("{\"incident\":7}"), null);
+  private static final Outcome LARGE =
+      new Outcome.Succeeded(Json.parse('"' + "x".repeat(100_000) + '"'), null);
   private static final Outcome TIMED_OUT = new Outcome.Unknown("no reply", 0);
   private static final Outcome NOT_SENT = new Outcome.NotSent();
 
@@ -65,6 +67,54 @@ class DeskTest {
     from("c0", new ToWorker.Forget(List.of(CALL)), 1_300);
     assertThat(tick(5_000)).isEmpty();
     assertThat(desk.openCalls()).isOne();
+  }
+
+  @Test
+  void waitingForRoomIsNotTheToolsTime() {
+    var call =
+        new ToolCall(
+            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null);
+    from("c0", new ToWorker.Read(call, VERSION), 0);
+    desk.on(new DeskEvent.WaitBegan(CALL), 100);
+    assertThat(tick(1_000))
+        .containsExactly(new Tell("c0", new FromWorker.ReadsDelayed(3, List.of(CALL))));
+    desk.on(new DeskEvent.WaitEnded(CALL), 1_000);
+    assertThat(end(CALL, PAGED, 1_050))
+        .containsExactly(new Tell("c0", new ReadEnded(CALL, PAGED, 150)));
+  }
+
+  @Test
+  void aLargeOrderIsObeyedAlthoughLaterOnesHaveOvertakenIt() {
+    from("c0", new ToWorker.Forget(List.of(new CallId(3, 1, 2))), 0);
+    assertThat(desk.on(new DeskEvent.OrderedLate("c0", new ToWorker.Read(call(CALL), VERSION)), 1))
+        .containsExactly(new DeskEffect.MakeRead(call(CALL), Long.MAX_VALUE));
+  }
+
+  @Test
+  void aLargeResultFollowsTheListThatANewLeaderGets() {
+    from("c0", read(CALL), 0);
+    end(CALL, LARGE, 10);
+    assertThat(from("c1", new ToWorker.Adopt(3, 2), 20))
+        .satisfiesExactly(
+            list ->
+                assertThat(((FromWorker.Holding) ((Tell) list).message()).reads())
+                    .containsExactly(new FromWorker.HeldRead(CALL, VERSION, false, 21, null, 10)),
+            result -> assertThat(result).isEqualTo(new Tell("c1", new ReadEnded(CALL, LARGE, 10))));
+  }
+
+  @Test
+  void aWritesLargeReplyIsDroppedOnceItIsCommittedButTheWriteIsNeverDisowned() {
+    from("c0", release(CALL), 0);
+    end(CALL, LARGE, 10);
+    assertThat(from("c0", new ToWorker.Acknowledge(CALL, false), 20)).isEmpty();
+    assertThat(from("c0", new ToWorker.Acknowledge(CALL, true), 20))
+        .containsExactly(new DeskEffect.Discard(CALL));
+    assertThat(from("c1", release(CALL), 30))
+        .singleElement()
+        .matches(
+            told ->
+                told instanceof Tell(_, WriteEnded ended)
+                    && ended.outcome() instanceof Outcome.Unknown);
   }
 
   @Test
