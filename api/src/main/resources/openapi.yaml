@@ -48,6 +48,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/wait"}
         - {$ref: "#/components/parameters/after"}
+        - {$ref: "#/components/parameters/from"}
         - {$ref: "#/components/parameters/while"}
       responses:
         "200":
@@ -1123,6 +1124,11 @@ components:
       in: query
       description: With `wait`, also answer once more than this many steps are committed.
       schema: {type: integer, minimum: 0}
+    from:
+      name: from
+      in: query
+      description: Leave out this many of the first steps, which the client already has.
+      schema: {type: integer, minimum: 0}
     while:
       name: while
       in: query
@@ -1227,6 +1233,7 @@ components:
         started_by: {type: string, description: The token's name.}
         resumed_from: {$ref: "#/components/schemas/WorkflowId"}
         trace_id: {type: string}
+        steps_from: {type: integer, description: How many steps `from` has left out. Absent if none.}
         steps:
           description: The committed steps. Only a `status` event leaves them out.
           type: array

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.client.ForklineException.Refused;
 import dev.forkline.client.ForklineException.Unavailable;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -33,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManager;
@@ -198,6 +200,7 @@ public final class Cluster implements AutoCloseable {
   private HttpResponse<byte[]> exchange(URI node, Request request, @Nullable Path file)
       throws Setback, InterruptedException {
     JsonNode body = request.body();
+    var deadline = new AtomicLong(System.nanoTime() + ANSWER_TIME.plus(request.held()).toNanos());
     var answer =
         http.sendAsync(
             HttpRequest.newBuilder(address(node, request.target()))
@@ -209,12 +212,9 @@ public final class Cluster implements AutoCloseable {
                         ? BodyPublishers.noBody()
                         : BodyPublishers.ofString(body.toString()))
                 .build(),
-            head ->
-                file != null && head.statusCode() == 200
-                    ? saveTo(file)
-                    : BodySubscribers.ofByteArray());
+            head -> file != null && head.statusCode() == 200 ? saveTo(file) : collect(deadline));
     try {
-      return await(answer, node, request, request.repeatable() && file == null);
+      return await(answer, node, deadline, request.repeatable() && file == null);
     } catch (TimeoutException e) {
       throw unknownOutcome(request, node + ": no answer in time", e);
     } catch (ExecutionException e) {
@@ -231,15 +231,14 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** The JDK's own time-out ends with the headers, and a node may stall after them. */
-  private <T> T await(Future<T> answer, URI node, Request request, boolean mayMove)
+  private <T> T await(Future<T> answer, URI node, AtomicLong deadline, boolean mayMove)
       throws ExecutionException, InterruptedException, TimeoutException {
-    long deadline = System.nanoTime() + ANSWER_TIME.plus(request.held()).toNanos();
     while (true) {
       try {
         return answer.get(LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         boolean stalled = mayMove && nodes.size() > 1 && health.hasStalled(nodes.indexOf(node));
-        if (stalled || System.nanoTime() - deadline > 0) {
+        if (stalled || System.nanoTime() - deadline.get() > 0) {
           throw e;
         }
       }
@@ -248,6 +247,18 @@ public final class Cluster implements AutoCloseable {
 
   private static URI address(URI node, String target) {
     return URI.create(node.toString().replaceAll("/+$", "") + target);
+  }
+
+  /** A large answer may take as long as it likes, while it keeps coming. */
+  private static BodySubscriber<byte[]> collect(AtomicLong deadline) {
+    var body = new ByteArrayOutputStream();
+    return BodySubscribers.mapping(
+        BodySubscribers.ofByteArrayConsumer(
+            part -> {
+              part.ifPresent(body::writeBytes);
+              deadline.set(System.nanoTime() + ANSWER_TIME.toNanos());
+            }),
+        _ -> body.toByteArray());
   }
 
   private static BodySubscriber<byte[]> saveTo(Path file) {

@@ -1,6 +1,7 @@
 package dev.forkline.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -65,13 +66,25 @@ public final class Workflows {
       Request change =
           poll(id)
               .with("after", state.path("steps").size())
+              .with("from", state.path("steps").size())
               .with("while", state.path("status").asText());
       JsonNode shown = state;
       while (state.equals(shown)) {
-        state = cluster.send(change);
+        state = withEarlierSteps(cluster.send(change), shown);
       }
     }
     return state;
+  }
+
+  /** An answer leaves out the steps that the asker has, unless its node is of the first release. */
+  private static JsonNode withEarlierSteps(JsonNode answer, JsonNode earlier) {
+    if (answer instanceof ObjectNode state && state.remove("steps_from") != null) {
+      ArrayNode steps = state.arrayNode();
+      earlier.path("steps").forEach(steps::add);
+      state.path("steps").forEach(steps::add);
+      state.set("steps", steps);
+    }
+    return answer;
   }
 
   public JsonNode cancel(String id) throws InterruptedException {

@@ -13,6 +13,7 @@ import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.store.Query;
 import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
@@ -84,6 +85,9 @@ public interface Coordinator extends AutoCloseable {
   default CompletableFuture<Reply> ask(Request request) {
     return ask(request, PATIENCE_MILLIS);
   }
+
+  /** A piece of a value for which a reply has held a stand-in. */
+  CompletableFuture<byte[]> piece(ValuePiece piece);
 
   /** One page of workflows from all shards. It fails if any shard cannot answer. */
   CompletableFuture<List<Summary>> list(Span span);

@@ -14,6 +14,7 @@ import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.speculation.Speculator;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.store.Span;
 import dev.forkline.store.Summary;
 import java.io.IOException;
@@ -45,6 +46,11 @@ final class Node implements Coordinator {
   @Override
   public CompletableFuture<Reply> ask(Request request, long patienceMillis) {
     return parts.router.ask(request, patienceMillis);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> piece(ValuePiece piece) {
+    return parts.pieces.find(piece, PATIENCE_MILLIS);
   }
 
   @Override

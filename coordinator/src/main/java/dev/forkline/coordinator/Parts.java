@@ -35,6 +35,7 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.preload.Preloader;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.routing.Listing;
+import dev.forkline.coordinator.routing.PieceFinder;
 import dev.forkline.coordinator.routing.Router;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Services;
@@ -102,6 +103,7 @@ final class Parts {
   final Health health;
   private final Shards shards;
   final Router router;
+  final PieceFinder pieces;
   final Listing listing;
   final Host host;
   final Recovery recovery;
@@ -166,6 +168,7 @@ final class Parts {
     hearing = new Hearing(mesh, shards.workers(), this::members);
     health = own(new Health(mesh, metadata, door));
     router = new Router(mesh, metadata, door);
+    pieces = new PieceFinder(mesh, metadata, shards);
     listing = own(new Listing(mesh, metadata, shards));
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var seeds = new Seeds(mesh, config.coordinators());

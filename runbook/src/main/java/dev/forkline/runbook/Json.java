@@ -13,6 +13,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +30,33 @@ public final class Json {
 
   private static final int DIGEST_BYTES = 16;
 
+  /** Names a text that is in a store. */
+  public record StandIn(long id, int size) {}
+
   private final byte[] text;
+  private final @Nullable StandIn standIn;
 
   // Both are computed on first use. A race only computes the same value twice.
   private int hash;
   private @Nullable String digest;
 
   private Json(byte[] text) {
+    this(text, null);
+  }
+
+  private Json(byte[] text, @Nullable StandIn standIn) {
     this.text = text;
+    this.standIn = standIn;
+  }
+
+  /** A value that has a size, but no text. Only a store's records, and answers, hold these. */
+  public static Json of(StandIn standIn) {
+    return new Json(new byte[0], standIn);
+  }
+
+  /** Null if it has its text. */
+  public @Nullable StandIn standIn() {
+    return standIn;
   }
 
   /**
@@ -78,7 +98,7 @@ public final class Json {
       if (joined.size() > 1) {
         joined.write(',');
       }
-      joined.writeBytes(item.text);
+      joined.writeBytes(item.bytes());
     }
     joined.write(']');
     return new Json(joined.toByteArray());
@@ -91,7 +111,7 @@ public final class Json {
 
   /** A new tree, which the caller owns. */
   public JsonNode tree() {
-    return Usage.whole().read(text);
+    return Usage.whole().read(bytes());
   }
 
   /** Whether both are one JSON value, whatever their keys' order. Here 1 and 1.0 are the same. */
@@ -108,11 +128,14 @@ public final class Json {
 
   /** The text itself, not a copy. The caller must not change it. */
   public byte[] bytes() {
+    if (standIn != null) {
+      throw new IllegalStateException(standIn + " has not been loaded");
+    }
     return text;
   }
 
   public int size() {
-    return text.length;
+    return standIn == null ? text.length : standIn.size();
   }
 
   /** The first 128 bits of the text's SHA-256, in hex. */
@@ -120,7 +143,7 @@ public final class Json {
     String known = digest;
     if (known == null) {
       try {
-        byte[] sum = MessageDigest.getInstance("SHA-256").digest(text);
+        byte[] sum = MessageDigest.getInstance("SHA-256").digest(bytes());
         known = HexFormat.of().formatHex(sum, 0, DIGEST_BYTES);
       } catch (NoSuchAlgorithmException e) {
         throw new AssertionError("every JVM has SHA-256", e);
@@ -132,7 +155,9 @@ public final class Json {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Json json && Arrays.equals(text, json.text);
+    return other instanceof Json json
+        && Arrays.equals(text, json.text)
+        && Objects.equals(standIn, json.standIn);
   }
 
   @Override
@@ -147,6 +172,6 @@ public final class Json {
 
   @Override
   public String toString() {
-    return new String(text, UTF_8);
+    return standIn == null ? new String(text, UTF_8) : standIn.toString();
   }
 }

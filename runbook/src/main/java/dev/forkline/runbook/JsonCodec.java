@@ -1,5 +1,7 @@
 package dev.forkline.runbook;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -23,10 +25,12 @@ final class JsonCodec {
       if (to instanceof TokenBuffer) {
         // Someone is making a tree, in which binary would show as base64.
         provider.defaultSerializeValue(json.tree(), to);
+      } else if (json.standIn() != null && to.canWriteBinaryNatively()) {
+        provider.defaultSerializeValue(json.standIn(), to);
       } else if (to.canWriteBinaryNatively()) {
         to.writeBinary(json.bytes());
       } else {
-        to.writeRawValue(json.toString());
+        to.writeRawValue(new String(json.bytes(), UTF_8));
       }
     }
   }
@@ -36,6 +40,9 @@ final class JsonCodec {
     public Json deserialize(JsonParser from, DeserializationContext context) throws IOException {
       if (from.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
         return Json.trusted(from.getBinaryValue());
+      }
+      if (from.getCodec() != null && from.getCodec().getFactory().canHandleBinaryNatively()) {
+        return Json.of(context.readValue(from, Json.StandIn.class));
       }
       var text = new ByteArrayOutputStream();
       try (JsonGenerator to = JsonText.generator(text)) {

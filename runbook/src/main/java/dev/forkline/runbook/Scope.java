@@ -2,8 +2,10 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TimeNode;
 import java.time.Instant;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a workflow's expressions can see: its input and the outputs known so far. Immutable. */
@@ -20,12 +22,18 @@ public final class Scope {
 
   /** The scope of a workflow in which no step has an output yet. */
   public static Scope start(Runbook runbook, String workflowId, long startedAtMillis, Json input) {
+    return start(runbook, workflowId, startedAtMillis, input.tree());
+  }
+
+  /** The same, with the input as a view. */
+  public static Scope start(
+      Runbook runbook, String workflowId, long startedAtMillis, JsonNode input) {
     JsonNode workflow =
         JsonNodeFactory.instance
             .objectNode()
             .put("id", workflowId)
             .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
-    return new Scope(input.tree(), workflow, new @Nullable JsonNode[runbook.steps().size()]);
+    return new Scope(input, workflow, new @Nullable JsonNode[runbook.steps().size()]);
   }
 
   /** Adds a step's view: a null node if it was skipped, or failed and carried on. */
@@ -35,11 +43,21 @@ public final class Scope {
     return new Scope(input, workflow, extended);
   }
 
-  /** A step's view, or null while it is unknown. */
+  /** Adds the views of the first steps. */
+  public Scope withFirst(int steps, IntFunction<JsonNode> view) {
+    @Nullable JsonNode[] extended = views.clone();
+    for (int step = 0; step < steps; step++) {
+      extended[step] = view.apply(step);
+    }
+    return new Scope(input, workflow, extended);
+  }
+
+  /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */
   public @Nullable JsonNode view(int step) {
     return views[step];
   }
 
+  /** The input, which may be a {@link LazyView}. */
   public JsonNode input() {
     return input;
   }

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Budget;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.json.LazyView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ record ScopeBindings(
     int index,
     Budget budget)
     implements Bindings {
+
   ScopeBindings(Scope scope, Outline outline, int position) {
     this(scope, outline, position, false, NullNode.getInstance(), 0, new Budget());
   }
@@ -44,7 +47,7 @@ record ScopeBindings(
   @Override
   public JsonNode get(Variable variable) {
     return switch (variable) {
-      case INPUT -> scope.input();
+      case INPUT -> open(scope.input());
       case WORKFLOW -> scope.workflow();
       case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
@@ -68,6 +71,17 @@ record ScopeBindings(
     if (view == null && !unknownIsNull) {
       throw new ExpressionException("step \"" + outline.ids().get(step) + "\" has no output yet");
     }
-    return view == null ? NullNode.getInstance() : view;
+    return view == null ? NullNode.getInstance() : open(view);
+  }
+
+  private static JsonNode open(JsonNode view) {
+    LazyView lazy = LazyView.in(view);
+    if (lazy == null) {
+      return view;
+    }
+    if (!lazy.isQuick()) {
+      Ration.spendHere(lazy.textBytes());
+    }
+    return lazy.tree();
   }
 }

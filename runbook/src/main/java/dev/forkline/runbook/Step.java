@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -137,11 +138,12 @@ public final class Step {
 
   /**
    * An output of this step, cut down to the parts that anything later reads. Every expression of
-   * the runbook gives the same on it as on the whole output, errors included.
+   * the runbook gives the same on it as on the whole output, errors included. If it is large, it is
+   * a {@link LazyView}.
    */
   public JsonNode view(Json output) {
     Usage usage = usage();
-    return usage == null ? NullNode.getInstance() : usage.read(output.bytes());
+    return usage == null ? NullNode.getInstance() : LazyView.of(usage, output.bytes());
   }
 
   /** What anything later reads of its output, or null if nothing does. */

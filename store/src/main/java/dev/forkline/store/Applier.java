@@ -8,7 +8,9 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
 import dev.forkline.store.Database.Change;
 import java.util.HashMap;
 import java.util.Map;
@@ -59,14 +61,32 @@ final class Applier {
       case Fact.Started(var submission) -> start(submission);
       case Fact.StepCommitted(var key, int index, var step) ->
           change.put(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.StepEncoded(var key, int index, var step) ->
+          change.putBytes(slot(key, Keys.FIRST_STEP_SLOT + index), step);
+      case Fact.ValueLogged(var key, long id, var value) -> {
+        for (int number = 0; number < ValuePiece.countOf(value); number++) {
+          change.putBytes(
+              Keys.piece(new ValuePiece(key, startedAt(key), id, number)),
+              ValuePiece.cut(value, number));
+        }
+      }
       case Fact.Advanced last -> advance(last);
       case Fact.ItemsChanged _ -> {}
       case Fact.WriteChanged(var write) -> {
         change.put(Keys.write(write.order().id()), write);
+        change.delete(Keys.move(write.order().id()));
         tables.note(write);
+      }
+      case Fact.WriteMoved move -> {
+        change.put(Keys.move(move.id()), move);
+        if (move.id().isNotice()) {
+          Write first = requireNonNull(tables.database.get(Keys.write(move.id()), Write.class));
+          tables.note(new Write(first.order(), move.state()));
+        }
       }
       case Fact.WriteForgotten(var id) -> {
         change.delete(Keys.write(id));
+        change.delete(Keys.move(id));
         tables.noticesInDoubt.remove(id);
       }
       case Fact.Allowed allowed -> change.put(Keys.ALLOWED, allowed);
@@ -158,9 +178,12 @@ final class Applier {
   }
 
   private Key slot(WorkflowKey key, int slot) {
+    return Keys.history(key, startedAt(key)).and(slot);
+  }
+
+  private long startedAt(WorkflowKey key) {
     Live live = tables.live.get(key);
     invariant(live != null || started.containsKey(key), "only a live workflow changes", key);
-    long startedAt = live != null ? live.startedAt() : requireNonNull(started.get(key)).startedAt();
-    return Keys.history(key, startedAt).and(slot);
+    return live != null ? live.startedAt() : requireNonNull(started.get(key)).startedAt();
   }
 }

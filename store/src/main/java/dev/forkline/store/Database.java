@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
@@ -37,8 +38,17 @@ final class Database implements AutoCloseable {
   }
 
   <T> @Nullable T get(Key key, Class<T> type) throws RocksDBException {
-    byte[] value = rocks.get(handle(key.family()), key.bytes());
+    byte[] value = bytes(key);
     return value == null ? null : Codec.decode(value, type);
+  }
+
+  byte @Nullable [] bytes(Key key) throws RocksDBException {
+    return rocks.get(handle(key.family()), key.bytes());
+  }
+
+  /** Whether any key continues {@code prefix}. */
+  boolean hasAny(Key prefix) throws RocksDBException {
+    return visit(prefix, prefix.end(), 1, _ -> {}) > 0;
   }
 
   /** Every record whose key continues {@code prefix}. */
@@ -49,15 +59,29 @@ final class Database implements AutoCloseable {
   /** The first records from {@code from} up to, but without, {@code to}, as of one moment. */
   <T> List<T> range(Key from, Key to, int limit, Class<T> type) throws RocksDBException {
     var found = new ArrayList<T>();
+    scan(from, to, limit, type, found::add);
+    return found;
+  }
+
+  /** The same records, one at a time. */
+  <T> void scan(Key from, Key to, int limit, Class<T> type, Consumer<T> reader)
+      throws RocksDBException {
+    visit(from, to, limit, row -> reader.accept(Codec.decode(row.value(), type)));
+  }
+
+  private int visit(Key from, Key to, int limit, Consumer<RocksIterator> visitor)
+      throws RocksDBException {
+    int count = 0;
     try (var bound = new Slice(to.bytes());
         var options = new ReadOptions().setIterateUpperBound(bound);
         RocksIterator rows = rocks.newIterator(handle(from.family()), options)) {
-      for (rows.seek(from.bytes()); rows.isValid() && found.size() < limit; rows.next()) {
-        found.add(Codec.decode(rows.value(), type));
+      for (rows.seek(from.bytes()); rows.isValid() && count < limit; rows.next()) {
+        visitor.accept(rows);
+        count++;
       }
       rows.status(); // Without this, a damaged block looks like the end of the range.
     }
-    return found;
+    return count;
   }
 
   Change change() {
@@ -127,7 +151,18 @@ final class Database implements AutoCloseable {
     private final WriteBatch batch = new WriteBatch();
 
     void put(Key key, Object record) throws RocksDBException {
-      batch.put(handle(key.family()), key.bytes(), Codec.encode(record));
+      putBytes(key, Codec.encode(record));
+    }
+
+    void putBytes(Key key, byte[] value) throws RocksDBException {
+      batch.put(handle(key.family()), key.bytes(), value);
+    }
+
+    /** Deletes every key that continues {@code prefix}. An empty range would slow readers down. */
+    void deleteAll(Key prefix) throws RocksDBException {
+      if (hasAny(prefix)) {
+        batch.deleteRange(handle(prefix.family()), prefix.bytes(), prefix.end().bytes());
+      }
     }
 
     void delete(Key key) throws RocksDBException {

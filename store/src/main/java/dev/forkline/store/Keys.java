@@ -2,15 +2,17 @@ package dev.forkline.store;
 
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 
 /**
- * The stored layout. Values are {@code Codec} records.
+ * The stored layout. Values other than pieces are {@code Codec} records.
  *
  * <pre>
  * OPEN     l workflow                           Fact.Advanced of a live workflow
  *          w write                              Write
+ *          v write                              Fact.WriteMoved, if it has moved since
  *          k key                                SharedKey without a receipt
  *          u digest                             Programs.Use
  *          m                                    Marks
@@ -24,15 +26,18 @@ import dev.forkline.core.state.WriteId;
  *          f alert                              Firing
  *          y expiry alert                       Expiry.FiringDue
  * HISTORY  h start workflow slot                Submission, last Progress, then each StepRecord
+ *          h start workflow PIECES value number the bytes of a ValuePiece
  * </pre>
  */
 final class Keys {
   static final int SUBMISSION_SLOT = 0;
   static final int END_SLOT = 1;
   static final int FIRST_STEP_SLOT = 2;
+  static final int PIECES_SLOT = Integer.MAX_VALUE;
 
   static final Key ALL_LIVE = new Key(Family.OPEN, 'l');
   static final Key ALL_WRITES = new Key(Family.OPEN, 'w');
+  static final Key ALL_MOVES = new Key(Family.OPEN, 'v');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
@@ -49,7 +54,22 @@ final class Keys {
   }
 
   static Key write(WriteId id) {
-    return ALL_WRITES.and(id.workflow()).and(id.nonce()).and(id.step()).and(id.item());
+    return of(ALL_WRITES, id);
+  }
+
+  static Key move(WriteId id) {
+    return of(ALL_MOVES, id);
+  }
+
+  private static Key of(Key table, WriteId id) {
+    return table.and(id.workflow()).and(id.nonce()).and(id.step()).and(id.item());
+  }
+
+  static Key piece(ValuePiece piece) {
+    return history(piece.key(), piece.startedAt())
+        .and(PIECES_SLOT)
+        .and(piece.value())
+        .and(piece.number());
   }
 
   static Key openKey(KeyId id) {

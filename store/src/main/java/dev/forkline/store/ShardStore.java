@@ -11,6 +11,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -149,8 +151,13 @@ public final class ShardStore implements Store, AutoCloseable {
   }
 
   @Override
-  public List<StepRecord> steps(WorkflowKey key, int from, int to) {
-    return read(open -> open.steps(key, from, to));
+  public void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader) {
+    run(open -> open.eachStep(key, from, to, reader));
+  }
+
+  @Override
+  public byte @Nullable [] piece(ValuePiece piece) {
+    return this.<byte @Nullable []>read(open -> open.database.bytes(Keys.piece(piece)));
   }
 
   @Override
@@ -161,7 +168,7 @@ public final class ShardStore implements Store, AutoCloseable {
 
   @Override
   public List<Write> writes() {
-    return read(open -> open.database.all(Keys.ALL_WRITES, Write.class));
+    return read(Tables::writes);
   }
 
   @Override

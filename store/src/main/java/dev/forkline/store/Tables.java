@@ -15,10 +15,12 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +61,7 @@ final class Tables {
     for (Fact.Advanced last : database.all(Keys.ALL_LIVE, Fact.Advanced.class)) {
       live.put(last.key(), new Live(last, true));
     }
-    database.all(Keys.ALL_WRITES, Write.class).forEach(this::note);
+    writes().forEach(this::note);
   }
 
   void checkpoint(Path directory) throws RocksDBException {
@@ -100,14 +102,31 @@ final class Tables {
         : database.get(history.and(Keys.SUBMISSION_SLOT), Submission.class);
   }
 
-  List<StepRecord> steps(WorkflowKey key, int from, int to) throws RocksDBException {
+  void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader)
+      throws RocksDBException {
     Key history = from < to ? history(key) : null;
-    if (history == null) {
-      return List.of();
+    if (history != null) {
+      long first = Keys.FIRST_STEP_SLOT;
+      database.scan(
+          history.and(first + from), history.and(first + to), to - from, StepRecord.class, reader);
     }
-    long first = Keys.FIRST_STEP_SLOT;
-    return database.range(
-        history.and(first + from), history.and(first + to), to - from, StepRecord.class);
+  }
+
+  List<Write> writes() throws RocksDBException {
+    writer.lock(); // A write's two records must be of one moment.
+    try {
+      var moved = new HashMap<WriteId, Write.State>();
+      database
+          .all(Keys.ALL_MOVES, Fact.WriteMoved.class)
+          .forEach(move -> moved.put(move.id(), move.state()));
+      return database.all(Keys.ALL_WRITES, Write.class).stream()
+          .map(
+              first ->
+                  new Write(first.order(), moved.getOrDefault(first.order().id(), first.state())))
+          .toList();
+    } finally {
+      writer.unlock();
+    }
   }
 
   @Nullable SharedKey key(KeyId id) throws RocksDBException {

@@ -13,6 +13,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
 import java.io.BufferedOutputStream;
 import java.io.OutputStream;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -139,8 +140,16 @@ public final class Exchange {
   /**
    * Starts a stream of server-sent events, or adds to it. Completes once the client has taken them.
    */
-  public CompletableFuture<?> send(List<ServerEvent> events) {
-    return responder.stream(ServerEvent.TYPE, ServerEvent.render(events));
+  public CompletableFuture<?> send(List<ServerEvent> events, PieceSource source) {
+    return responder.stream(200, ServerEvent.TYPE, ServerEvent.render(events).stretches(), source);
+  }
+
+  /** Answers with a view that may hold stand-ins. If it does, it is streamed. */
+  public CompletableFuture<Answer> show(int status, Object view, PieceSource source) {
+    Deque<AnswerText.Stretch> text = Wire.write(view, new AnswerText()).stretches();
+    return text.size() == 1
+        ? CompletableFuture.completedFuture(new Answer.Rendered(status, text.getFirst().text()))
+        : responder.stream(status, Responder.JSON, text, source);
   }
 
   /** The body of a 200 that is too large to hold. Writing blocks while the client is behind. */
@@ -154,7 +163,8 @@ public final class Exchange {
 
           @Override
           public void write(byte[] bytes, int from, int length) {
-            responder.stream(type, Buffer.buffer(length).appendBytes(bytes, from, length)).join();
+            responder.stream(200, type, Buffer.buffer(length).appendBytes(bytes, from, length))
+                .join();
           }
         },
         DOWNLOAD_PART_BYTES);

@@ -9,6 +9,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /** Writes one request's answer, on its connection's own thread. */
 final class Responder {
+  static final String JSON = "application/json";
+
   private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -36,6 +39,9 @@ final class Responder {
 
   /** The end of a stream must not overtake its parts. */
   private volatile boolean streaming;
+
+  /** Whether it has sent only part of a text. */
+  private volatile boolean midway;
 
   private boolean ended;
 
@@ -69,10 +75,22 @@ final class Responder {
     }
   }
 
+  /** Adds a text, with its gaps filled, to an answer of unknown length. */
+  CompletableFuture<Answer> stream(
+      int status, String type, Deque<AnswerText.Stretch> text, PieceSource source) {
+    midway = true;
+    return AnswerPump.send(text, source, part -> stream(status, type, part))
+        .thenApply(
+            end -> {
+              midway = false;
+              return end;
+            });
+  }
+
   /**
    * Adds to an answer of unknown length. It is cancelled if the client does not take it in time.
    */
-  CompletableFuture<?> stream(String type, Buffer part) {
+  CompletableFuture<?> stream(int status, String type, Buffer part) {
     streaming = true;
     var taken = new CompletableFuture<Boolean>();
     context.runOnContext(
@@ -82,7 +100,10 @@ final class Responder {
             return;
           }
           if (!response.headWritten()) {
-            response.setChunked(true).putHeader(HttpHeaders.CONTENT_TYPE, type);
+            response
+                .setStatusCode(status)
+                .setChunked(true)
+                .putHeader(HttpHeaders.CONTENT_TYPE, type);
           }
           response
               .write(part)
@@ -126,7 +147,8 @@ final class Responder {
 
   private void endStream(boolean whole) {
     // Events have a last one of their own. A file that is cut short must not look complete.
-    if (whole || ServerEvent.TYPE.equals(response.headers().get(HttpHeaders.CONTENT_TYPE))) {
+    boolean events = ServerEvent.TYPE.equals(response.headers().get(HttpHeaders.CONTENT_TYPE));
+    if (whole || (events && !midway)) {
       response.end();
     } else {
       response.reset();
@@ -135,7 +157,8 @@ final class Responder {
 
   private void write(Answer answer) {
     switch (answer) {
-      case Answer.Document(var status, var view) -> end(response, status, "application/json", view);
+      case Answer.Document(var status, var view) -> end(response, status, JSON, Wire.render(view));
+      case Answer.Rendered(var status, var json) -> end(response, status, JSON, json);
       case Answer.Content(var type, var bytes) ->
           response
               .putHeader(HttpHeaders.CONTENT_TYPE, type)
@@ -164,10 +187,10 @@ final class Responder {
       case 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
       default -> {}
     }
-    end(response, problem.status(), "application/problem+json", problem.document());
+    end(response, problem.status(), "application/problem+json", Wire.render(problem.document()));
   }
 
-  private static void end(HttpServerResponse response, int status, String type, Object view) {
-    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type).end(Wire.render(view));
+  private static void end(HttpServerResponse response, int status, String type, Buffer text) {
+    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type).end(text);
   }
 }

@@ -6,20 +6,16 @@ import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.forkline.runbook.Json;
-import io.netty.buffer.Unpooled;
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.internal.buffer.BufferInternal;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 
 /** Writes views as JSON: names in snake case, enums in lower case, and null fields left out. */
@@ -30,23 +26,25 @@ public final class Wire {
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
-          .addModule(
-              new SimpleModule()
-                  .addSerializer(Instant.class, ToStringSerializer.instance)
-                  .addSerializer(Json.class, new Splicer()))
+          .addModule(new SimpleModule().addSerializer(Instant.class, ToStringSerializer.instance))
+          .addMixIn(Json.class, Spliced.class)
           .build();
 
   private Wire() {}
 
-  /** The view's text, on one line. */
+  /** The text of a view that holds no stand-in. */
   static Buffer render(Object view) {
-    var text = new Text();
+    return write(view, new AnswerText()).stretches().getFirst().text();
+  }
+
+  /** Adds the view's text, on one line. */
+  static AnswerText write(Object view, AnswerText text) {
     try {
       MAPPER.writeValue(text, view);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return text.toBuffer();
+    return text;
   }
 
   /** How the API spells an enum's constant. */
@@ -54,40 +52,18 @@ public final class Wire {
     return constant.name().toLowerCase(Locale.ROOT);
   }
 
+  /** Overrides the annotation on {@link Json}, which a module's serializer would not. */
+  @JsonSerialize(using = Splicer.class)
+  private interface Spliced {}
+
   /** Puts a tool's output into the answer as the bytes that were stored, without decoding them. */
-  private static final class Splicer extends JsonSerializer<Json> {
+  static final class Splicer extends JsonSerializer<Json> {
     @Override
     public void serialize(Json json, JsonGenerator to, SerializerProvider provider)
         throws IOException {
       to.writeRawValue(""); // Writes the colon or comma that is due.
       to.flush();
-      ((Text) to.getOutputTarget()).splice(json.bytes());
-    }
-  }
-
-  /** Refers to large values instead of copying them, so a huge history is not on the heap twice. */
-  private static final class Text extends ByteArrayOutputStream {
-    private static final int MAX_COPIED_BYTES = 4096;
-
-    private final List<byte[]> parts = new ArrayList<>();
-
-    Text() {
-      super(512);
-    }
-
-    void splice(byte[] value) {
-      if (value.length <= MAX_COPIED_BYTES) {
-        writeBytes(value);
-      } else {
-        parts.add(toByteArray());
-        parts.add(value);
-        reset();
-      }
-    }
-
-    Buffer toBuffer() {
-      parts.add(toByteArray());
-      return BufferInternal.buffer(Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
+      ((AnswerText) to.getOutputTarget()).splice(json);
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.ServerEvent;
 import dev.forkline.core.protocol.Reply;
@@ -74,6 +75,7 @@ public final class EventStream {
 
   private CompletableFuture<?> relay(Reply.Found found) {
     exchange.readmit();
+    var source = new PieceSource(exchange.coordinator(), found.submission());
     var events = new ArrayList<ServerEvent>();
     boolean whole = found.steps().size() == found.progress().committed();
     for (StepRecord step : found.steps()) {
@@ -89,7 +91,7 @@ public final class EventStream {
           told = state;
         }
       }
-      return exchange.send(events);
+      return exchange.send(events, source);
     }
     CompletableFuture<Reply> last =
         whole
@@ -98,7 +100,7 @@ public final class EventStream {
     return last.thenCompose(
         reply -> {
           events.add(new ServerEvent("end", null, WorkflowView.of(Replies.found(reply))));
-          return exchange.send(events);
+          return exchange.send(events, source);
         });
   }
 }

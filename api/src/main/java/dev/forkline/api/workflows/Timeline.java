@@ -12,6 +12,7 @@ import dev.forkline.runbook.Json;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Where a workflow's time went, beside where it would have gone one step at a time. */
@@ -48,7 +49,8 @@ record Timeline(
 
   record Waste(int index, @Nullable String step, long sentAtMs, @Nullable Long repliedAtMs) {}
 
-  static Timeline of(Reply.Found found) {
+  /** {@code load} gives the text of a stand-in. */
+  static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
     Submission submission = found.submission();
     long start = submission.startedAt();
     Phase.Ended ended = found.progress().phase() instanceof Phase.Ended end ? end : null;
@@ -58,7 +60,8 @@ record Timeline(
       StepRecord step = found.steps().get(i);
       // A resumed workflow's inherited steps took none of its time.
       if (submission.resumedFrom() == null || step.timing().confirmedAt() >= start) {
-        rows.add(row(step, start, saved, committedAt(found, i)));
+        Json args = step.args() == null ? null : load.apply(step.args());
+        rows.add(row(step.withValues(args, null), start, saved, committedAt(found, i)));
         saved += Timings.savedMillis(step.timing());
       }
     }

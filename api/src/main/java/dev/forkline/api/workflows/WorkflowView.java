@@ -34,6 +34,7 @@ record WorkflowView(
     @Nullable Instant endedAt,
     @Nullable String error,
     Json input,
+    @Nullable Integer stepsFrom,
     @Nullable List<StepView> steps,
     @Nullable Json output,
     @Nullable Json wouldWrite) {
@@ -60,6 +61,7 @@ record WorkflowView(
     Status status = progress.status();
     Phase.Ended ended = progress.phase() instanceof Phase.Ended end ? end : null;
     Json output = ended == null ? null : ended.output();
+    int leftOut = steps == null ? 0 : progress.committed() - steps.size();
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),
@@ -80,6 +82,7 @@ record WorkflowView(
         ended == null ? null : Instant.ofEpochMilli(ended.at()),
         ended == null ? null : ended.error(),
         submission.input(),
+        leftOut == 0 ? null : Integer.valueOf(leftOut),
         steps,
         status == Status.COMPLETED ? output : null,
         status == Status.CANCELLED ? output : null);

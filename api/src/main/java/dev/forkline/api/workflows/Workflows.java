@@ -4,6 +4,7 @@ import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.core.codec.Formats;
@@ -18,7 +19,7 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes of one workflow. They are the hot path, so none of them takes a thread. */
+/** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class Workflows {
   private static final Json NO_INPUT = Json.parse("{}");
 
@@ -53,7 +54,7 @@ public final class Workflows {
     var get =
         new Request.Get(
             key(exchange),
-            0,
+            query.has("from") ? query.integer("from", 0, Integer.MAX_VALUE) : 0,
             query.has("wait")
                 ? Math.min(query.durationMillis("wait"), ApiLimits.MAX_WAIT_MILLIS)
                 : 0,
@@ -64,10 +65,10 @@ public final class Workflows {
     }
     return exchange
         .park(exchange.coordinator().ask(get))
-        .thenApply(
+        .thenCompose(
             reply -> {
               exchange.readmit();
-              return show(reply);
+              return show(exchange, reply);
             });
   }
 
@@ -75,7 +76,13 @@ public final class Workflows {
     return exchange
         .coordinator()
         .ask(Request.Get.now(key(exchange)))
-        .thenApply(reply -> Answer.ok(Timeline.of(Replies.found(reply))));
+        .thenApply(Replies::found)
+        .thenApplyAsync(
+            found -> {
+              var source = new PieceSource(exchange.coordinator(), found.submission());
+              return Answer.ok(Timeline.of(found, source::load));
+            },
+            Thread::startVirtualThread);
   }
 
   public static CompletableFuture<Answer> cancel(Exchange exchange) {
@@ -109,11 +116,14 @@ public final class Workflows {
   }
 
   private static CompletableFuture<Answer> ask(Exchange exchange, Request request) {
-    return exchange.coordinator().ask(request).thenApply(Workflows::show);
+    return exchange.coordinator().ask(request).thenCompose(reply -> show(exchange, reply));
   }
 
-  private static Answer show(Reply reply) {
+  private static CompletableFuture<Answer> show(Exchange exchange, Reply reply) {
     Reply.Found found = Replies.found(reply);
-    return Answer.put(found.created(), WorkflowView.of(found));
+    return exchange.show(
+        found.created() ? 201 : 200,
+        WorkflowView.of(found),
+        new PieceSource(exchange.coordinator(), found.submission()));
   }
 }

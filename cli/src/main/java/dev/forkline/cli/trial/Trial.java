@@ -136,6 +136,7 @@ final class Trial {
   private void perform(Effect effect) {
     switch (effect) {
       case Effect.Answer answer -> reply = answer.reply();
+      case Effect.Show show -> reply = show.plan().readWhole(store);
       case Effect.Send send -> work(send.message());
       case Effect.Tell tell -> events.add(new Event.Told(tell.message()));
       case Effect.Observe _ -> {}

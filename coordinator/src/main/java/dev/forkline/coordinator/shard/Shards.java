@@ -20,6 +20,7 @@ import dev.forkline.core.room.Room;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Seat;
+import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Downlink;
@@ -60,6 +61,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final ScheduledExecutorService threads =
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private final SideThreads side;
+  private final StoreReaders readers = new StoreReaders();
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
 
@@ -132,6 +134,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public CompletableFuture<ShardStore> confirm(int shard) {
     Term term = term(shard);
     return term == null ? failedFuture(Term.deposed()) : term.confirm();
+  }
+
+  /** Reads from this node's replica, whether or not it leads, on a thread for long reads. */
+  public <T> CompletableFuture<T> read(int shard, Function<Store, T> reading) {
+    return replicas.containsKey(shard)
+        ? CompletableFuture.supplyAsync(
+            () -> reading.apply(stores.shard(shard)), readers.forPieces())
+        : failedFuture(Term.deposed());
   }
 
   /** Keeps messages about shared keys from a shard that this node leads. */
@@ -209,6 +219,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   public void close() {
     side.close();
     threads.close();
+    readers.close();
   }
 
   boolean canLead() {
@@ -230,7 +241,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         node,
         leaders::get,
         new TermTime(node.admission(), side),
-        threads);
+        threads,
+        readers);
   }
 
   /** An entry can tell of a new format before the metadata does, and this node may lead next. */

@@ -8,6 +8,9 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.history.Packing;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.room.Room;
@@ -50,6 +53,7 @@ final class Term {
   private final Services node;
   private final Mishap mishap;
   private final ScheduledExecutorService threads;
+  private final StoreReaders readers;
   private final IntSupplier leadersHere;
   private final TermTime time;
   private final Loop loop;
@@ -77,7 +81,9 @@ final class Term {
       Services node,
       IntSupplier leadersHere,
       TermTime time,
-      ScheduledExecutorService threads) {
+      ScheduledExecutorService threads,
+      StoreReaders readers) {
+    this.readers = readers;
     this.seat = seat;
     this.log = log;
     this.store = store;
@@ -265,14 +271,15 @@ final class Term {
     loop.wakeBy(Math.min(cutAt, running.nextWakeAt()), now);
   }
 
-  private void append(Batch batch) {
+  private void append(Batch decided) {
+    Batch batch = hasStandIns() ? Packing.pack(decided, Packing.INLINE_BYTES) : decided;
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
     invariant(
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),
         "every replica reads what is logged",
         seat);
 
-    pace.cut(batch.facts().size(), leadersHere.getAsInt(), node.admission().isStrained(), now);
+    pace.cut(decided.facts().size(), leadersHere.getAsInt(), node.admission().isStrained(), now);
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);
@@ -312,6 +319,8 @@ final class Term {
           open.complete(reply);
         }
       }
+      case Effect.Show(long id, var plan) ->
+          readers.forSteps(plan.stepCount()).execute(() -> show(id, plan));
       case Effect.Send(var worker, var message) -> {
         var order = HostBar.applied(message, node.metadata().catalog());
         if (order != null) {
@@ -334,6 +343,33 @@ final class Term {
         observe(observer -> observer.noticeLost(notice));
       }
     }
+  }
+
+  /** On a reader's thread. */
+  private void show(long id, AnswerPlan plan) {
+    CompletableFuture<Reply> open = requests.get(id);
+    if (open == null) {
+      return;
+    }
+    try {
+      Reply reply =
+          hasStandIns() ? plan.read(store, AnswerPlan.INLINE_BYTES) : plan.readWhole(store);
+      // Once the term is over, the store may have been set back to a snapshot, and lack the steps.
+      if (!over) {
+        open.complete(reply);
+      }
+    } catch (RuntimeException e) {
+      loop.execute(
+          () -> {
+            if (!over) {
+              throw e;
+            }
+          });
+    }
+  }
+
+  private boolean hasStandIns() {
+    return node.format().get() >= Formats.SECOND;
   }
 
   private void observe(Consumer<Observer> call) {

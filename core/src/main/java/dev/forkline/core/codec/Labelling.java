@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ResolvableSerializer;
+import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.AnnotatedElement;
@@ -78,6 +79,9 @@ final class Labelling extends BeanSerializerModifier {
   }
 
   private static int since(AnnotatedElement element) {
+    if (element.equals(Json.StandIn.class)) {
+      return Formats.SECOND; // Its module cannot see the mark.
+    }
     Since since = element.getAnnotation(Since.class);
     return since == null ? Formats.FIRST : since.value();
   }

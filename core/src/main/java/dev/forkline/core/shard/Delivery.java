@@ -49,7 +49,11 @@ final class Delivery {
   private boolean recorded;
   private boolean forgotten;
 
-  Delivery(Context context, Write write, Runnable onForgotten) {
+  /** Whether the store has its order, which need then not be logged again. */
+  private boolean stored;
+
+  Delivery(Context context, Write write, boolean stored, Runnable onForgotten) {
+    this.stored = stored;
     this.context = context;
     this.onForgotten = onForgotten;
     order = write.order();
@@ -155,9 +159,15 @@ final class Delivery {
 
   void log() {
     long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
+    if (stored && context.node.catalog().format() >= Formats.SECOND) {
+      context.journal.record(
+          namespace(), order.id(), new Fact.WriteMoved(order.id(), state), output);
+      return;
+    }
     var fact = new Fact.WriteChanged(new Write(order, state));
     context.journal.record(
         namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
+    context.journal.eventually(namespace(), () -> stored = true);
   }
 
   private void wake() {

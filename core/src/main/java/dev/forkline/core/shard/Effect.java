@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.ToWorker;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Effect {
   /** Answer a client. */
   record Answer(long id, Reply reply) implements Effect {}
+
+  /** Answer a client with a workflow's state, whose steps are still to be read from the store. */
+  record Show(long id, AnswerPlan plan) implements Effect {}
 
   /** Send to a worker, or drop it if there is no link. */
   record Send(WorkerId worker, ToWorker message) implements Effect {}

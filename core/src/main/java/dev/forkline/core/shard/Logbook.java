@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.ValueId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
@@ -35,7 +36,7 @@ final class Logbook {
   Logbook(Services services, Submission submission, Progress progress, Runnable wake) {
     this.context = services.context();
     this.watchers = services.watchers();
-    this.submission = submission;
+    this.submission = ValueId.withoutLargeInput(submission);
     this.progress = progress;
     this.wake = wake;
     committedAt = new ArrayList<>(Collections.nCopies(progress.committed(), 0L));
@@ -97,10 +98,17 @@ final class Logbook {
   }
 
   void enter(Phase phase) {
-    if (!phase.equals(progress.phase())) {
+    if (!withoutArgs(phase).equals(withoutArgs(progress.phase()))) {
       update(progress.committed(), phase, progress.items(), progress.stop());
       context.journal.eventually(namespace(), () -> observe(new Effect.Observation.Entered(phase)));
     }
+  }
+
+  /** A write's arguments never change, and a new leader may have only their stand-in. */
+  private static Phase withoutArgs(Phase phase) {
+    return phase instanceof Phase.Doubting(var step, var doubt)
+        ? new Phase.Doubting(step, doubt.withoutArgs())
+        : phase;
   }
 
   void stop(@Nullable String by) {

@@ -3,7 +3,8 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.NullNode;
+import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Mode;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** A workflow's confirmed steps, and what follows from them. It holds real values only. */
 final class Prefix {
   private final Context context;
-  private final Submission submission;
+  private Submission submission;
   private final Program program;
   private final Runbook runbook;
 
@@ -37,7 +38,7 @@ final class Prefix {
   private final List<Step> barriers = new ArrayList<>(0);
 
   private final Stopwatch stopwatch;
-  private Scope scope;
+  private final ConfirmedValues values;
   private int length;
   private long bytes;
   private long confirmedAt;
@@ -45,35 +46,83 @@ final class Prefix {
   /** The workflow's output, once an {@code end} step has completed it. */
   private @Nullable Json earlyOutput;
 
-  Prefix(Context context, Submission submission, Program program, List<StepRecord> committed) {
+  /** Of a workflow that the store does not have yet, with the steps that it inherits. */
+  Prefix(Context context, Submission submission, Program program, List<StepRecord> inherited) {
+    this(context, submission, program, false);
+    inherited.forEach(step -> extend(step, null));
+  }
+
+  /** Of a workflow that an earlier leader left. None of its values is parsed or kept. */
+  static Prefix stored(Context context, Submission submission, Program program, int length) {
+    var prefix = new Prefix(context, ValueId.withoutLargeInput(submission), program, true);
+    context.store.eachStep(
+        submission.key(),
+        0,
+        length,
+        record -> {
+          prefix.values.addCommitted(prefix.readable(record));
+          prefix.count(record);
+        });
+    return prefix;
+  }
+
+  private Prefix(Context context, Submission submission, Program program, boolean committed) {
     this.context = context;
     this.submission = submission;
     this.program = program;
     confirmedAt = submission.startedAt();
     stopwatch = new Stopwatch(submission.startedAt());
     runbook = Runbook.of(program.runbook());
-    scope =
-        Scope.start(
-            runbook,
-            submission.key().id(),
-            submission.startedAt(),
-            runbook.checkInput(submission.input()));
-    committed.forEach(step -> extend(step, null));
+    values = new ConfirmedValues(context.store, submission, runbook, committed);
+  }
+
+  /** Its submission is in the journal, so a large input need be held only until that commits. */
+  void onLogged() {
+    if (values.holdsInputText()) {
+      afterCommit(
+          () -> {
+            values.onInputCommitted();
+            submission = ValueId.withoutLargeInput(submission);
+          });
+    }
+  }
+
+  /** Drops every value once the store has them all, unless a step has been added by then. */
+  void rest() {
+    int rested = length;
+    if (values.holdsAny()) {
+      afterCommit(
+          () -> {
+            if (length == rested) {
+              values.dropAll();
+            }
+          });
+    }
+  }
+
+  private void afterCommit(Runnable action) {
+    context.journal.eventually(submission.key().namespace(), action);
   }
 
   /** Adds the next step. {@code view} saves cutting its output down a second time. */
   void extend(StepRecord record, @Nullable JsonNode view) {
-    Step step = next();
-    Json output = record.output();
-    boolean completed = record.result() == StepRecord.Result.COMPLETED;
-    boolean hasRows = record.result() == StepRecord.Result.IN_DOUBT && step.continuesPerItem();
-    if (completed && step.isEnd()) {
-      earlyOutput = Objects.requireNonNullElse(output, Json.NULL);
+    int index = length;
+    if (values.add(next(), readable(record), view)) {
+      afterCommit(() -> values.onCommitted(index));
     }
-    if (!(completed || hasRows) || output == null) {
-      scope = scope.with(length, NullNode.getInstance());
-    } else {
-      scope = scope.with(length, view != null ? view : step.view(output));
+    count(record);
+  }
+
+  /** The next step's output as later steps read it. */
+  private @Nullable Json readable(StepRecord record) {
+    boolean hasRows = record.result() == StepRecord.Result.IN_DOUBT && next().continuesPerItem();
+    return record.result() == StepRecord.Result.COMPLETED || hasRows ? record.output() : null;
+  }
+
+  private void count(StepRecord record) {
+    Step step = next();
+    if (record.result() == StepRecord.Result.COMPLETED && step.isEnd()) {
+      earlyOutput = values.stored.load(Objects.requireNonNullElse(record.output(), Json.NULL));
     }
     if (record.result() != StepRecord.Result.SKIPPED && (!isRead(step) || step.poll() != null)) {
       barriers.add(step);
@@ -175,7 +224,11 @@ final class Prefix {
   }
 
   Scope scope() {
-    return scope;
+    return values.scope();
+  }
+
+  StoredValues stored() {
+    return values.stored;
   }
 
   int length() {
@@ -198,7 +251,7 @@ final class Prefix {
 
   /** The workflow's output, once it is whole; null while it is being worked out. */
   @Nullable Evaluated output(Errands errands) {
-    Scope whole = scope;
+    Scope whole = scope();
     return earlyOutput != null
         ? Evaluated.of(earlyOutput)
         : errands.get(length, runbook, Evaluated.class, () -> runbook.output(whole));

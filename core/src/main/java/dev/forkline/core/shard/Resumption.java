@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
@@ -10,6 +12,7 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a failed workflow again at its failed step. The new id follows from the old one, so
@@ -26,7 +29,18 @@ final class Resumption {
   private Resumption() {}
 
   static Reply of(Request.Resume resume, Context context, Watchers watchers) {
-    Reply state = watchers.read(resume.key(), 0, false);
+    try {
+      return attempt(resume, context, watchers.plan(resume.key(), 0, false));
+    } catch (StoredValues.GoneException e) {
+      return new Reply.Expired(Status.FAILED);
+    }
+  }
+
+  private static Reply attempt(Request.Resume resume, Context context, @Nullable AnswerPlan plan) {
+    Reply state =
+        plan == null
+            ? Watchers.notFound(resume.key())
+            : plan.read(context.store, MAX_INHERITED_BYTES);
     if (!(state instanceof Reply.Found(var from, var progress, var committed, _, _))) {
       return state;
     }
@@ -46,11 +60,13 @@ final class Resumption {
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
     }
+    var values = new StoredValues(context.store, from);
+    Submission whole = values.load(from);
     var submit =
         new Request.Submit(
                 new WorkflowKey(from.key().namespace(), nextId(from)),
                 from.runbook(),
-                from.input(),
+                whole.input(),
                 from.mode(),
                 from.dryRun(),
                 resume.by(),
@@ -61,10 +77,10 @@ final class Resumption {
     return new Reply.Elsewhere(
         new Request.Inherit(
             context.isCleared(progress.clearedFor()) ? submit : submit.asPossibleRepeat(),
-            from,
+            whole,
             program,
-            steps,
-            progress.items()),
+            values.load(steps),
+            values.load(progress.items())),
         null);
   }
 

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -37,10 +39,13 @@ final class Run implements ReadsOwner {
   private final Logbook logbook;
   private final Reads reads;
   private final Warming warming;
-  private final Planner.Lookahead lookahead;
+
   private final Agenda.Claimant claimant;
   private final Alarms.Alarm alarm;
   private final Runnable onEndCommitted;
+
+  /** Null until a plan is needed, and while it waits for a timer or a person. */
+  private Planner.@Nullable Lookahead lookahead;
 
   private @Nullable Turn turn;
   private @Nullable Doubt noticed;
@@ -65,7 +70,7 @@ final class Run implements ReadsOwner {
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
     reads = new Reads(this, services, prefix);
-    lookahead = new RationedLookahead(context, prefix, reads);
+
     claimant = context.agenda.enter(prefix.submission().key().namespace());
   }
 
@@ -104,7 +109,7 @@ final class Run implements ReadsOwner {
   /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
   void catchUp() {
     if (!begun && !over && !prefix.isWhole()) {
-      begin(prefix.next().evaluate(prefix.scope()));
+      begin(requireNonNullElseGet(loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
       claimant.insist(this::advance);
     }
   }
@@ -125,14 +130,46 @@ final class Run implements ReadsOwner {
     while (!over && takeTurn()) {
       context.journal.boundary();
     }
-    if (!over && progress().stop() == null && !services.attempts().isAdopting()) {
-      Planner.Plan plan = lookahead.plan(context.now());
+    if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
+      rest();
+    } else if (!over && progress().stop() == null && !services.attempts().isAdopting()) {
+      Planner.Plan plan = lookahead().plan(context.now());
       plan.wants().forEach(reads::start);
       if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {
         warming.prepare(prefix);
       }
       wakeAt(Math.max(plan.againAt(), context.now() + 1));
     }
+  }
+
+  /** No read can pass a timer or a person, so there is nothing to plan or to keep. */
+  private void rest() {
+    dropPlans();
+    prefix.rest();
+  }
+
+  private Planner.Lookahead lookahead() {
+    if (lookahead == null) {
+      lookahead = new RationedLookahead(context, prefix, reads);
+    }
+    return lookahead;
+  }
+
+  private void dropPlans() {
+    if (lookahead != null) {
+      lookahead.close(context.now());
+      lookahead = null;
+    }
+    reads.retire(Integer.MAX_VALUE, List.of());
+  }
+
+  /** What an earlier leader logged of a wait or an approval spares reading the outputs under it. */
+  private @Nullable Demand loggedDemand() {
+    return switch (progress().phase()) {
+      case Phase.Sleeping wait -> new Demand.Wait(wait.until() - wait.since());
+      case Phase.Approving approval -> new Demand.Approval(approval.message(), 0);
+      default -> null;
+    };
   }
 
   /** Returns whether the workflow moved on. */
@@ -160,6 +197,9 @@ final class Run implements ReadsOwner {
   }
 
   private @Nullable Turn tryToBegin() {
+    if (loggedDemand() instanceof Demand logged) {
+      return begin(logged);
+    }
     Step step = prefix.next();
     Scope scope = prefix.scope();
     Demand demand =
@@ -194,13 +234,14 @@ final class Run implements ReadsOwner {
   private void confirm(StepRecord record, List<Call> calls) {
     Step step = prefix.next();
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
+    Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
     prefix.extend(record, plain ? calls.getFirst().view() : null);
     turn = null;
     logbook.addStep(step, record);
     if (record.result() != StepRecord.Result.SKIPPED) {
       reads.onStepRan(step);
     }
-    lookahead.confirmed(step, record, List.copyOf(calls), context.now());
+    planner.confirmed(step, record, List.copyOf(calls), context.now());
     reads.retire(step.index(), calls);
     if (record.endsWorkflow() && isCancelled()) {
       endStopped();
@@ -335,8 +376,7 @@ final class Run implements ReadsOwner {
       claimant.leave();
       turn = null;
       alarm.clear();
-      lookahead.close(context.now());
-      reads.retire(Integer.MAX_VALUE, List.of());
+      dropPlans();
     }
   }
 

@@ -38,7 +38,9 @@ final class Runs {
       Submission submission = requireNonNull(store.submission(key));
       Progress progress = requireNonNull(store.progress(key));
       Program program = programs.computeIfAbsent(submission.program(), store::program);
-      add(submission, requireNonNull(program), progress, store.steps(key, 0, progress.committed()));
+      add(
+          Prefix.stored(context, submission, requireNonNull(program), progress.committed()),
+          progress);
     }
   }
 
@@ -59,9 +61,9 @@ final class Runs {
           namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
-    add(submission, program, progress.withClearedFor(cleared ? context.restoreId() : null), steps)
-        .logbook()
-        .begin();
+    var prefix = new Prefix(context, submission, program, steps);
+    prefix.onLogged();
+    add(prefix, progress.withClearedFor(cleared ? context.restoreId() : null)).logbook().begin();
   }
 
   private void log(String namespace, Program program) {
@@ -74,11 +76,10 @@ final class Runs {
     }
   }
 
-  private Run add(
-      Submission submission, Program program, Progress progress, List<StepRecord> steps) {
-    var prefix = new Prefix(context, submission, program, steps);
-    var run = new Run(services, prefix, progress, () -> remove(submission.key()));
-    live.put(submission.key(), run);
+  private Run add(Prefix prefix, Progress progress) {
+    WorkflowKey key = prefix.submission().key();
+    var run = new Run(services, prefix, progress, () -> remove(key));
+    live.put(key, run);
     run.wake();
     return run;
   }

@@ -1,12 +1,11 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
-import dev.forkline.core.state.StepRecord;
-import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,11 +63,11 @@ final class Watchers {
     context.journal.then(
         watcher.get().key().namespace(),
         () -> {
-          Reply reply = read(watcher.get().key(), watcher.get().fromStep(), false);
-          if (reply instanceof Reply.Found found && !isOver(watcher, found.progress())) {
+          AnswerPlan plan = plan(watcher.get().key(), watcher.get().fromStep(), false);
+          if (plan != null && !isOver(watcher, plan.progress())) {
             watch(watcher);
           } else {
-            context.emit(new Effect.Answer(watcher.id(), reply));
+            show(watcher.id(), watcher.get().key(), plan);
           }
         });
   }
@@ -107,7 +106,7 @@ final class Watchers {
 
   /** Answers with what the store holds once everything decided so far is committed. */
   void answer(long id, WorkflowKey key, int fromStep, boolean created) {
-    answer(id, key, () -> read(key, fromStep, created));
+    context.journal.then(key.namespace(), () -> show(id, key, plan(key, fromStep, created)));
   }
 
   /** Even a refusal waits for a commit: a deposed leader could be wrong about it. */
@@ -115,26 +114,25 @@ final class Watchers {
     context.journal.then(key.namespace(), () -> context.emit(new Effect.Answer(id, reply.get())));
   }
 
-  Reply read(WorkflowKey key, int fromStep, boolean created) {
+  /** What is committed now; null if there is no such workflow. */
+  @Nullable AnswerPlan plan(WorkflowKey key, int fromStep, boolean created) {
     Progress progress = context.store.progress(key);
-    if (progress == null) {
-      return notFound(key);
-    }
-    int from = Math.clamp(fromStep, 0, progress.committed());
-    List<StepRecord> steps = context.store.steps(key, from, progress.committed());
-    Submission submission = context.store.submission(key);
-    return submission == null || from + steps.size() < progress.committed()
-        ? new Reply.Expired(progress.status())
-        : new Reply.Found(
-            submission,
+    return progress == null
+        ? null
+        : new AnswerPlan(
+            key,
             progress,
-            steps,
+            Math.clamp(fromStep, 0, progress.committed()),
             created,
             new Reply.Remarks(
                 endings.committedAt(key),
                 retrying(key, progress),
                 notice(key, progress),
                 NextSteps.of(context, live.apply(key), progress)));
+  }
+
+  private void show(long id, WorkflowKey key, @Nullable AnswerPlan plan) {
+    context.emit(plan == null ? new Effect.Answer(id, notFound(key)) : new Effect.Show(id, plan));
   }
 
   /** A live workflow's state has room for one doubt only, so its notices wait for its end. */

@@ -261,7 +261,8 @@ final class WriteTurn implements Turn {
     Resolution resolved = null;
     int attempts = 0;
     long toolMillis = 0;
-    for (StepRecord item : done()) {
+    List<StepRecord> items = run.prefix().stored().load(done());
+    for (StepRecord item : items) {
       args.set(outputs.size(), requireNonNull(item.args()));
       outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
       sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
@@ -271,7 +272,7 @@ final class WriteTurn implements Turn {
       toolMillis += item.timing().toolMillis();
     }
     Roster roster = demand.roster();
-    List<Roster.Row> rows = done().stream().map(WriteTurn::row).toList();
+    List<Roster.Row> rows = items.stream().map(WriteTurn::row).toList();
     if (result == StepRecord.Result.FAILED) {
       error = "after %d of %d items: %s".formatted(outputs.size(), args.size(), error);
     } else if (roster != null && roster.failures(rows) != null) {

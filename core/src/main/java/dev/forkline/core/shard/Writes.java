@@ -25,7 +25,7 @@ final class Writes {
 
   Writes(Context context) {
     this.context = context;
-    context.store.writes().forEach(this::add);
+    context.store.writes().forEach(write -> add(write, true));
   }
 
   /**
@@ -36,14 +36,16 @@ final class Writes {
   Delivery begin(Write.Order order, boolean notice, boolean cleared) {
     invariant(!deliveries.containsKey(order.id()), "a write begins once", order.id());
     Delivery delivery =
-        add(new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)));
+        add(
+            new Write(order, WriteMachine.fresh(notice, cleared ? context.restoreId() : null)),
+            false);
     delivery.log();
     return delivery;
   }
 
-  private Delivery add(Write write) {
+  private Delivery add(Write write, boolean stored) {
     WriteId id = write.order().id();
-    var delivery = new Delivery(context, write, () -> onForgotten(id));
+    var delivery = new Delivery(context, write, stored, () -> onForgotten(id));
     deliveries.put(id, delivery);
     return delivery;
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.Json;
@@ -11,7 +12,9 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
+import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.json.TreeSize;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 
@@ -20,6 +23,8 @@ import java.util.List;
  * itself, so a field that one step needs and nobody can guess spoils nothing for the others.
  */
 final class Facet {
+  private static final int MAX_MEANING_SIZE = 4_096;
+
   /** Its place among its runbook's facets. */
   final int id;
 
@@ -58,6 +63,9 @@ final class Facet {
 
   private static JsonNode answer(Use use, Scope scope) {
     JsonNode answer = use.answer(scope);
+    if (!TreeSize.isWithin(answer, MAX_MEANING_SIZE)) {
+      return LongNode.valueOf(Long.MIN_VALUE + answer.hashCode()); // It is kept, and only compared.
+    }
     return answer.isMissingNode() ? NullNode.getInstance() : answer;
   }
 
@@ -83,7 +91,8 @@ final class Facet {
 
   /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
-    return Masks.omit(usage.read(Json.of(view).bytes()));
+    byte[] text = LazyView.in(view) instanceof LazyView lazy ? lazy.text() : Json.of(view).bytes();
+    return Masks.omit(usage.read(text));
   }
 
   /** Whether it stays clear of all that the tool marks as never to be guessed. */

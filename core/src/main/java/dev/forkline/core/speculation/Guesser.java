@@ -14,6 +14,7 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Ration;
+import dev.forkline.runbook.json.LazyView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,12 +53,20 @@ final class Guesser {
     this.learning = learning;
     this.record = record;
     era = record.shared.calibration.era();
-    inputs = Clue.fieldsOf("input", outlook.scope().input());
+    inputs = inputClues(outlook.scope().input());
     evaluations = new @Nullable Evaluations[outlook.runbook().steps().size()];
     usualOdds = new double[wiring.facetCount()];
     Arrays.fill(usualOdds, Double.NaN);
     follows = usualOdds.clone();
     taught = new boolean[evaluations.length];
+  }
+
+  /** An input that is too large to be parsed at once gives none. */
+  private static List<Clue> inputClues(JsonNode input) {
+    if (LazyView.in(input) instanceof LazyView lazy) {
+      return lazy.isQuick() ? Clue.fieldsOf("input", lazy.tree()) : List.of();
+    }
+    return Clue.fieldsOf("input", input);
   }
 
   Evaluations evaluations(int step) {

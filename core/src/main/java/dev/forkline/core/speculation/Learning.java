@@ -3,7 +3,6 @@ package dev.forkline.core.speculation;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -11,6 +10,7 @@ import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Forecast;
 import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.Question;
+import dev.forkline.runbook.json.TreeSize;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,7 +83,7 @@ final class Learning {
   /** Learns from a result that this node has seen, and keeps it for the others. */
   void teach(TrackRecord record, Lesson lesson) {
     if (lesson instanceof Lesson.Answered(_, Answer answer, _)
-        && roomAfter(answer.example(), MAX_ANSWER_SIZE) < 0) {
+        && !TreeSize.isWithin(answer.example(), MAX_ANSWER_SIZE)) {
       return;
     }
     if (!learn(record, lesson)) {
@@ -103,18 +103,6 @@ final class Learning {
         }
       }
     }
-  }
-
-  /** Measures a tree roughly, and stops as soon as there is no room left. */
-  private static int roomAfter(JsonNode tree, int room) {
-    int left = room - 8 - (tree.isTextual() ? tree.textValue().length() : 0);
-    for (var names = tree.fieldNames(); left >= 0 && names.hasNext(); ) {
-      left -= names.next().length();
-    }
-    for (var children = tree.elements(); left >= 0 && children.hasNext(); ) {
-      left = roomAfter(children.next(), left);
-    }
-    return left;
   }
 
   /** Says whether the lesson was of any use. */

@@ -29,7 +29,11 @@ public record Doubt(
 
   /** For lists and for those who share a key, of whom there may be thousands. */
   public Doubt withoutArgs() {
-    return new Doubt(write, attempt, senderStopped, reason, Json.NULL, restored);
+    return withArgs(Json.NULL);
+  }
+
+  public Doubt withArgs(Json sent) {
+    return new Doubt(write, attempt, senderStopped, reason, sent, restored);
   }
 
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */

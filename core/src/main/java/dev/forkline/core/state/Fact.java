@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.runbook.Json;
 import java.util.List;
 
 /** Something that a leader has decided. Replicas store facts without judging them. */
@@ -14,6 +15,14 @@ public sealed interface Fact {
 
   /** The step at {@code index}. The same batch holds the progress that counts it. */
   record StepCommitted(WorkflowKey key, int index, StepRecord step) implements Fact {}
+
+  /** A {@link StepCommitted} whose step is encoded, so that replicas store it as it is. */
+  @Since(Formats.SECOND)
+  record StepEncoded(WorkflowKey key, int index, byte[] step) implements Fact {}
+
+  /** The text of a stand-in that an earlier fact of the same batch holds. */
+  @Since(Formats.SECOND)
+  record ValueLogged(WorkflowKey key, long id, Json value) implements Fact {}
 
   /** A workflow's new progress. Its runbook and start are repeated for the store's indexes. */
   record Advanced(WorkflowKey key, String runbook, long startedAt, Progress progress)
@@ -28,6 +37,10 @@ public sealed interface Fact {
 
   /** A write's new state. */
   record WriteChanged(Write write) implements Fact {}
+
+  /** The new state of a write that an earlier {@link WriteChanged} has stored. */
+  @Since(Formats.SECOND)
+  record WriteMoved(WriteId id, Write.State state) implements Fact {}
 
   /** A write that nothing needs any more. It may never have been stored. */
   record WriteForgotten(WriteId id) implements Fact {}

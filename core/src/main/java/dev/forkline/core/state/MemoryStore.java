@@ -3,11 +3,13 @@ package dev.forkline.core.state;
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Codec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap that drops nothing, for runs without a disk. Not thread-safe. */
@@ -19,6 +21,7 @@ public final class MemoryStore implements Store {
   private final Map<WriteId, Write> writes = new LinkedHashMap<>();
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
   private final Map<WorkflowKey, Firing> firings = new HashMap<>();
+  private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private List<Allowance> allowances = List.of();
 
   @Override
@@ -30,14 +33,20 @@ public final class MemoryStore implements Store {
           submissions.put(submission.key(), submission);
           steps.put(submission.key(), new ArrayList<>());
         }
-        case Fact.StepCommitted(var key, int index, var step) -> {
-          List<StepRecord> earlier = requireNonNull(steps.get(key));
-          invariant(earlier.size() == index, "steps commit once and in order", key);
-          earlier.add(step);
+        case Fact.StepCommitted(var key, int index, var step) -> add(key, index, step);
+        case Fact.StepEncoded(var key, int index, var step) ->
+            add(key, index, Codec.decode(step, StepRecord.class));
+        case Fact.ValueLogged(var key, long id, var value) -> {
+          long startedAt = requireNonNull(submissions.get(key)).startedAt();
+          for (int number = 0; number < ValuePiece.countOf(value); number++) {
+            pieces.put(new ValuePiece(key, startedAt, id, number), ValuePiece.cut(value, number));
+          }
         }
         case Fact.Advanced advanced -> progress.put(advanced.key(), advanced.progress());
         case Fact.ItemsChanged _ -> {}
         case Fact.WriteChanged(var write) -> writes.put(write.order().id(), write);
+        case Fact.WriteMoved(var id, var state) ->
+            writes.put(id, new Write(requireNonNull(writes.get(id)).order(), state));
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
@@ -45,6 +54,12 @@ public final class MemoryStore implements Store {
         case Fact.Allowed allowed -> allowances = allowed.allowances();
       }
     }
+  }
+
+  private void add(WorkflowKey key, int index, StepRecord step) {
+    List<StepRecord> earlier = requireNonNull(steps.get(key));
+    invariant(earlier.size() == index, "steps commit once and in order", key);
+    earlier.add(step);
   }
 
   @Override
@@ -66,8 +81,14 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public List<StepRecord> steps(WorkflowKey key, int from, int to) {
-    return List.copyOf(steps.getOrDefault(key, List.of()).subList(from, to));
+  public void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader) {
+    List<StepRecord> all = steps.getOrDefault(key, List.of());
+    all.subList(Math.min(from, all.size()), Math.min(to, all.size())).forEach(reader);
+  }
+
+  @Override
+  public byte @Nullable [] piece(ValuePiece piece) {
+    return pieces.get(piece);
   }
 
   @Override

@@ -40,7 +40,11 @@ public sealed interface Phase {
       List<Discarded> discarded,
       List<Long> committedAt,
       @Since(Formats.SECOND) @Nullable Long savedByGuessing)
-      implements Phase {}
+      implements Phase {
+    public Ended withOutput(@Nullable Json result) {
+      return new Ended(status, result, error, at, discarded, committedAt, savedByGuessing);
+    }
+  }
 
   /** A wasted call, without its guessed arguments. {@code repliedAt} is 0 if it was still open. */
   record Discarded(int step, long sentAt, long repliedAt) {}

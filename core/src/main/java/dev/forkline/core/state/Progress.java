@@ -69,6 +69,10 @@ public record Progress(
     return new Progress(request, steps, phase, items, stop, numbering, clearedFor);
   }
 
+  public Progress withPhase(Phase next) {
+    return new Progress(request, committed, next, items, stop, numbering, clearedFor);
+  }
+
   public Progress withItems(List<StepRecord> finished) {
     return new Progress(request, committed, phase, finished, stop, numbering, clearedFor);
   }

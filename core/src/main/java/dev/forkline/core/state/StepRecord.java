@@ -32,6 +32,10 @@ public record StepRecord(
     return new StepRecord(id, result, args, output, error, sharedFrom, resolved, false, timing);
   }
 
+  public StepRecord withValues(@Nullable Json sent, @Nullable Json got) {
+    return new StepRecord(id, result, sent, got, error, sharedFrom, resolved, carriedOn, timing);
+  }
+
   /** The size of its JSON values. */
   public long bytes() {
     return (args == null ? 0L : args.size()) + (output == null ? 0L : output.size());

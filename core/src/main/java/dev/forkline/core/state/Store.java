@@ -1,6 +1,8 @@
 package dev.forkline.core.state;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A store may drop an ended workflow's submission and steps at any time, its progress from 24
  * hours after it ended, and a shared key or a firing once it has expired. It drops nothing else.
+ *
+ * <p>A value in a workflow's records may be a stand-in, whose text {@link #piece} gives.
  */
 public interface Store {
   /** Stores a committed batch, all or nothing. */
@@ -21,7 +25,17 @@ public interface Store {
   @Nullable Submission submission(WorkflowKey key);
 
   /** The steps from {@code from} up to, but without, {@code to}; fewer if the history has gone. */
-  List<StepRecord> steps(WorkflowKey key, int from, int to);
+  default List<StepRecord> steps(WorkflowKey key, int from, int to) {
+    var steps = new ArrayList<StepRecord>();
+    eachStep(key, from, to, steps::add);
+    return steps;
+  }
+
+  /** The same steps, of which it holds only one at a time. */
+  void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader);
+
+  /** Null unless a {@link Fact.ValueLogged} has given it. */
+  byte @Nullable [] piece(ValuePiece piece);
 
   @Nullable Program program(String digest);
 

@@ -28,4 +28,21 @@ public record Submission(
     @Nullable String traceParent,
     @Nullable String resumedFrom,
     long ticket,
-    @Since(Formats.SECOND) @Nullable Priority priority) {}
+    @Since(Formats.SECOND) @Nullable Priority priority) {
+  public Submission withInput(Json value) {
+    return new Submission(
+        key,
+        nonce,
+        runbook,
+        program,
+        value,
+        mode,
+        dryRun,
+        startedAt,
+        by,
+        traceParent,
+        resumedFrom,
+        ticket,
+        priority);
+  }
+}

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.history.Packing;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
@@ -26,6 +28,8 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -79,6 +83,9 @@ final class Story {
   final Commons commons =
       new Commons("c0", 1, Commons.MAX_KEPT_BYTES, () -> List.of("c0"), () -> {});
 
+  /** How many pieces of large values have been read from the store. */
+  int piecesRead;
+
   /** While false, no batch commits. */
   boolean replicating = true;
 
@@ -90,7 +97,7 @@ final class Story {
 
   final Deque<KeyMessage> keyMail = new ArrayDeque<>();
   private final Deque<Event> posted = new ArrayDeque<>();
-  private Store store = new MemoryStore();
+  private Store store = watched();
   private Leader leader;
   private long term;
   private long now = 1_000_000;
@@ -103,6 +110,18 @@ final class Story {
     stage = new Stage(reading.documents(), () -> now);
     leader = newLeader();
     pass(1);
+  }
+
+  private Store watched() {
+    var real = new MemoryStore();
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          piecesRead += method.getName().equals("piece") ? 1 : 0;
+          return method.invoke(real, arguments);
+        };
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(), new Class<?>[] {Store.class}, counting);
   }
 
   private Leader newLeader() {
@@ -119,8 +138,8 @@ final class Story {
   /** A new cluster starts from a backup that holds the first so many batches. */
   void restore(int backedUp) {
     batches.subList(backedUp, batches.size()).clear();
-    store = new MemoryStore();
-    batches.forEach(store::apply);
+    store = watched();
+    batches.forEach(this::apply);
     keyMail.clear();
     stage.restore = new Restore("restore-" + term, now);
     failOver();
@@ -294,6 +313,8 @@ final class Story {
       switch (effect) {
         case Effect.Answer(long id, var reply) ->
             assertThat(answers.put(id, wire(reply, Reply.class))).isNull();
+        case Effect.Show(long id, var plan) ->
+            assertThat(answers.put(id, wire(plan.readWhole(store), Reply.class))).isNull();
         case Effect.Send(_, var message) -> take(wire(message, ToWorker.class));
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
         case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
@@ -301,7 +322,7 @@ final class Story {
     }
     if (replicating && leader.urgency() != Urgency.NONE) {
       batches.add(wire(leader.cut(), Batch.class));
-      store.apply(batches.getLast());
+      apply(batches.getLast());
       on(new Event.Committed());
     }
     if (deliveringKeyMail && !keyMail.isEmpty()) {
@@ -311,6 +332,11 @@ final class Story {
     if (posted.peek() instanceof Event.SharingChanged) {
       on(posted.remove());
     }
+  }
+
+  private void apply(Batch batch) {
+    boolean packs = stage.format >= Formats.SECOND;
+    store.apply(packs ? wire(Packing.pack(batch, Packing.INLINE_BYTES), Batch.class) : batch);
   }
 
   private void take(ToWorker message) {

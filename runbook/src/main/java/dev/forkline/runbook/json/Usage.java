@@ -1,5 +1,7 @@
 package dev.forkline.runbook.json;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
@@ -95,20 +97,41 @@ public final class Usage {
 
   /** Reads the used parts of well-formed JSON, and skips the rest without decoding it. */
   public JsonNode read(byte[] text) {
+    return requireNonNull(readWithin(text, Long.MAX_VALUE));
+  }
+
+  /** Null as soon as the tree passes a size, as {@link TreeSize} measures it. */
+  @Nullable JsonNode readWithin(byte[] text, long size) {
     try (JsonParser parser = JsonText.parser(text)) {
       parser.nextToken();
-      return value(parser, text);
+      var left = new SizeLeft(size);
+      JsonNode tree = value(parser, text, left);
+      return left.isSpent() ? null : tree;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private JsonNode value(JsonParser parser, byte[] text) throws IOException {
+  private static final class SizeLeft {
+    long size;
+
+    SizeLeft(long size) {
+      this.size = size;
+    }
+
+    boolean isSpent() {
+      return size < 0;
+    }
+  }
+
+  private JsonNode value(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
+    boolean isText = whole && parser.hasToken(JsonToken.VALUE_STRING);
+    left.size -= TreeSize.NODE + (isText ? parser.getTextLength() : 0);
     // A scalar that is read only for its kind gives way to a blank one, so that replies which
     // differ only there have equal views.
     return switch (parser.currentToken()) {
-      case START_OBJECT -> object(parser, text);
-      case START_ARRAY -> array(parser, text);
+      case START_OBJECT -> object(parser, text, left);
+      case START_ARRAY -> array(parser, text, left);
       case VALUE_STRING -> whole ? string(parser, text) : NODES.textNode("");
       case VALUE_NUMBER_INT -> whole ? integer(parser) : NODES.numberNode(0);
       case VALUE_NUMBER_FLOAT -> NODES.numberNode(whole ? parser.getDoubleValue() : 0.0);
@@ -130,7 +153,7 @@ public final class Usage {
     };
   }
 
-  private JsonNode object(JsonParser parser, byte[] text) throws IOException {
+  private JsonNode object(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
     ObjectNode object = NODES.objectNode();
     Set<String> masked = null;
     for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
@@ -145,16 +168,20 @@ public final class Usage {
       if (part == null) {
         parser.skipChildren();
       } else {
-        object.set(key, part.value(parser, text));
+        left.size -= key.length();
+        object.set(key, part.value(parser, text, left));
+      }
+      if (left.isSpent()) {
+        break;
       }
     }
     return masked == null ? object : new Masks.Keyed(object, masked);
   }
 
   /** Unused items become nulls that hold the used ones' places, and those after the last one go. */
-  private JsonNode array(JsonParser parser, byte[] text) throws IOException {
+  private JsonNode array(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
     ArrayNode array = NODES.arrayNode();
-    for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
+    for (int i = 0; !left.isSpent() && parser.nextToken() != JsonToken.END_ARRAY; i++) {
       Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
       if (part == null) {
         parser.skipChildren();
@@ -162,8 +189,9 @@ public final class Usage {
       }
       while (array.size() < i) {
         array.addNull();
+        left.size -= TreeSize.NODE;
       }
-      array.add(part.value(parser, text));
+      array.add(part.value(parser, text, left));
     }
     return array;
   }

@@ -47,6 +47,7 @@ final class Narrator {
           end.status() + " " + (end.error() == null ? end.output() : end.error());
       case Fact.Advanced advanced -> advanced.key() + " " + of(advanced.progress());
       case Effect.Answer answer -> "answers " + answer.id() + ": " + of(answer.reply());
+      case Effect.Show show -> "will answer " + show.id() + ": " + of(show.plan().progress());
       case Effect.Send send -> "orders " + of(send.worker()) + ": " + of(send.message());
       case Effect.Tell tell -> "tells shard " + tell.shard() + ": " + of(tell.message());
       case Event.Asked asked -> "request " + asked.id() + ": " + of(asked.request());

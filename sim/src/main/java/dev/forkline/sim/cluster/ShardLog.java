@@ -1,12 +1,17 @@
 package dev.forkline.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.history.Packing;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.MemoryStore;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Json;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
@@ -26,6 +31,7 @@ final class ShardLog {
   private final Dice dice;
   private final int shard;
   private final long roundMillis;
+  private final int inlineBytes;
   private final List<Batch> entries = new ArrayList<>();
   private final MemoryStore committed = new MemoryStore();
   private @Nullable Term latest;
@@ -43,6 +49,7 @@ final class ShardLog {
     world = cluster.world;
     dice = world.dice();
     roundMillis = dice.millis(2, 60);
+    inlineBytes = dice.oneOf(0, 60, Packing.INLINE_BYTES);
   }
 
   Store committed() {
@@ -89,14 +96,47 @@ final class ShardLog {
 
   private void commit(Term term, Batch batch) {
     tail = null;
-    Batch stored =
-        cluster.setting.throughCodec() ? Codec.decode(Codec.encode(batch), Batch.class) : batch;
+    Batch packed = Packing.pack(batch, inlineBytes);
+    entries.add(
+        cluster.setting.throughCodec() ? Codec.decode(Codec.encode(packed), Batch.class) : packed);
+    Batch stored = whole(batch);
     stored.facts().forEach(fact -> world.tell(this, () -> "commits " + Narrator.of(fact)));
     cluster.oracle.committed(
         stored.withItems(committed::progress), term.seat.term(), term.node.skew);
-    entries.add(stored);
+
     committed.apply(stored);
     cluster.onCommit.accept(stored);
+  }
+
+  /** The batch as the oracle takes it: with each write's order, and no stand-in. */
+  private Batch whole(Batch batch) {
+    return new Batch(batch.facts().stream().map(this::whole).toList());
+  }
+
+  private Fact whole(Fact fact) {
+    return switch (fact) {
+      case Fact.WriteMoved(var id, var state) -> {
+        Write first =
+            committed.writes().stream()
+                .filter(it -> it.order().id().equals(id))
+                .findAny()
+                .orElseThrow();
+        yield new Fact.WriteChanged(new Write(first.order(), state));
+      }
+      // A new leader logs a doubt again with the stand-in that it found.
+      case Fact.Advanced(var key, var runbook, long startedAt, var progress)
+          when progress.phase() instanceof Phase.Doubting(var step, var doubt)
+              && doubt.args().standIn() != null -> {
+        Json args =
+            ((Phase.Doubting) requireNonNull(committed.progress(key)).phase()).doubt().args();
+        yield new Fact.Advanced(
+            key,
+            runbook,
+            startedAt,
+            progress.withPhase(new Phase.Doubting(step, doubt.withArgs(args))));
+      }
+      default -> fact;
+    };
   }
 
   private void lose(Batch batch) {

@@ -3,6 +3,8 @@ package dev.forkline.sim.cluster;
 import static dev.forkline.sim.world.Violation.require;
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
@@ -149,6 +151,8 @@ final class Term {
         Consumer<Reply> asker = requireNonNull(askers.remove(id), "a request is answered once");
         asker.accept(reply);
       }
+      case Effect.Show(long id, var plan) ->
+          node.after(world.dice().between(0, 3), () -> show(id, plan));
       case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
@@ -158,6 +162,18 @@ final class Term {
           cluster.oracle.observed(workflow.key(), phase);
       case Effect.NoticeLost _ -> {}
     }
+  }
+
+  /** As a node does it: later, and with stand-ins, whose texts are fetched afterwards. */
+  private void show(long id, AnswerPlan plan) {
+    if (over) {
+      return;
+    }
+    Reply reply = plan.read(store, world.dice().oneOf(0, 100, AnswerPlan.INLINE_BYTES));
+    if (reply instanceof Reply.Found found) {
+      reply = new StoredValues(store, found.submission()).load(found);
+    }
+    perform(new Effect.Answer(id, reply));
   }
 
   private void send(Worker worker, ToWorker order) {

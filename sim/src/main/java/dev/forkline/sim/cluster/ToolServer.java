@@ -38,6 +38,10 @@ final class ToolServer {
   private final Oracle oracle;
   private final double steadiness;
   private final long slowestMillis;
+
+  /** Makes one value too large for a leader to keep its view. */
+  private final String padding;
+
   private final Map<String, Integer> changes = new HashMap<>();
   private final Map<String, Receipt> receipts = new HashMap<>();
   private final Map<String, Long> overloadedSince = new HashMap<>();
@@ -48,6 +52,7 @@ final class ToolServer {
     dice = world.dice();
     steadiness = dice.oneOf(0.5, 0.8, 0.95);
     slowestMillis = dice.oneOf(60, 600, 1_500);
+    padding = dice.chance(0.15) ? "c".repeat(2_050) : "";
   }
 
   void serve(Exchange exchange, Consumer<Outcome> worker) {
@@ -133,7 +138,8 @@ final class ToolServer {
     int state = changes.getOrDefault(namespace + exchange.tool().name(), 0);
     int usual = exchange.call().args().hashCode() / 31 + state;
     int drawn = Math.floorMod(dice.chance(steadiness) ? usual : dice.between(0, 99), 6);
-    String value = drawn < VALUES.size() ? VALUES.get(drawn) : namespace;
+    String value =
+        drawn < VALUES.size() ? VALUES.get(drawn) + (drawn == 3 ? padding : "") : namespace;
     ObjectNode body =
         JsonNodeFactory.instance.objectNode().put("reply", exchange.name()).put("value", value);
     ArrayNode list = body.putArray("list");

@@ -1,0 +1,103 @@
+package dev.forkline.core.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a leader's batch into the one that is logged, from the second format on. Large values leave
+ * their records, and steps are encoded as every replica will store them.
+ */
+public final class Packing {
+  /** The largest value that stays in its record. */
+  public static final int INLINE_BYTES = 32 << 10;
+
+  /** Every replica keeps a step's items in memory, and there may be a thousand. */
+  private static final int ITEMS_PER_VALUE = 256;
+
+  private final int inlineBytes;
+  private final List<Fact> facts = new ArrayList<>();
+
+  /** They follow the records, since a store takes values only of a workflow that has started. */
+  private final List<Fact> values = new ArrayList<>();
+
+  private Packing(int inlineBytes) {
+    this.inlineBytes = inlineBytes;
+  }
+
+  public static Batch pack(Batch batch, int inlineBytes) {
+    var packing = new Packing(inlineBytes);
+    for (Fact fact : batch.facts()) {
+      packing.facts.add(packing.pack(fact));
+      packing.facts.addAll(packing.values);
+      packing.values.clear();
+    }
+    return new Batch(packing.facts);
+  }
+
+  private Fact pack(Fact fact) {
+    return switch (fact) {
+      case Fact.Started(var submission) ->
+          new Fact.Started(
+              submission.withInput(
+                  requireNonNull(
+                      put(submission.key(), ValueId.INPUT, submission.input(), inlineBytes))));
+      case Fact.StepCommitted(var key, int index, var step) -> {
+        Json args = put(key, ValueId.args(index), step.args(), inlineBytes);
+        Json output = put(key, ValueId.output(index), step.output(), inlineBytes);
+        yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output)));
+      }
+      case Fact.ItemsChanged(var key, int kept, var added) ->
+          new Fact.ItemsChanged(key, kept, items(key, kept, added));
+      case Fact.Advanced(var key, var runbook, long startedAt, var progress) ->
+          new Fact.Advanced(key, runbook, startedAt, progress.withPhase(phase(key, progress)));
+      default -> fact;
+    };
+  }
+
+  private List<StepRecord> items(WorkflowKey key, int first, List<StepRecord> added) {
+    int limit = inlineBytes / ITEMS_PER_VALUE;
+    var packed = new ArrayList<StepRecord>(added.size());
+    for (StepRecord item : added) {
+      int at = first + packed.size();
+      packed.add(
+          item.withValues(
+              put(key, new ValueId(ValueId.Kind.ITEM_ARGS, 0, at), item.args(), limit),
+              put(key, new ValueId(ValueId.Kind.ITEM_OUTPUT, 0, at), item.output(), limit)));
+    }
+    return packed;
+  }
+
+  private Phase phase(WorkflowKey key, Progress progress) {
+    return switch (progress.phase()) {
+      case Phase.Ended end -> end.withOutput(put(key, ValueId.RESULT, end.output(), inlineBytes));
+      case Phase.Doubting(var step, var doubt) -> {
+        var id = new ValueId(ValueId.Kind.DOUBT, progress.committed(), doubt.write().item());
+        Json args = requireNonNull(put(key, id, doubt.args(), inlineBytes));
+        yield new Phase.Doubting(step, doubt.withArgs(args));
+      }
+      default -> progress.phase();
+    };
+  }
+
+  private @Nullable Json put(WorkflowKey key, ValueId id, @Nullable Json value, int limit) {
+    // Readers tell JSON's null from other values without loading them.
+    if (value == null
+        || value.standIn() != null
+        || value.size() <= Math.max(limit, Json.NULL.size())) {
+      return value;
+    }
+    values.add(new Fact.ValueLogged(key, id.number(), value));
+    return id.standIn(value.size());
+  }
+}

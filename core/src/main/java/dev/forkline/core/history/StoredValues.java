@@ -1,0 +1,143 @@
+package dev.forkline.core.history;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.ValuePiece;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values that one workflow's stand-ins stand for. Any thread may use it. */
+public record StoredValues(Store store, WorkflowKey key, long startedAt) {
+  /** The store has dropped the workflow's history. */
+  public static final class GoneException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    GoneException(WorkflowKey key) {
+      super("the history of " + key + " has been dropped");
+    }
+  }
+
+  public StoredValues(Store store, Submission workflow) {
+    this(store, workflow.key(), workflow.startedAt());
+  }
+
+  /** Null if this store does not have the piece: not yet, or not any more. */
+  public static byte @Nullable [] piece(Store store, ValuePiece piece) {
+    byte[] stored = store.piece(piece);
+    if (stored != null) {
+      return stored;
+    }
+    Json inline = new StoredValues(store, piece.key(), piece.startedAt()).inRecord(piece.value());
+    return inline == null ? null : ValuePiece.cut(inline, piece.number());
+  }
+
+  /** The value itself, whether it is given or only its stand-in. */
+  public Json load(Json value) {
+    Json.StandIn standIn = value.standIn();
+    if (standIn == null) {
+      return value;
+    }
+    byte[] text = new byte[value.size()];
+    for (int number = 0; number < ValuePiece.countOf(value); number++) {
+      byte[] piece = store.piece(new ValuePiece(key, startedAt, standIn.id(), number));
+      if (piece == null) {
+        Json inline = inRecord(standIn.id());
+        if (inline == null) {
+          throw new GoneException(key);
+        }
+        return inline;
+      }
+      System.arraycopy(piece, 0, text, number * ValuePiece.BYTES, piece.length);
+    }
+    return Json.trusted(text);
+  }
+
+  public Submission load(Submission submission) {
+    return submission.withInput(load(submission.input()));
+  }
+
+  public List<StepRecord> load(List<StepRecord> steps) {
+    return steps.stream()
+        .map(step -> step.withValues(loadIfAny(step.args()), loadIfAny(step.output())))
+        .toList();
+  }
+
+  public Reply.Found load(Reply.Found found) {
+    return new Reply.Found(
+        load(found.submission()),
+        load(found.progress()),
+        load(found.steps()),
+        found.created(),
+        found.remarks());
+  }
+
+  private Progress load(Progress progress) {
+    Phase phase =
+        switch (progress.phase()) {
+          case Phase.Ended end -> end.withOutput(loadIfAny(end.output()));
+          case Phase.Doubting(var step, var doubt) ->
+              new Phase.Doubting(step, doubt.withArgs(load(doubt.args())));
+          default -> progress.phase();
+        };
+    return progress.withPhase(phase).withItems(load(progress.items()));
+  }
+
+  /** The workflow's input. */
+  public Json input() {
+    return load(present(store.submission(key)).input());
+  }
+
+  /** The output of a committed step that has one. */
+  public Json output(int step) {
+    return load(requireNonNull(present(step(step)).output()));
+  }
+
+  private <T> T present(@Nullable T record) {
+    if (record == null) {
+      throw new GoneException(key);
+    }
+    return record;
+  }
+
+  private @Nullable Json loadIfAny(@Nullable Json value) {
+    return value == null ? null : load(value);
+  }
+
+  /** A value that is small, or that the first format stored, has no pieces of its own. */
+  private @Nullable Json inRecord(long value) {
+    // A replica that is behind may hold an earlier workflow of this id, and replace it meanwhile.
+    Json found = isStored() ? find(ValueId.of(value)) : null;
+    return found != null && found.standIn() == null && isStored() ? found : null;
+  }
+
+  private boolean isStored() {
+    Submission submission = store.submission(key);
+    return submission != null && submission.startedAt() == startedAt;
+  }
+
+  private @Nullable Json find(ValueId id) {
+    return switch (id.kind()) {
+      case INPUT -> store.submission(key) instanceof Submission found ? found.input() : null;
+      case RESULT ->
+          store.progress(key) instanceof Progress last && last.phase() instanceof Phase.Ended end
+              ? end.output()
+              : null;
+      case ARGS -> step(id.step()) instanceof StepRecord step ? step.args() : null;
+      case OUTPUT -> step(id.step()) instanceof StepRecord step ? step.output() : null;
+      case DOUBT, ITEM_ARGS, ITEM_OUTPUT -> null;
+    };
+  }
+
+  private @Nullable StepRecord step(int index) {
+    List<StepRecord> found = store.steps(key, index, index + 1);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+}
