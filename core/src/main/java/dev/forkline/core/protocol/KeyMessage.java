@@ -1,19 +1,48 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WriteId;
 import org.jspecify.annotations.Nullable;
 
-/** Between a workflow's shard and the shard that guards a shared key. */
+/** Between a workflow's shard and the shard that guards a shared key. Each is safe to repeat. */
 public sealed interface KeyMessage {
-  KeyId key();
+  /** The size of the JSON values in it. */
+  default long valueBytes() {
+    SharedKey.Receipt receipt =
+        switch (this) {
+          case Settled settled -> settled.receipt();
+          case Shared shared -> shared.receipt();
+          default -> null;
+        };
+    return receipt == null ? 0 : (long) receipt.args().size() + receipt.output().size();
+  }
 
-  /** To the key's shard: a step wants the key. Repeated for as long as it waits. */
+  /**
+   * Another message, which its sender repeats until it is {@link Received}.
+   *
+   * @param oldest the first number that the sender has no receipt for
+   * @param message null in a new leader's greeting
+   */
+  @Since(Formats.SECOND)
+  record Numbered(int from, long term, long number, long oldest, @Nullable KeyMessage message)
+      implements KeyMessage {}
+
+  /** The leader of {@code from} has had every message of one sender up to {@code number}. */
+  @Since(Formats.SECOND)
+  record Received(int from, long term, long sendersTerm, long number) implements KeyMessage {}
+
+  /** To the key's shard: a step no longer wants the key. */
+  @Since(Formats.SECOND)
+  record Withdrawn(KeyId key, WriteId claimant) implements KeyMessage {}
+
+  /** To the key's shard: a step wants the key. */
   record Claim(KeyId key, WriteId claimant, long windowMillis) implements KeyMessage {}
 
-  /** To the holder: the key is yours. Repeated, as a question, for as long as the key is open. */
+  /** To the holder: the key is yours. It also asks how the write stands. */
   record Granted(KeyId key, WriteId holder) implements KeyMessage {}
 
   /** To the key's shard: the holder's write is not settled. */

@@ -34,7 +34,7 @@ final class Context {
   /** Every lease that has not ended. One can outlive the write or the step that it was for. */
   final Set<Lease> leases = new LinkedHashSet<>();
 
-  final Map<KeyId, KeyQueue> keyQueues = new HashMap<>();
+  final KeyLinks keyLinks;
   final Allowances allowances;
   final Agenda agenda;
   final StepRooms rooms;
@@ -55,6 +55,7 @@ final class Context {
     this.now = now;
     seatedAt = now;
     allowances = new Allowances(this);
+    keyLinks = new KeyLinks(this);
     agenda = new Agenda(this);
     rooms = new StepRooms(this);
   }
@@ -101,12 +102,12 @@ final class Context {
   }
 
   /** Tells a shard something about a key, once the facts that it rests on are committed. */
-  void tell(int shard, KeyMessage message) {
-    journal.then(message.key().namespace(), () -> emit(new Effect.Tell(shard, message)));
+  void tell(int shard, KeyId key, KeyMessage message) {
+    journal.then(key.namespace(), () -> keyLinks.send(shard, message));
   }
 
-  void tellKeyShard(KeyMessage message) {
-    tell(message.key().shard(seat.shards()), message);
+  void tellKeyShard(KeyId key, KeyMessage message) {
+    tell(key.shard(seat.shards()), key, message);
   }
 
   /**

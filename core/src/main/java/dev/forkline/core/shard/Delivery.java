@@ -308,8 +308,9 @@ final class Delivery {
   void reportToKeyShard() {
     KeyId key = requireNonNull(order.sharedKey());
     Doubt doubt = doubt();
-    reportAt = context.now() + 2 * KeyClaim.REPEAT_MILLIS;
+    reportAt = context.keyLinks.repeatAt();
     context.tellKeyShard(
+        key,
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
               new KeyMessage.Unsettled(

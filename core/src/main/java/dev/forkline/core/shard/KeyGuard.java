@@ -3,11 +3,11 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WriteId;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * until the holder's own shard says how it ended: no time-out ever takes a key away.
  */
 final class KeyGuard {
-  private static final long WAITER_SILENCE_MILLIS = 5 * KeyClaim.REPEAT_MILLIS;
+  private static final long WAITER_SILENCE_MILLIS = 5 * KeyLinks.REPEAT_MILLIS;
 
   private record Waiter(KeyMessage.Claim claim, long since, long heardAt) {}
 
   private final Context context;
 
   /** Open keys, and those whose last change is not committed yet. */
-  private final Map<KeyId, Slot> slots = new HashMap<>();
+  private final Map<KeyId, Slot> slots = new LinkedHashMap<>();
 
   KeyGuard(Context context) {
     this.context = context;
@@ -35,6 +35,7 @@ final class KeyGuard {
 
   void onClaim(KeyMessage.Claim claim) {
     Slot slot = slot(claim.key());
+    slot.someUntold |= slot.news == null;
     slot.claim(claim);
     slot.dropIfSettled();
   }
@@ -52,7 +53,31 @@ final class KeyGuard {
       slot.settle(settled.receipt());
     }
     if (settled.receipt() != null) {
-      tell(settled.holder(), new KeyMessage.Recorded(settled.key(), settled.holder()));
+      tell(
+          settled.key(),
+          settled.holder(),
+          new KeyMessage.Recorded(settled.key(), settled.holder()));
+    }
+  }
+
+  void onWithdrawn(KeyMessage.Withdrawn withdrawn) {
+    Slot slot = slots.get(withdrawn.key());
+    if (slot != null) {
+      slot.waiters.remove(withdrawn.claimant());
+      // Only the holder's answer to that question frees a key.
+      if (slot.isOpenFor(withdrawn.claimant())) {
+        slot.askHolder();
+      }
+    }
+  }
+
+  /** The shard's new leader claims again for those who still wait, and knows of no grant. */
+  void onNewLeader(int shard) {
+    for (Slot slot : slots.values()) {
+      slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
+      if (slot.key != null && shardOf(slot.key.holder()) == shard) {
+        slot.askHolder();
+      }
     }
   }
 
@@ -64,11 +89,15 @@ final class KeyGuard {
     return slots.computeIfAbsent(id, Slot::new);
   }
 
-  private void tell(WriteId write, KeyMessage message) {
-    context.tell(write.workflow().shard(context.seat.shards()), message);
+  private void tell(KeyId key, WriteId write, KeyMessage message) {
+    context.tell(shardOf(write), key, message);
   }
 
-  /** One key. Who waits for it is not logged, since they keep asking. */
+  private int shardOf(WriteId write) {
+    return write.workflow().shard(context.seat.shards());
+  }
+
+  /** One key. Who waits for it is not logged, since they ask each new leader again. */
   private final class Slot {
     private final KeyId id;
     private final Map<WriteId, Waiter> waiters = new LinkedHashMap<>();
@@ -76,6 +105,11 @@ final class KeyGuard {
     private @Nullable SharedKey key;
     private KeyMessage.@Nullable Unsettled news;
     private int changes;
+
+    /** The doubt that the waiters show, which may be an earlier holder's. */
+    private @Nullable Doubt told;
+
+    private boolean someUntold;
 
     Slot(KeyId id) {
       this.id = id;
@@ -93,9 +127,13 @@ final class KeyGuard {
         change(new SharedKey(id, claimant, claim.windowMillis(), null));
         askHolder();
       } else if (context.now() >= key.expiresAt()) {
-        return; // Too late to share, and maybe too early to send. The claimant asks again.
+        // Too late to share, and maybe too early to send.
+        context
+            .alarms
+            .make(() -> onClaim(claim))
+            .ringBy(key.expiresAt() + context.seat.skewMillis());
       } else if (key.receipt() != null) {
-        tell(claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
+        tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (!key.holder().equals(claimant)) {
         Waiter known = waiters.get(claimant);
         long since = known == null ? context.now() : known.since();
@@ -106,17 +144,20 @@ final class KeyGuard {
 
     void askHolder() {
       if (key != null && key.receipt() == null) {
-        tell(key.holder(), new KeyMessage.Granted(id, key.holder()));
-        waiters.values().removeIf(w -> context.now() - w.heardAt() > WAITER_SILENCE_MILLIS);
-        alarm.ringBy(context.now() + KeyClaim.REPEAT_MILLIS);
+        tell(id, key.holder(), new KeyMessage.Granted(id, key.holder()));
+        alarm.ringBy(context.keyLinks.repeatAt());
+        if (!context.keyLinks.isReliable()) {
+          waiters.values().removeIf(w -> context.now() - w.heardAt() > WAITER_SILENCE_MILLIS);
+        }
       }
     }
 
     void hear(KeyMessage.Unsettled latest) {
       if (news == null || latest.revision() > news.revision()) {
-        boolean changed = !Objects.equals(latest.doubt(), news == null ? null : news.doubt());
         news = latest;
-        if (changed) {
+        if (someUntold || !Objects.equals(latest.doubt(), told)) {
+          someUntold = false;
+          told = latest.doubt();
           waiters.keySet().forEach(this::tellTaken);
         }
       }
@@ -124,7 +165,7 @@ final class KeyGuard {
 
     private void tellTaken(WriteId claimant) {
       if (news != null) {
-        tell(claimant, new KeyMessage.Taken(id, claimant, news.doubt()));
+        tell(id, claimant, new KeyMessage.Taken(id, claimant, news.doubt()));
       }
     }
 
@@ -141,7 +182,7 @@ final class KeyGuard {
         if (receipt == null || waiter.since() >= receipt.at() + open.windowMillis()) {
           claim(waiter.claim());
         } else {
-          tell(claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));
+          tell(id, claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));
         }
       }
       dropIfSettled();

@@ -50,6 +50,7 @@ public final class Leader {
     List<WorkerId> asked = Adoption.askAll(context);
     beforeLoading.accept(context);
     try {
+      context.keyLinks.start(this::onNewLeader);
       attempts = new Attempts(context);
       writes = new Writes(context);
       keys = new KeyGuard(context);
@@ -118,6 +119,13 @@ public final class Leader {
 
   private void onKeyMessage(KeyMessage message) {
     switch (message) {
+      case KeyMessage.Numbered numbered -> {
+        if (context.keyLinks.open(numbered) instanceof KeyMessage inner) {
+          onKeyMessage(inner);
+        }
+      }
+      case KeyMessage.Received receipt -> context.keyLinks.onReceived(receipt);
+      case KeyMessage.Withdrawn withdrawn -> keys.onWithdrawn(withdrawn);
       case KeyMessage.Claim claim -> keys.onClaim(claim);
       case KeyMessage.Unsettled unsettled -> keys.onUnsettled(unsettled);
       case KeyMessage.Settled settled -> keys.onSettled(settled);
@@ -126,6 +134,13 @@ public final class Leader {
       case KeyMessage.Taken taken -> runs.claimOf(taken.claimant()).ifPresent(c -> c.on(taken));
       case KeyMessage.Shared shared -> runs.claimOf(shared.claimant()).ifPresent(c -> c.on(shared));
     }
+  }
+
+  /** Says again where each key stands that this shard has in common with that one. */
+  private void onNewLeader(int shard) {
+    keys.onNewLeader(shard);
+    writes.onNewLeader(shard);
+    runs.claims().forEach(claim -> claim.onNewLeader(shard));
   }
 
   private void onGranted(KeyMessage.Granted granted) {
@@ -141,7 +156,7 @@ public final class Leader {
             KeyClaim::onGranted,
             () ->
                 context.tellKeyShard(
-                    new KeyMessage.Settled(granted.key(), granted.holder(), null)));
+                    granted.key(), new KeyMessage.Settled(granted.key(), granted.holder(), null)));
   }
 
   /** Runs the action once what a namespace's events so far lead to is committed, if ever. */

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,10 @@ final class Runs {
     return Optional.ofNullable(caughtUp(write.workflow()))
         .map(Run::claim)
         .filter(claim -> claim.claimant().equals(write));
+  }
+
+  List<KeyClaim> claims() {
+    return live.values().stream().map(Run::claim).filter(Objects::nonNull).toList();
   }
 
   void wakeAll() {

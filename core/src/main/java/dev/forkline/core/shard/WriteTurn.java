@@ -164,11 +164,15 @@ final class WriteTurn implements Turn {
     }
     Doubt doubt = claim.doubt();
     // A held write does not ask for the key, which it would keep from runbooks that are not held.
-    if (doubt == null && entry.context().holds(order, run.prefix().tool(step))) {
-      run.wakeAt(entry.context().now() + Backoff.RECHECK_MILLIS);
-      return held();
+    if (doubt == null) {
+      boolean held = entry.context().holds(order, run.prefix().tool(step));
+      run.wakeAt(entry.context().now() + (held ? Backoff.RECHECK_MILLIS : KeyLinks.REPEAT_MILLIS));
+      if (held) {
+        claim.withdraw();
+        return held();
+      }
     }
-    claim.repeat();
+    claim.ask();
     return doubt == null
         ? Verdict.RUNNING
         : inDoubt(doubt, order.args(), doubt.write().workflow().id(), entry.timing());
@@ -246,6 +250,9 @@ final class WriteTurn implements Turn {
   private void finishItem() {
     if (delivery != null) {
       delivery.detach();
+    }
+    if (claim != null) {
+      claim.withdraw();
     }
     delivery = null;
     claim = null;

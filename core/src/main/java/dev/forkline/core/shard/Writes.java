@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
@@ -114,6 +115,15 @@ final class Writes {
     Delivery delivery = deliveries.get(holder);
     if (delivery != null) {
       delivery.onRecorded();
+    }
+  }
+
+  void onNewLeader(int shard) {
+    for (Delivery delivery : deliveries.values()) {
+      if (delivery.order().sharedKey() instanceof KeyId key
+          && key.shard(context.seat.shards()) == shard) {
+        delivery.reportToKeyShard();
+      }
     }
   }
 

@@ -8,7 +8,6 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SharedKeyTest {
@@ -60,18 +59,27 @@ class SharedKeyTest {
   }
 
   @Test
-  void roundsThatADoubtCostsDoNotGrowWithThoseWhoWait() {
-    List<Integer> rounds =
-        IntStream.of(0, 200)
-            .mapToObj(SharedKeyTest::stormInDoubt)
-            .map(
-                story -> {
-                  int before = story.batches.size();
-                  story.pass(20_000);
-                  return story.batches.size() - before;
-                })
-            .toList();
-    assertThat(rounds.getLast()).isEqualTo(rounds.getFirst());
+  void aDoubtCostsNoRoundHoweverManyWait() {
+    Story story = stormInDoubt(200);
+    story.batches.clear();
+
+    story.pass(3_600_000);
+
+    assertThat(story.batches).isEmpty();
+    assertThat(story.status("w199")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
+  void newsThatIsLostIsSentAgain() {
+    Story story = stormInDoubt(3);
+    story.deliveringKeyMail = false;
+    story.ask(new Request.Resolve(Story.key("a"), "wake", 1, Story.json("{}"), false, "test"));
+    story.keyMail.clear();
+    story.deliveringKeyMail = true;
+
+    story.pass(KeyLinks.REPEAT_MILLIS);
+
+    assertThat(story.census()).isEqualTo(new Census(0, 0, 0, 0, 0, 0));
   }
 
   @Test
@@ -187,7 +195,7 @@ class SharedKeyTest {
     assertThat(story.writes).hasSize(1);
     assertThat(story.get("c").steps()).isEmpty();
 
-    story.pass(KeyClaim.REPEAT_MILLIS);
+    story.pass(KeyLinks.REPEAT_MILLIS);
     assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
   }
 
