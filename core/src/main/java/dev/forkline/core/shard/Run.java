@@ -130,9 +130,12 @@ final class Run implements ReadsOwner {
     while (!over && takeTurn()) {
       context.journal.boundary();
     }
+    if (over || progress().stop() != null) {
+      return;
+    }
     if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
       rest();
-    } else if (!over && progress().stop() == null && !services.attempts().isAdopting()) {
+    } else if (!services.attempts().isAdopting()) {
       Planner.Plan plan = lookahead().plan(context.now());
       plan.wants().forEach(reads::start);
       if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {
