@@ -44,10 +44,11 @@ final class AnswerPump {
     if (value != null && piece < ValuePiece.countOf(value)) {
       taken =
           source.fetch(value, piece++).thenCompose(bytes -> client.apply(AnswerText.wrap(bytes)));
-    } else if (stretches.poll() instanceof AnswerText.Stretch(var text, var gap)) {
-      value = gap;
+    } else if (!stretches.isEmpty()) {
+      AnswerText.Stretch next = stretches.remove();
+      value = next.gap();
       piece = 0;
-      taken = client.apply(text);
+      taken = client.apply(next.text());
     } else {
       done.complete(Answer.NO_CONTENT);
       return;

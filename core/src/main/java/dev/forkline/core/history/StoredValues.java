@@ -12,6 +12,7 @@ import dev.forkline.core.state.ValuePiece;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values that one workflow's stand-ins stand for. Any thread may use it. */
@@ -125,15 +126,19 @@ public record StoredValues(Store store, WorkflowKey key, long startedAt) {
 
   private @Nullable Json find(ValueId id) {
     return switch (id.kind()) {
-      case INPUT -> store.submission(key) instanceof Submission found ? found.input() : null;
+      case INPUT -> part(store.submission(key), Submission::input);
       case RESULT ->
-          store.progress(key) instanceof Progress last && last.phase() instanceof Phase.Ended end
-              ? end.output()
-              : null;
-      case ARGS -> step(id.step()) instanceof StepRecord step ? step.args() : null;
-      case OUTPUT -> step(id.step()) instanceof StepRecord step ? step.output() : null;
+          part(
+              store.progress(key),
+              last -> last.phase() instanceof Phase.Ended end ? end.output() : null);
+      case ARGS -> part(step(id.step()), StepRecord::args);
+      case OUTPUT -> part(step(id.step()), StepRecord::output);
       case DOUBT, ITEM_ARGS, ITEM_OUTPUT -> null;
     };
+  }
+
+  private static <T> @Nullable Json part(@Nullable T record, Function<T, @Nullable Json> which) {
+    return record == null ? null : which.apply(record);
   }
 
   private @Nullable StepRecord step(int index) {

@@ -1,7 +1,5 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.history.StoredValues;
@@ -81,15 +79,18 @@ final class ConfirmedValues {
 
   /** Lets go of the input's text, which the store now has. */
   void onInputCommitted() {
-    if (scope != null && LazyView.in(scope.input()) instanceof LazyView lazy) {
-      lazy.fetchFrom(this::inputText);
-    }
+    release(scope == null ? null : scope.input(), this::inputText);
   }
 
   /** Lets go of a step's text, which the store now has. */
   void onCommitted(int step) {
-    if (scope != null && LazyView.in(requireNonNull(scope.view(step))) instanceof LazyView lazy) {
-      lazy.fetchFrom(outputText(step));
+    release(scope == null ? null : scope.view(step), outputText(step));
+  }
+
+  private static void release(@Nullable JsonNode view, Supplier<byte[]> source) {
+    LazyView lazy = view == null ? null : LazyView.in(view);
+    if (lazy != null) {
+      lazy.fetchFrom(source);
     }
   }
 

@@ -120,7 +120,8 @@ public final class Leader {
   private void onKeyMessage(KeyMessage message) {
     switch (message) {
       case KeyMessage.Numbered numbered -> {
-        if (context.keyLinks.open(numbered) instanceof KeyMessage inner) {
+        KeyMessage inner = context.keyLinks.open(numbered);
+        if (inner != null) {
           onKeyMessage(inner);
         }
       }

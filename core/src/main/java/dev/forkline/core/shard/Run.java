@@ -200,7 +200,8 @@ final class Run implements ReadsOwner {
   }
 
   private @Nullable Turn tryToBegin() {
-    if (loggedDemand() instanceof Demand logged) {
+    Demand logged = loggedDemand();
+    if (logged != null) {
       return begin(logged);
     }
     Step step = prefix.next();

@@ -120,8 +120,8 @@ final class Writes {
 
   void onNewLeader(int shard) {
     for (Delivery delivery : deliveries.values()) {
-      if (delivery.order().sharedKey() instanceof KeyId key
-          && key.shard(context.seat.shards()) == shard) {
+      KeyId key = delivery.order().sharedKey();
+      if (key != null && key.shard(context.seat.shards()) == shard) {
         delivery.reportToKeyShard();
       }
     }

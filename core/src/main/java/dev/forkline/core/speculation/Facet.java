@@ -91,7 +91,8 @@ final class Facet {
 
   /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
-    byte[] text = LazyView.in(view) instanceof LazyView lazy ? lazy.text() : Json.of(view).bytes();
+    LazyView lazy = LazyView.in(view);
+    byte[] text = lazy != null ? lazy.text() : Json.of(view).bytes();
     return Masks.omit(usage.read(text));
   }
 

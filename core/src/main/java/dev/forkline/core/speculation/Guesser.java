@@ -63,7 +63,8 @@ final class Guesser {
 
   /** An input that is too large to be parsed at once gives none. */
   private static List<Clue> inputClues(JsonNode input) {
-    if (LazyView.in(input) instanceof LazyView lazy) {
+    LazyView lazy = LazyView.in(input);
+    if (lazy != null) {
       return lazy.isQuick() ? Clue.fieldsOf("input", lazy.tree()) : List.of();
     }
     return Clue.fieldsOf("input", input);
