@@ -2,6 +2,7 @@ package dev.forkline.bench;
 
 import dev.forkline.bench.http.Http;
 import dev.forkline.bench.neighbour.NeighbourCommand;
+import dev.forkline.bench.neighbour.TenantsCommand;
 import dev.forkline.bench.oracle.SerialLoad;
 import dev.forkline.bench.report.ReportText;
 import dev.forkline.bench.report.Trace;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     abbreviateSynopsis = true,
-    subcommands = {ToolsCommand.class, NeighbourCommand.class},
+    subcommands = {ToolsCommand.class, NeighbourCommand.class, TenantsCommand.class},
     description = "Run a workload on simulated tools, check every workflow, and report the waits.")
 public final class BenchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;

@@ -19,8 +19,17 @@ public final class Api {
   private final LongAdder retries = new LongAdder();
 
   public Api(Http http, Cluster cluster) {
-    nodes = new Coordinators(http, cluster.apis());
-    headers = Map.of("Authorization", "Bearer " + cluster.token());
+    this(new Coordinators(http, cluster.apis()), cluster.token());
+  }
+
+  private Api(Coordinators nodes, String token) {
+    this.nodes = nodes;
+    headers = Map.of("Authorization", "Bearer " + token);
+  }
+
+  /** The same connections, with another token. */
+  public Api as(String token) {
+    return new Api(nodes, token);
   }
 
   /** Requests that had to be sent again. */

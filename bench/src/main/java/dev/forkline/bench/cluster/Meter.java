@@ -14,7 +14,11 @@ public final class Meter {
   // Kept, so that the time of a node that has died does not drop out of the total.
   private final Map<Cluster.Node, Double> lastCpuSeconds = new HashMap<>();
 
-  public record Reading(Map<String, Double> cpuSecondsByRole, long residentBytes) {}
+  public record Reading(Map<String, Double> cpuSecondsByRole, long residentBytes) {
+    public double cpuSeconds() {
+      return cpuSecondsByRole.values().stream().mapToDouble(seconds -> seconds).sum();
+    }
+  }
 
   public Meter(List<Cluster.Node> nodes) {
     this.nodes = nodes;

@@ -16,17 +16,25 @@ record Chain(int reads, int stepMillis) {
     tenant.defineTool("write", "write", url);
     List<Map<String, Object>> steps = new ArrayList<>();
     for (int i = 0; i <= reads; i++) {
-      var tag = i == 0 ? "${{ workflow.id }}" : "${{ steps.s" + (i - 1) + ".tag }}+";
       var tool = i < reads ? "read" : "write";
-      steps.add(Map.of("id", "s" + i, "tool", tool, "args", Map.of("tag", tag)));
+      steps.add(Map.of("id", "s" + i, "tool", tool, "args", Map.of("tag", tag(i))));
     }
     tenant.defineRunbook(steps, null);
   }
 
+  /** The argument of step {@code s<step>}. */
+  static String tag(int step) {
+    return step == 0 ? "${{ workflow.id }}" : "${{ steps.s" + (step - 1) + ".tag }}+";
+  }
+
   Ending serialRun(String id) {
+    return serialRun(id, reads + 1, REPLY_BYTES);
+  }
+
+  static Ending serialRun(String id, int steps, int replyBytes) {
     return Ending.completed(
-        IntStream.rangeClosed(0, reads)
-            .mapToObj(i -> Ending.Step.completed(Series.of(REPLY_BYTES).reply(id + "+".repeat(i))))
+        IntStream.range(0, steps)
+            .mapToObj(i -> Ending.Step.completed(Series.of(replyBytes).reply(id + "+".repeat(i))))
             .toList());
   }
 

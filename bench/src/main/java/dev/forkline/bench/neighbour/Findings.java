@@ -104,11 +104,6 @@ record Findings(String load, int scale, Nodes nodes, Quiet neighbour, Heavy heav
   }
 
   String text() {
-    var verdict = new Table();
-    for (Goal goal : goals()) {
-      var limit = goal.bound() + " " + number(goal.limit());
-      verdict.add(goal.what(), List.of(number(goal.value()), limit, goal.met() ? "ok" : "MISSED"));
-    }
     var waits = new Table();
     waits.add("Neighbour's wait, in s", List.of("workflows", "p50", "p99", "max"));
     neighbour
@@ -118,11 +113,11 @@ record Findings(String load, int scale, Nodes nodes, Quiet neighbour, Heavy heav
                 waits.add(
                     phase,
                     Stream.of((double) spread.count(), spread.p50(), spread.p99(), spread.max())
-                        .map(Findings::number)
+                        .map(Goal::number)
                         .toList()));
     var lines = new ArrayList<String>();
     lines.add(Table.format("%s at scale %d: %s\n", load, scale, passed() ? "passed" : "FAILED"));
-    lines.add(verdict + "\n" + waits);
+    lines.add(Goal.table(goals()) + "\n" + waits);
     lines.add(Table.format("Heavy work: %s, in %.1f s", heavy.fates().counts(), heavy.seconds()));
     lines.add(
         Table.format("Cores: %.2f calm, %.2f loaded", nodes.calmCores(), nodes.loadedCores()));
@@ -133,9 +128,5 @@ record Findings(String load, int scale, Nodes nodes, Quiet neighbour, Heavy heav
         .filter(Objects::nonNull)
         .forEach(problem -> lines.add("Problem: " + problem));
     return String.join("\n", lines) + "\n";
-  }
-
-  private static String number(double value) {
-    return Table.format(value == Math.rint(value) ? "%,.0f" : "%,.2f", value);
   }
 }

@@ -93,7 +93,6 @@ final class Ordeal {
   }
 
   private Sample sample() {
-    double cpu = meter.read().cpuSecondsByRole().values().stream().mapToDouble(s -> s).sum();
-    return new Sample(Micros.now() / 1e6, cpu, log.read());
+    return new Sample(Micros.now() / 1e6, meter.read().cpuSeconds(), log.read());
   }
 }

@@ -15,22 +15,39 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A namespace with one runbook, its own tools, and a client on connections of its own. */
+/** A namespace with its own tools, and a client on connections of its own. */
 final class Tenant implements AutoCloseable {
   private static final double SETUP_SECONDS = 30;
 
   final String name;
   final Cluster cluster;
-  final EchoTools tools = new EchoTools();
-  final Fates fates = new Fates();
-  private final Http http = new Http(null);
+  final EchoTools tools;
+  final Fates fates;
+  private final Http http;
   private final Api api;
 
   Tenant(Cluster cluster, String name) throws IOException {
     this.cluster = cluster;
     this.name = name;
+    tools = new EchoTools();
+    fates = new Fates();
+    http = new Http(null);
     api = new Api(http, cluster);
     define("", Map.of());
+  }
+
+  private Tenant(Tenant owner, String name, String token) {
+    this.name = name;
+    cluster = owner.cluster;
+    tools = owner.tools;
+    fates = owner.fates;
+    http = owner.http;
+    api = owner.api.as(token);
+  }
+
+  /** Another namespace, which shares this one's tool server, connections and fates. */
+  Tenant in(String namespace, String token) {
+    return new Tenant(this, namespace, token);
   }
 
   void defineTool(String tool, String effect, String url) throws IOException {
@@ -47,7 +64,11 @@ final class Tenant implements AutoCloseable {
 
   /** Whether it was accepted. It is asked again until {@code deadline}, and at least once. */
   boolean submit(String id, Map<String, ?> input, long deadline) {
-    var body = Map.of("runbook", "job", "input", input);
+    return submit(id, "job", input, deadline);
+  }
+
+  boolean submit(String id, String runbook, Map<String, ?> input, long deadline) {
+    var body = Map.of("runbook", runbook, "input", input);
     while (true) {
       long sent = Micros.now();
       var answer = api.send(HttpMethod.PUT, name + "/workflows/" + id, body);
@@ -111,7 +132,19 @@ final class Tenant implements AutoCloseable {
     return api.retries() + fates.summary().refusals().count();
   }
 
-  private void define(String path, Object body) throws IOException {
+  /** The size of the largest {@code /metrics} of any coordinator. */
+  long largestScrape() throws IOException {
+    var headers = Map.of("Authorization", "Bearer " + cluster.token());
+    long bytes = 0;
+    for (var node : cluster.apis()) {
+      bytes =
+          Math.max(
+              bytes, http.send(HttpMethod.GET, node + "/metrics", headers, null).body().length);
+    }
+    return bytes;
+  }
+
+  void define(String path, Object body) throws IOException {
     ask(HttpMethod.PUT, path, body, Micros.now() + Micros.of(SETUP_SECONDS));
   }
 
