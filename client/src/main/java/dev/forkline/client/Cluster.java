@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.client.ForklineException.Refused;
 import dev.forkline.client.ForklineException.Unavailable;
@@ -118,6 +119,29 @@ public final class Cluster implements AutoCloseable {
 
   public Workflows workflows(String namespace) {
     return new Workflows(this, namespace);
+  }
+
+  /**
+   * Deletes a namespace for good, with its definitions and tokens. It needs an admin of the
+   * cluster.
+   *
+   * @throws Refused with 409 while it has an open workflow
+   */
+  public void deleteNamespace(String namespace) throws InterruptedException {
+    send(Request.to("namespaces", namespace).delete().safeToRepeat());
+  }
+
+  /** Follows {@code next} through every page, and answers with all their {@code list}s as one. */
+  public JsonNode sendForAll(Request request, String list) throws InterruptedException {
+    var all = JsonNodeFactory.instance.objectNode();
+    var items = all.putArray(list);
+    String cursor = null;
+    do {
+      JsonNode page = send(request.with("cursor", cursor));
+      page.path(list).forEach(items::add);
+      cursor = page.path("next").textValue();
+    } while (cursor != null);
+    return all;
   }
 
   /**

@@ -108,6 +108,9 @@ public interface Coordinator extends AutoCloseable {
   /** Completes once every node has the change, or knows that its copy is not current. */
   CompletableFuture<Verdict> change(Command command);
 
+  /** Refuses if the namespace has an open workflow. {@code by} names the token that asks. */
+  CompletableFuture<Verdict> deleteNamespace(String namespace, String by);
+
   /**
    * Null if every replica on this node has caught up and votes, and the node has taken on its share
    * of a busy cluster's work; else what it waits for.

@@ -7,7 +7,7 @@ import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.format.DataFormat;
 import dev.forkline.coordinator.metadata.Metadata;
-import dev.forkline.coordinator.metadata.MetadataReplica;
+import dev.forkline.coordinator.metadata.MetadataSnapshot;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
@@ -84,6 +84,16 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("capacity");
   }
 
+  /** Copies of the namespaces' definitions, which can be fetched again. */
+  Path shelf() {
+    return root.resolve("shelf");
+  }
+
+  /** What was learned of the runbooks that are idle. */
+  Path idleLessons() {
+    return root.resolve("idle-lessons");
+  }
+
   Path lessons() {
     return root.resolve("lessons");
   }
@@ -107,7 +117,7 @@ final class DataDirectory implements AutoCloseable {
   void found(String self, Founding founding) throws IOException {
     Topology topology = founding.topology();
     requireFounder(self, topology);
-    found(self, Metadata.founding(topology, CatalogState.INITIAL), null);
+    found(self, Metadata.founding(topology, CatalogState.initial()), null);
   }
 
   /** Founds the groups that {@code self} is a member of, with what a backup holds. */
@@ -135,8 +145,7 @@ final class DataDirectory implements AutoCloseable {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
         Metadata restored = manifest.restoredAs(topology, now);
         // As a snapshot, since a catalog may be larger than a log entry.
-        MetadataReplica.writeSnapshot(
-            unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
+        MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
         found(self, restored, unpacked);
       } finally {
         Trees.delete(unpacked);

@@ -74,6 +74,11 @@ final class Node implements Coordinator {
   }
 
   @Override
+  public CompletableFuture<Verdict> deleteNamespace(String namespace, String by) {
+    return parts.deletion.delete(namespace, by);
+  }
+
+  @Override
   public @Nullable String whyNotReady() {
     return parts.whyNotReady();
   }

@@ -5,13 +5,17 @@ import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.catalog.Librarian;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.NamespaceQuota;
+import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.Upgrade;
 import dev.forkline.coordinator.health.Health;
+import dev.forkline.coordinator.learning.LessonHomes;
 import dev.forkline.coordinator.learning.Lessons;
 import dev.forkline.coordinator.learning.UsersPredictor;
 import dev.forkline.coordinator.limits.CapacityFile;
@@ -53,6 +57,7 @@ import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.host.Hosts;
+import dev.forkline.store.Archive;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
 import dev.forkline.transport.Incarnations;
@@ -105,6 +110,7 @@ final class Parts {
   final Router router;
   final PieceFinder pieces;
   final Listing listing;
+  final NamespaceDeletion deletion;
   final Host host;
   final Recovery recovery;
   private final Invitations invitations;
@@ -134,17 +140,19 @@ final class Parts {
     Metadata founding = data.founding();
 
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
+    var shelf = new Shelf(own(Archive.keepingAll(data.shelf())));
     Network network = own(network(config));
     format = new ClusterFormat(data.format(), network);
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     var allegiance = new Allegiance(data.allegiance(), mesh);
     door = new Door(ClusterClock::monotonicMillis, QuotaKeeper.among(mesh, this::quotaOf));
-    metadata = own(new MetadataCopy(mesh, founding, format::get, this::take));
+    metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
     upgrade = new Upgrade(mesh, metadata, network::peers);
     Catalog catalog =
         metadata.catalog().pausingWhile(() -> door.closedFor() != null || !metadata.isCurrent());
-    speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL);
+    var homes = own(new LessonHomes(data.idleLessons(), mesh, metadata));
+    speculator = new Speculator(catalog, UsersPredictor.orBuiltIn(), Tactics.ALL, homes);
     limiter = own(new Limiter(catalog, mesh, metadata, clock));
     Courier courier = own(new Courier(mesh, clock));
     shards =
@@ -170,10 +178,12 @@ final class Parts {
     router = new Router(mesh, metadata, door);
     pieces = new PieceFinder(mesh, metadata, shards);
     listing = own(new Listing(mesh, metadata, shards));
+    deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var seeds = new Seeds(mesh, config.coordinators());
-    var metadataReplica = own(new MetadataReplica(mesh, seeds, duties.replaceAfterMillis()));
-    own(new Lessons(speculator, mesh, clock, data.lessons())).start();
+    var metadataReplica = own(new MetadataReplica(mesh, shelf, seeds, duties.replaceAfterMillis()));
+    own(new Librarian(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
+    own(new Lessons(speculator, homes, mesh, clock, data.lessons())).start();
     own(new CapacityFile(limiter.guard().servers(), data.capacity()));
     limiter.start();
     courier.start();
@@ -254,6 +264,7 @@ final class Parts {
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
     pulse.every(Pulse.MILLIS, this::alignClock);
     pulse.every(ClockCheck.EVERY_MILLIS, new ClockCheck(mesh, clock)::check);
+    pulse.every(NamespaceDeletion.EVERY_MILLIS, deletion::reopenAbandoned);
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
     pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));

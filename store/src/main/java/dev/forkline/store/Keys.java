@@ -43,6 +43,7 @@ final class Keys {
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
+  static final Key ALL_ROWS = new Key(Family.INDEX, 's');
   static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');
   static final Key ALL_FIRING_EXPIRIES = new Key(Family.INDEX, 'y');
   static final Key ALL_HISTORY = new Key(Family.HISTORY, 'h');
@@ -93,7 +94,7 @@ final class Keys {
   }
 
   static Key listing(String namespace, String runbook, Status status) {
-    return new Key(Family.INDEX, 's').and(namespace).and(runbook).and(status.name());
+    return ALL_ROWS.and(namespace).and(runbook).and(status.name());
   }
 
   static Key row(Key listing, Cursor place) {

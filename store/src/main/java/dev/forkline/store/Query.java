@@ -38,7 +38,11 @@ public record Query(
     return after(last.cursor());
   }
 
-  Query after(Cursor place) {
+  Query in(String other) {
+    return new Query(other, statuses, runbook, needsPerson, since, before, after, limit);
+  }
+
+  Query after(@Nullable Cursor place) {
     return new Query(namespace, statuses, runbook, needsPerson, since, before, place, limit);
   }
 

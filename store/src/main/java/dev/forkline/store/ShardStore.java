@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -108,11 +109,12 @@ public final class ShardStore implements Store, AutoCloseable {
 
   /** One page of this shard's workflows that still have their history, newest first. */
   public List<Summary> list(Query query) {
-    return list(Span.of(query));
+    return list(Span.of(query), _ -> true);
   }
 
-  public List<Summary> list(Span span) {
-    return read(open -> open.list(span));
+  /** Leaves out the namespaces that {@code listed} does not pick. */
+  public List<Summary> list(Span span, Predicate<String> listed) {
+    return read(open -> open.list(span, listed));
   }
 
   /** A row for each live workflow of every namespace, in no order. It reads no disk. */

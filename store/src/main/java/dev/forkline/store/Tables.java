@@ -7,7 +7,6 @@ import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
-import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
@@ -21,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -138,28 +137,11 @@ final class Tables {
     return live.values().stream().map(Live::last).map(Summary::of);
   }
 
-  List<Summary> list(Span span) throws RocksDBException {
+  List<Summary> list(Span span, Predicate<String> listed) throws RocksDBException {
     // Live rows are read first, so a workflow that ends meanwhile is seen twice rather than never.
-    Map<String, List<Summary>> running = byNamespace(liveRows());
-    Map<String, List<Summary>> noticing = byNamespace(noticeRows().stream());
-    List<Summary> page = List.of();
-    for (Query asked : span.queries()) {
-      // A row that is older than a full page need not be read.
-      Query query =
-          page.size() < span.limit()
-              ? asked
-              : asked.between(page.getLast().startedAt(), Long.MAX_VALUE);
-      page = span.merge(List.of(page, list(query, noticing, running)));
-    }
-    return page;
-  }
-
-  private static Map<String, List<Summary>> byNamespace(Stream<Summary> rows) {
-    return rows.collect(Collectors.groupingBy(row -> row.key().namespace()));
-  }
-
-  private static List<Summary> matching(Query query, Map<String, List<Summary>> rows) {
-    return rows.getOrDefault(query.namespace(), List.of()).stream().filter(query::matches).toList();
+    List<Summary> running = span.matching(liveRows(), listed);
+    List<Summary> noticing = span.matching(noticeRows().stream(), listed);
+    return span.merge(List.of(noticing, new EndedRows(this, span, listed).page(), running));
   }
 
   /** Keeps track of the notices in doubt. They outlast a batch only after a restore. */
@@ -182,34 +164,6 @@ final class Tables {
       }
     }
     return rows;
-  }
-
-  private List<Summary> list(
-      Query query, Map<String, List<Summary>> noticing, Map<String, List<Summary>> running)
-      throws RocksDBException {
-    var pages = new ArrayList<List<Summary>>();
-    pages.add(matching(query, noticing));
-    for (Status status : Status.values()) {
-      if (status.isEnded() && query.wants(status) && !query.needsPerson()) {
-        pages.add(ended(query, status));
-      }
-    }
-    pages.add(matching(query, running));
-    return query.merge(pages);
-  }
-
-  private List<Summary> ended(Query query, Status status) throws RocksDBException {
-    if (query.before() <= 0) {
-      return List.of();
-    }
-    Key listing = Keys.listing(query.namespace(), requireNonNullElse(query.runbook(), ""), status);
-    Cursor after = query.after();
-    Key from =
-        after != null && after.startedAt() < query.before()
-            ? Keys.row(listing, after).end()
-            : Keys.row(listing, new Cursor(query.before() - 1, ""));
-    Key to = Keys.row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
-    return database.range(from, to, query.limit(), Summary.class);
   }
 
   private @Nullable Key history(WorkflowKey key) throws RocksDBException {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,11 +30,42 @@ class SpanTest extends StoreFixture {
     }
 
     var listed = new ArrayList<WorkflowKey>();
-    var span = new Span(Stream.of("c", "a", "b").map(in -> Query.newest(in, limit)).toList());
-    for (List<Summary> page = store.list(span); !page.isEmpty(); page = store.list(span)) {
+    var span = Span.of(Query.newest(Span.EVERYWHERE, limit));
+    for (List<Summary> page = store.list(span, _ -> true);
+        !page.isEmpty();
+        page = store.list(span, _ -> true)) {
       page.forEach(row -> listed.add(row.key()));
       span = span.after(page.getLast().key().namespace(), page.getLast().cursor());
     }
     assertThat(listed).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 900})
+  void manyNamespacesArePagedInOrderWithoutTheDeletedOnes(int limit) {
+    var expected = new ArrayList<WorkflowKey>();
+    for (int i = 0; i < 5_000; i++) {
+      // Every tenth took a minute, so endings are not in the order of starts.
+      long endedAt = 100_000 + 100L * i;
+      long startedAt = endedAt - (i % 10 == 0 ? 60_050 : 0);
+      var key = new WorkflowKey("team" + i % 41, "w" + (1_000_000 + startedAt));
+      var workflow = new Facts(key, "triage", startedAt);
+      store.apply(workflow.start());
+      store.apply(workflow.end(0, Status.COMPLETED, endedAt));
+      if (i % 41 != 3) {
+        expected.add(key);
+      }
+    }
+    expected.sort(Comparator.comparing(WorkflowKey::id).reversed());
+
+    var listed = new ArrayList<WorkflowKey>();
+    var span = Span.of(Query.newest(Span.EVERYWHERE, limit));
+    for (int pages = 0; pages < 6; pages++) {
+      List<Summary> page = store.list(span, name -> !name.equals("team3"));
+      page.forEach(row -> listed.add(row.key()));
+      span = span.after(page.getLast().key().namespace(), page.getLast().cursor());
+    }
+
+    assertThat(listed).isEqualTo(expected.subList(0, Math.min(6 * limit, expected.size())));
   }
 }

@@ -7,17 +7,12 @@ import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Query;
 import dev.forkline.store.Span;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which workflows a listing or a preview is about. */
 record Filter(
-    List<String> namespaces,
-    Set<Status> statuses,
-    @Nullable String runbook,
-    long since,
-    long until) {
+    String namespace, Set<Status> statuses, @Nullable String runbook, long since, long until) {
   /** Without a status among the fields, it takes all of {@code allowed}. */
   static Filter read(Exchange exchange, Fields fields, Set<Status> allowed) {
     Set<Status> statuses =
@@ -26,9 +21,7 @@ record Filter(
       throw fields.wrong("status", "must be one of " + allowed.stream().map(Wire::word).toList());
     }
     return new Filter(
-        exchange.scope() != null
-            ? List.of(exchange.namespace())
-            : List.copyOf(exchange.catalog().namespaces().keySet()),
+        exchange.scope() != null ? exchange.namespace() : Span.EVERYWHERE,
         statuses,
         fields.has("runbook") ? fields.text("runbook", Names.NAME) : null,
         fields.has("since") ? Math.max(0, fields.epochMillis("since")) : 0,
@@ -37,9 +30,6 @@ record Filter(
 
   /** The first page. */
   Span span(boolean needsPerson, int limit) {
-    return new Span(
-        namespaces.stream()
-            .map(in -> new Query(in, statuses, runbook, needsPerson, since, until, null, limit))
-            .toList());
+    return Span.of(new Query(namespace, statuses, runbook, needsPerson, since, until, null, limit));
   }
 }

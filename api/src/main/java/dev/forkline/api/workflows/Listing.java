@@ -92,7 +92,7 @@ public final class Listing {
       return span;
     }
     String[] parts = after.split("~", 2);
-    String namespace = parts.length > 1 ? parts[1] : span.queries().getFirst().namespace();
+    String namespace = parts.length > 1 ? parts[1] : span.query().namespace();
     return span.after(namespace, Cursor.parse(parts[0]));
   }
 }

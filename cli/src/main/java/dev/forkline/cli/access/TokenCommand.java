@@ -22,7 +22,7 @@ public final class TokenCommand {
     @Override
     protected int run(Cluster cluster) throws InterruptedException {
       return showList(
-          cluster.send(scoped("tokens")),
+          cluster.sendForAll(scoped("tokens"), "tokens"),
           "tokens",
           "name",
           "role",

@@ -3,16 +3,20 @@ package dev.forkline.coordinator.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -103,9 +107,16 @@ public final class Backup {
     }
     int files = checkpoints.stream().mapToInt(taken -> taken.files().size()).sum();
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
-    zip.write(Codec.encode(Manifest.of(now, files, token, requireNonNull(copy.get()))));
+    Metadata whole = requireNonNull(copy.get());
+    boolean apart = whole.format() >= Formats.SECOND;
+    Metadata listed = apart ? whole.withNamespaces(Map.of()) : whole;
+    zip.write(Codec.encode(Manifest.of(now, apart ? files + 1 : files, token, listed)));
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
+    if (apart) {
+      zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
+      whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
+    }
     for (Checkpoints.Taken taken : checkpoints) {
       for (var file : taken.files().entrySet()) {
         zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));

@@ -23,6 +23,9 @@ import java.time.Instant;
 public record Manifest(long takenAt, int files, String tokenHash, Metadata metadata) {
   static final String ENTRY = "manifest";
 
+  /** Where the namespaces are, if {@code metadata} has none. */
+  static final String VOLUMES_ENTRY = "volumes";
+
   /** Every change of a workflow logs the id, so it is short. */
   private static final int ID_CHARS = 12;
 

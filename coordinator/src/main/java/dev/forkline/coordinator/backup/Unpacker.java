@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.backup;
 
+import dev.forkline.coordinator.metadata.MetadataSnapshot;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
@@ -39,11 +41,19 @@ public final class Unpacker implements AutoCloseable {
     throw new IOException(file + " is not a Forkline backup.");
   }
 
-  /** Unpacks each wanted shard into a directory that has its number for a name. */
+  /**
+   * Unpacks the namespaces and each wanted shard, each into a directory that has its group's number
+   * for a name.
+   */
   public void unpack(Manifest manifest, Predicate<Integer> wanted, Path into) throws IOException {
     for (int i = 0; i < manifest.files(); i++) {
       try {
         ZipEntry entry = zip.getNextEntry();
+        if (entry != null && entry.getName().equals(Manifest.VOLUMES_ENTRY)) {
+          Path snapshot = Files.createDirectories(into.resolve("" + Topology.METADATA));
+          Files.copy(zip, snapshot.resolve(MetadataSnapshot.VOLUMES_FILE));
+          continue;
+        }
         Matcher name = FILE.matcher(entry == null ? "" : entry.getName());
         if (!name.matches()) {
           throw new EOFException("a file is missing");

@@ -109,6 +109,6 @@ public record Authority(CatalogState catalog) {
   }
 
   private Optional<Token> token(String name) {
-    return catalog.tokens().values().stream().filter(token -> token.name().equals(name)).findAny();
+    return Optional.ofNullable(catalog.tokenTable().named(name));
   }
 }

@@ -1,16 +1,20 @@
 package dev.forkline.coordinator.catalog;
 
-/** Every coordinator holds the whole catalog in memory, so each part of it has a bound. */
+/** Every coordinator holds the names on its heap and the rest on its disk, so each has a bound. */
 public final class CatalogLimits {
-  public static final int MAX_NAMESPACES = 1_000;
-  public static final int MAX_TOKENS = 10_000;
+  public static final int MAX_NAMESPACES = 100_000;
+  public static final int MAX_DELETED_NAMESPACES = 250_000;
+  public static final int MAX_TOKENS = 200_000;
   static final int MAX_SERVER_LIMITS = 10_000;
 
   /** Tools in a namespace, and runbooks too. */
   public static final int MAX_DEFINITIONS = 10_000;
 
-  /** The sources of all namespaces together, with the older versions that are kept. */
-  public static final long MAX_DEFINITION_BYTES = 128L << 20;
+  /** The sources of one namespace, with the older versions that are kept. It is opened whole. */
+  public static final long MAX_NAMESPACE_BYTES = 128L << 20;
+
+  /** Those of all namespaces, which a snapshot and a backup hold. */
+  public static final long MAX_DEFINITION_BYTES = 1L << 30;
 
   /** Older versions of a runbook go first. A workflow has its own copy. */
   public static final int KEPT_VERSIONS = 20;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param alerts when each alert was last heard of, by its workflow's key, oldest first
  * @param audit oldest first
  * @param servers null if no server has ever had a limit
+ * @param removals null if no namespace has ever been closed
  * @param restore null unless the cluster was founded from a backup
  */
 public record CatalogState(
@@ -26,23 +27,56 @@ public record CatalogState(
     Map<String, Long> alerts,
     List<AuditEntry> audit,
     @Since(Formats.SECOND) @Nullable Restore restore,
-    @Since(Formats.SECOND) @Nullable List<ServerLimit> servers) {
+    @Since(Formats.SECOND) @Nullable List<ServerLimit> servers,
+    @Since(Formats.SECOND) @Nullable Removals removals) {
 
-  public static final CatalogState INITIAL =
-      new CatalogState(
-          0,
-          Map.of(Namespace.DEFAULT, Namespace.EMPTY),
-          Map.of(),
-          List.of(),
-          List.of(),
-          Map.of(),
-          List.of(),
-          null,
-          null);
+  /** A new one each time, since its namespace will go on some node's shelf. */
+  public static CatalogState initial() {
+    return new CatalogState(
+        0,
+        Map.of(Namespace.DEFAULT, Namespace.EMPTY),
+        Map.of(),
+        List.of(),
+        List.of(),
+        Map.of(),
+        List.of(),
+        null,
+        null,
+        null);
+  }
+
+  public CatalogState {
+    namespaces = Volumes.of(namespaces);
+    tokens = TokenTable.of(tokens);
+    audit = AuditTrail.of(audit);
+  }
+
+  public Volumes volumes() {
+    return Volumes.of(namespaces);
+  }
+
+  public TokenTable tokenTable() {
+    return TokenTable.of(tokens);
+  }
+
+  /** The same with other namespaces, which are stored and sent apart from the rest. */
+  public CatalogState withNamespaces(Map<String, Namespace> others) {
+    return new CatalogState(
+        revision, others, tokens, holds, guessing, alerts, audit, restore, servers, removals);
+  }
+
+  public Removals removalsSoFar() {
+    return removals == null ? Removals.NONE : removals;
+  }
+
+  /** Whether a repeat of this command could no longer be told from a first try. */
+  public boolean mayHaveForgotten(Command command) {
+    return AuditTrail.of(audit).mayHaveForgotten(command);
+  }
 
   public CatalogState restoredBy(Restore latest) {
     return new CatalogState(
-        revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers);
+        revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers, removals);
   }
 
   public List<ServerLimit> serverLimits() {

@@ -14,6 +14,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Change {
   record PutNamespace(String namespace) implements Change {}
 
+  /** Stops a namespace from taking workflows, so that it can be shown to have none. */
+  @Since(Formats.SECOND)
+  record CloseNamespace(String namespace) implements Change {}
+
+  /** Undoes the closing by that command, unless a later one has taken its place. */
+  @Since(Formats.SECOND)
+  record ReopenNamespace(String namespace, String closedBy) implements Change {}
+
+  /** From a sender that found no open workflow while that command's closing was in force. */
+  @Since(Formats.SECOND)
+  record DeleteNamespace(String namespace, String closedBy) implements Change {}
+
   /**
    * Defines a tool.
    *

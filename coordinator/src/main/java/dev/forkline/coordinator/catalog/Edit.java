@@ -13,35 +13,36 @@ import org.jspecify.annotations.Nullable;
 final class Edit {
   private final CatalogState before;
   private final Command command;
-  private Map<String, Namespace> namespaces;
-  private Map<String, Token> tokens;
+  private Volumes namespaces;
+  private TokenTable tokens;
   private List<Hold> holds;
   private List<GuessingRule> guessing;
   private Map<String, Long> alerts;
-  private List<AuditEntry> audit;
+  private AuditTrail audit;
   private @Nullable List<ServerLimit> servers;
+  private @Nullable Removals removals;
   private boolean changed;
   private boolean created;
 
   Edit(CatalogState before, Command command) {
     this.before = before;
     this.command = command;
-    namespaces = before.namespaces();
-    tokens = before.tokens();
+    namespaces = before.volumes();
+    tokens = before.tokenTable();
     holds = before.holds();
     guessing = before.guessing();
     alerts = before.alerts();
-    audit = before.audit();
+    audit = AuditTrail.of(before.audit());
+    removals = before.removals();
     servers = before.servers();
   }
 
   CatalogState.Applied apply() {
     // A retry can land after someone else's later change, which it must not undo.
-    for (AuditEntry entry : audit) {
-      if (entry.command().equals(command.id())) {
-        return new CatalogState.Applied(
-            before, new Verdict.Accepted(entry.revision(), entry.created()));
-      }
+    AuditEntry earlier = audit.of(command);
+    if (earlier != null) {
+      return new CatalogState.Applied(
+          before, new Verdict.Accepted(earlier.revision(), earlier.created()));
     }
     try {
       make(command.change());
@@ -59,7 +60,8 @@ final class Edit {
                 alerts,
                 audit,
                 before.restore(),
-                servers)
+                servers,
+                removals)
             : before;
     return new CatalogState.Applied(after, new Verdict.Accepted(after.revision(), created));
   }
@@ -67,6 +69,9 @@ final class Edit {
   private void make(Change change) {
     switch (change) {
       case Change.PutNamespace(var name) -> putNamespace(name);
+      case Change.CloseNamespace(var name) -> closeNamespace(name);
+      case Change.ReopenNamespace(var name, var closedBy) -> reopenNamespace(name, closedBy);
+      case Change.DeleteNamespace(var name, var closedBy) -> deleteNamespace(name, closedBy);
       case Change.PutTool put -> {
         Namespace in = namespace(put.namespace());
         created = !in.tools().containsKey(put.name());
@@ -109,22 +114,69 @@ final class Edit {
     if (namespaces.containsKey(name)) {
       return;
     }
+    if (before.removalsSoFar().deleted().contains(name)) {
+      throw Refusal.conflict(
+          "Namespace %s was deleted, and its name is never used again. Choose another."
+              .formatted(name));
+    }
     if (namespaces.size() >= CatalogLimits.MAX_NAMESPACES) {
       throw Refusal.conflict(
           "A cluster holds at most %d namespaces.".formatted(CatalogLimits.MAX_NAMESPACES));
     }
-    namespaces = Copies.with(namespaces, name, Namespace.EMPTY);
+    namespaces = namespaces.with(name, new Volume(Namespace.EMPTY));
     created = true;
     log(name, "created the namespace");
+  }
+
+  private void closeNamespace(String name) {
+    requireExists(Level.namespace(name));
+    if (name.equals(Namespace.DEFAULT)) {
+      throw Refusal.conflict("The namespace default always exists.");
+    }
+    if (before.removalsSoFar().deleted().size() >= CatalogLimits.MAX_DELETED_NAMESPACES) {
+      throw Refusal.conflict(
+          "A cluster deletes at most %d namespaces, since it keeps their names."
+              .formatted(CatalogLimits.MAX_DELETED_NAMESPACES));
+    }
+    var closure = new Removals.Closure(command.id(), command.at());
+    removals = before.removalsSoFar().closing(name, closure);
+    log(name, "closed the namespace, to delete it");
+  }
+
+  private void reopenNamespace(String name, String closedBy) {
+    if (before.removalsSoFar().isClosedBy(name, closedBy)) {
+      removals = before.removalsSoFar().closing(name, null);
+      log(name, "opened the namespace again");
+    }
+  }
+
+  private void deleteNamespace(String name, String closedBy) {
+    requireExists(Level.namespace(name));
+    if (!before.removalsSoFar().isClosedBy(name, closedBy)) {
+      throw new Refusal(Verdict.Cause.STALE, "The namespace may have taken a workflow meanwhile.");
+    }
+    removals = before.removalsSoFar().deleting(name);
+    namespaces = namespaces.with(name, null);
+    for (Token token : tokens.in(name)) {
+      tokens = tokens.without(token);
+    }
+    holds = Copies.replaced(holds, hold -> hold.level().namespace().equals(name), null);
+    guessing = Copies.replaced(guessing, rule -> rule.level().namespace().equals(name), null);
+    log(name, "deleted the namespace");
   }
 
   private void define(String name, Namespace after, String action) {
     if (after.equals(namespace(name))) {
       return;
     }
-    namespaces = Copies.with(namespaces, name, after);
-    if (namespaces.values().stream().mapToLong(Namespace::bytes).sum()
-        > CatalogLimits.MAX_DEFINITION_BYTES) {
+    var volume = new Volume(after);
+    namespaces = namespaces.with(name, volume);
+    if (volume.size.bytes() > CatalogLimits.MAX_NAMESPACE_BYTES) {
+      throw Refusal.conflict(
+          "The namespace's definitions would pass %d MiB. Delete runbooks that are no longer used."
+              .formatted(CatalogLimits.MAX_NAMESPACE_BYTES >> 20));
+    }
+    if (namespaces.bytes() > CatalogLimits.MAX_DEFINITION_BYTES) {
       throw Refusal.conflict(
           "The cluster's definitions would pass %d MiB. Delete runbooks that are no longer used."
               .formatted(CatalogLimits.MAX_DEFINITION_BYTES >> 20));
@@ -158,7 +210,7 @@ final class Edit {
     if (create.namespace() != null) {
       requireExists(Level.namespace(create.namespace()));
     }
-    if (name.equals(Token.ROOT) || tokens.values().stream().anyMatch(t -> t.name().equals(name))) {
+    if (name.equals(Token.ROOT) || tokens.named(name) != null) {
       throw Refusal.conflict("The token name %s is taken. Choose another.".formatted(name));
     }
     if (tokens.size() >= CatalogLimits.MAX_TOKENS) {
@@ -166,7 +218,7 @@ final class Edit {
           "A cluster holds at most %d tokens. Revoke some.".formatted(CatalogLimits.MAX_TOKENS));
     }
     var token = new Token(name, create.namespace(), create.role(), command.by(), command.at());
-    tokens = Copies.with(tokens, create.hash(), token);
+    tokens = tokens.with(create.hash(), token);
     created = true;
     log(
         token.namespace(),
@@ -174,14 +226,12 @@ final class Edit {
   }
 
   private void revokeToken(String name, @Nullable String in) {
-    var found =
-        tokens.entrySet().stream()
-            .filter(token -> token.getValue().name().equals(name))
-            .filter(token -> in == null || in.equals(token.getValue().namespace()))
-            .findFirst()
-            .orElseThrow(() -> Refusal.missing("token " + name));
-    tokens = Copies.with(tokens, found.getKey(), null);
-    log(found.getValue().namespace(), "revoked token " + name);
+    Token token = tokens.named(name);
+    if (token == null || (in != null && !in.equals(token.namespace()))) {
+      throw Refusal.missing("token " + name);
+    }
+    tokens = tokens.without(token);
+    log(token.namespace(), "revoked token " + name);
   }
 
   private void hold(Level level, String reason) {
@@ -253,7 +303,7 @@ final class Edit {
             .anyMatch(
                 entry ->
                     level.namespace().equals(entry.namespace()) && entry.action().equals(deletion));
-    if (!deleted && !isHeld(level)) {
+    if ((!deleted || !namespaces.containsKey(level.namespace())) && !isHeld(level)) {
       requireExists(level);
     }
   }
@@ -294,7 +344,7 @@ final class Edit {
             namespace,
             action,
             created);
-    audit = Copies.appended(audit, entry, CatalogLimits.KEPT_AUDIT_ENTRIES);
+    audit = audit.with(entry);
     changed = true;
   }
 }

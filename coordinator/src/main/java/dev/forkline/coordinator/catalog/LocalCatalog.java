@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.port.Catalog;
@@ -9,12 +8,9 @@ import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -24,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
   private volatile BooleanSupplier unsafe = () -> false;
-  private volatile Index index = new Index(CatalogState.INITIAL);
+  private volatile Index index = new Index(CatalogState.initial(), null);
 
   public LocalCatalog(IntSupplier format) {
     this.format = format;
@@ -53,27 +49,25 @@ public final class LocalCatalog implements Catalog {
   /** Takes a newer state. One that is not newer is ignored. */
   public synchronized void update(CatalogState state) {
     if (state.revision() > state().revision()) {
-      index = new Index(state);
+      index = new Index(state, index);
     }
   }
 
   @Override
   public @Nullable Program program(String namespace, String runbook) {
-    Index now = index;
-    Namespace in = now.state.namespaces().get(namespace);
-    if (in == null || !in.runbooks().containsKey(runbook)) {
-      return null;
-    }
-    return now.programs.computeIfAbsent(Level.runbook(namespace, runbook), _ -> link(in, runbook));
+    OpenNamespace in = state().volumes().open(namespace);
+    return in == null ? null : in.program(runbook);
   }
 
-  private static Program link(Namespace in, String name) {
-    Namespace.RunbookEntry runbook = requireNonNull(in.runbooks().get(name));
-    var tools = new HashMap<String, Json>();
-    for (String tool : runbook.tools()) {
-      tools.put(tool, requireNonNull(in.tools().get(tool)).current().source());
+  /** A copy that is not current may lack a closing, so that is asked first. */
+  @Override
+  public boolean takesWorkflows(String namespace) {
+    if (pausesWrites()) {
+      return false;
     }
-    return Program.of(runbook.current().source(), tools);
+    CatalogState now = state();
+    return now.namespaces().containsKey(namespace)
+        && !now.removalsSoFar().closed().containsKey(namespace);
   }
 
   @Override
@@ -84,24 +78,13 @@ public final class LocalCatalog implements Catalog {
 
   /** Why the namespace may not call the tool that has this source, or null if it may. */
   public @Nullable String whyBarred(String namespace, Json tool) {
-    Index now = index;
-    HostLimit limit = now.state.namespaces().getOrDefault(namespace, Namespace.EMPTY).hosts();
-    return limit == null
-        ? null
-        : now.objections
-            .computeIfAbsent(
-                Map.entry(namespace, tool),
-                _ -> Optional.ofNullable(limit.objection(Tool.of(tool))))
-            .orElse(null);
+    OpenNamespace in = state().volumes().open(namespace);
+    return in == null ? null : in.whyBarred(tool);
   }
 
-  /** Whether some namespace that has a tool of this name may not call this one. */
-  public boolean barsAnywhere(Json tool) {
-    Index now = index;
-    String name = now.limited.isEmpty() ? "" : Tool.of(tool).name();
-    return now.limited.entrySet().stream()
-        .anyMatch(
-            in -> in.getValue().tools().containsKey(name) && whyBarred(in.getKey(), tool) != null);
+  @Override
+  public boolean mayCall(String namespace, Tool tool) {
+    return whyBarred(namespace, tool.source()) == null;
   }
 
   @Override
@@ -156,21 +139,25 @@ public final class LocalCatalog implements Catalog {
     final Set<Level> held;
     final Map<String, Integer> serverLimits;
     final Map<Level, Guessing> guessing;
-    final Map<Level, Program> programs = new ConcurrentHashMap<>();
-    final Map<String, Namespace> limited;
-    final Map<Map.Entry<String, Json>, Optional<String>> objections = new ConcurrentHashMap<>();
 
-    Index(CatalogState state) {
+    /** Most changes leave the lists of controls as they are, and so their indexes too. */
+    @SuppressWarnings("ReferenceEquality")
+    Index(CatalogState state, @Nullable Index before) {
       this.state = state;
-      limited = new HashMap<>(state.namespaces());
-      limited.values().removeIf(in -> in.hosts() == null);
       serverLimits =
-          state.serverLimits().stream()
-              .collect(Collectors.toMap(ServerLimit::server, ServerLimit::maxConcurrency));
-      held = state.holds().stream().map(Hold::level).collect(Collectors.toSet());
+          before != null && before.state.servers() == state.servers()
+              ? before.serverLimits
+              : state.serverLimits().stream()
+                  .collect(Collectors.toMap(ServerLimit::server, ServerLimit::maxConcurrency));
+      held =
+          before != null && before.state.holds() == state.holds()
+              ? before.held
+              : state.holds().stream().map(Hold::level).collect(Collectors.toSet());
       guessing =
-          state.guessing().stream()
-              .collect(Collectors.toMap(GuessingRule::level, GuessingRule::setting));
+          before != null && before.state.guessing() == state.guessing()
+              ? before.guessing
+              : state.guessing().stream()
+                  .collect(Collectors.toMap(GuessingRule::level, GuessingRule::setting));
     }
   }
 }

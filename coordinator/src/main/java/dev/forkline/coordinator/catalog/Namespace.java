@@ -26,6 +26,14 @@ public record Namespace(
   public static final String DEFAULT = "default";
   static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null, null);
 
+  /**
+   * What is known of a namespace without reading it.
+   *
+   * @param bytes of its sources, with the older versions that are kept
+   */
+  @Since(Formats.SECOND)
+  public record Size(int tools, int runbooks, long bytes) {}
+
   /** A tool's current definition. */
   public record ToolEntry(Definition current, ToolEffect effect) {}
 
@@ -84,7 +92,11 @@ public record Namespace(
     return callers;
   }
 
-  long bytes() {
+  Size size() {
+    return new Size(tools.size(), runbooks.size(), bytes());
+  }
+
+  private long bytes() {
     return Stream.concat(
             tools.values().stream().map(ToolEntry::current),
             runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()))

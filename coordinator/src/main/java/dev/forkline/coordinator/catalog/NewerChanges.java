@@ -17,6 +17,21 @@ public final class NewerChanges {
         .map(part -> new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade(part)));
   }
 
+  /** Refuses a catalog that is larger than an older node would let it become. */
+  public static Optional<Verdict> refusal(CatalogState after) {
+    boolean fits =
+        after.namespaces().size() <= 1_000
+            && after.tokens().size() <= 10_000
+            && after.volumes().bytes() <= 128L << 20;
+    return fits
+        ? Optional.empty()
+        : Optional.of(
+            new Verdict.Refused(
+                Verdict.Cause.UNAVAILABLE,
+                Formats.needsUpgrade(
+                    "A catalog of over 1,000 namespaces, 10,000 tokens or 128 MiB")));
+  }
+
   private static Optional<String> newerPart(Command command) {
     if (Codec.formatOf(Codec.encode(command)) > Formats.FIRST) {
       return Optional.of("This change");

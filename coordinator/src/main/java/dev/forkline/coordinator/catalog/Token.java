@@ -19,9 +19,12 @@ public record Token(String name, @Nullable String namespace, Role role, String b
 
   /** Secrets are long and random, so a fast hash is enough to make a stolen catalog useless. */
   public static String hash(String secret) {
+    return HexFormat.of().formatHex(sha256(secret.getBytes(UTF_8)));
+  }
+
+  static byte[] sha256(byte[] bytes) {
     try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256").digest(bytes);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JVM has SHA-256", e);
     }

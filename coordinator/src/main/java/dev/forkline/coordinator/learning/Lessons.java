@@ -11,13 +11,14 @@ import dev.forkline.coordinator.process.Threads;
 import dev.forkline.core.speculation.Speculator;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gossips the planner's lessons to the other coordinators, and saves them to a file. */
+/** Gossips the planner's lessons to the other coordinators, and saves those in memory to a file. */
 public final class Lessons implements AutoCloseable {
   record Bytes(byte[] bytes) {}
 
@@ -29,6 +30,7 @@ public final class Lessons implements AutoCloseable {
       new Question<>("all-lessons", Wanted.class, Bytes.class);
   private static final long GOSSIP_MILLIS = 250;
   private static final long SAVE_MILLIS = 60_000;
+  private static final long ARCHIVE_MILLIS = 5_000;
   private static final long FETCH_MILLIS = 10_000;
   private static final int MAX_QUEUED_GOSSIP = 256;
   private static final double CORES_FOR_GOSSIP = 0.025 * Runtime.getRuntime().availableProcessors();
@@ -37,6 +39,7 @@ public final class Lessons implements AutoCloseable {
   private static final long SAVED_NANOS = 30_000_000_000L;
 
   private final Speculator speculator;
+  private final LessonHomes homes;
   private final Peers peers;
   private final ClusterClock clock;
   private final Path file;
@@ -44,10 +47,13 @@ public final class Lessons implements AutoCloseable {
   private final Semaphore room = new Semaphore(MAX_QUEUED_GOSSIP);
   private boolean blank = true;
   private boolean unsaved;
+  private Set<String> forgotten = Set.of();
   private long paidAtNanos = System.nanoTime();
 
-  public Lessons(Speculator speculator, Peers peers, ClusterClock clock, Path file) {
+  public Lessons(
+      Speculator speculator, LessonHomes homes, Peers peers, ClusterClock clock, Path file) {
     this.speculator = speculator;
+    this.homes = homes;
     this.peers = peers;
     this.clock = clock;
     this.file = file;
@@ -58,6 +64,14 @@ public final class Lessons implements AutoCloseable {
     peers.listen(GOSSIP, (_, gossip) -> absorb(gossip));
     peers.answer(
         ALL, _ -> CompletableFuture.supplyAsync(() -> new Bytes(speculator.save()), thread));
+    peers.answer(
+        LessonHomes.QUESTION,
+        wanted ->
+            CompletableFuture.supplyAsync(
+                () -> new LessonHomes.Known(speculator.save(wanted.namespace(), wanted.runbook())),
+                thread));
+    homes.deliverTo(saved -> thread.execute(guarded(() -> speculator.load(saved))));
+    thread.scheduleWithFixedDelay(guarded(this::tidy), 0, ARCHIVE_MILLIS, MILLISECONDS);
     thread.scheduleWithFixedDelay(guarded(this::gossip), 0, GOSSIP_MILLIS, MILLISECONDS);
     thread.scheduleWithFixedDelay(guarded(this::save), SAVE_MILLIS, SAVE_MILLIS, MILLISECONDS);
   }
@@ -81,6 +95,18 @@ public final class Lessons implements AutoCloseable {
       Sealed.write(file, new Bytes(speculator.save()));
       unsaved = false;
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The catalog replaces the set whenever it grows.
+  private void tidy() {
+    Set<String> deleted = homes.deletedNamespaces();
+    if (deleted != forgotten) {
+      speculator.forget(deleted::contains);
+      deleted.stream().filter(name -> !forgotten.contains(name)).forEach(homes::erase);
+      unsaved |= !deleted.isEmpty();
+      forgotten = deleted;
+    }
+    speculator.archiveIdle();
   }
 
   private void gossip() {

@@ -5,10 +5,13 @@ import dev.forkline.core.predictor.Forecast;
 import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.Question;
 import dev.forkline.core.predictor.TablePredictor;
+import dev.forkline.core.predictor.Topic;
 import java.util.List;
+import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +66,22 @@ public final class UsersPredictor implements Predictor {
   @Override
   public List<byte[]> save() {
     return predictor.save();
+  }
+
+  @Override
+  public byte @Nullable [] save(Topic topic) {
+    return attempt(() -> Optional.ofNullable(predictor.save(topic)), Optional.<byte[]>empty())
+        .orElse(null);
+  }
+
+  @Override
+  public void forget(Topic topic) {
+    attempt(
+        () -> {
+          predictor.forget(topic);
+          return true;
+        },
+        false);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.Authority;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.NewerChanges;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
@@ -10,6 +11,7 @@ import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,8 +80,16 @@ record Decision(@Nullable Update update, Verdict verdict) {
       var cause = upgraded ? Verdict.Cause.FORBIDDEN : Verdict.Cause.CONFLICT;
       return new Decision(null, new Verdict.Refused(cause, objection));
     }
+    if (now.catalog().mayHaveForgotten(asked)) {
+      var message = "So much has changed meanwhile that this may have taken effect already.";
+      return new Decision(null, new Verdict.Refused(Verdict.Cause.UNAVAILABLE, message));
+    }
     Command command = upgraded ? authority.marked(asked) : asked;
     CatalogState.Applied applied = now.catalog().apply(command);
+    Optional<Verdict> early = upgraded ? Optional.empty() : NewerChanges.refusal(applied.state());
+    if (early.isPresent()) {
+      return new Decision(null, early.get());
+    }
     boolean changed = applied.state().revision() != now.catalog().revision();
     return new Decision(changed ? new Update.Edited(command) : null, applied.verdict());
   }

@@ -3,9 +3,12 @@ package dev.forkline.coordinator.metadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,11 @@ public record Metadata(
     return raisedFormat == null ? Formats.FIRST : raisedFormat;
   }
 
+  /** The same with other namespaces. From the second format on, they are stored and sent apart. */
+  public Metadata withNamespaces(Map<String, Namespace> namespaces) {
+    return new Metadata(version, topology, catalog.withNamespaces(namespaces), raisedFormat);
+  }
+
   /** Applies an update to metadata that is null before the founding. */
   static Metadata apply(@Nullable Metadata before, Update update) {
     return switch (update) {
@@ -46,6 +54,13 @@ public record Metadata(
       case Update.FormatRaised(int format) ->
           new Metadata(
               versionOf(before) + 1, requireNonNull(before).topology, before.catalog, format);
+      case Update.Several(var updates) -> {
+        Metadata after = requireNonNull(before);
+        for (byte[] each : updates) {
+          after = apply(after, Codec.decode(each, Update.class));
+        }
+        yield after;
+      }
     };
   }
 

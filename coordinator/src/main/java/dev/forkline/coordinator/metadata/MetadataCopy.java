@@ -1,8 +1,12 @@
 package dev.forkline.coordinator.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.NewerChanges;
+import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -30,6 +34,7 @@ public final class MetadataCopy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
   private final Peers peers;
+  private final Shelf shelf;
   private final @Nullable Metadata founding;
   private final Consumer<Metadata> onChange;
   private final LocalCatalog catalog;
@@ -39,8 +44,13 @@ public final class MetadataCopy implements AutoCloseable {
 
   /** {@code onChange} sees each copy before anything else on this node does. */
   public MetadataCopy(
-      Peers peers, @Nullable Metadata founding, IntSupplier format, Consumer<Metadata> onChange) {
+      Peers peers,
+      Shelf shelf,
+      @Nullable Metadata founding,
+      IntSupplier format,
+      Consumer<Metadata> onChange) {
     this.peers = peers;
+    this.shelf = shelf;
     this.founding = founding;
     this.onChange = onChange;
     catalog = new LocalCatalog(format);
@@ -70,6 +80,10 @@ public final class MetadataCopy implements AutoCloseable {
 
   public LocalCatalog catalog() {
     return catalog;
+  }
+
+  public Shelf shelf() {
+    return shelf;
   }
 
   /** Whether the copy holds every change that has been answered. */
@@ -116,6 +130,10 @@ public final class MetadataCopy implements AutoCloseable {
     Metadata next = copy;
     for (Update update : answer.updates()) {
       next = Metadata.apply(next, update);
+    }
+    if (answer.outline() != null) {
+      Volumes volumes = VolumeFetch.volumesOf(answer.outline(), peers, shelf);
+      next = requireNonNull(next).withNamespaces(volumes);
     }
     if (next != null && !answer.updates().isEmpty()) {
       onChange.accept(next);

@@ -2,11 +2,14 @@ package dev.forkline.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.coordinator.catalog.Outline;
+import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.Log;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,13 +26,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leads the metadata group for one term: decides proposals one at a time, and keeps every node's
- * copy up to date. All its methods run on one thread.
+ * Leads the metadata group for one term: decides proposals in order, and keeps every node's copy up
+ * to date. All its methods run on one thread.
  */
 final class MetadataLeader {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
   private static final int MAX_QUEUED = 10_000;
-  private static final int RECENT_UPDATES = 64;
+
+  /** Bounds on the proposals that share a round, which renews the leases and so must be quick. */
+  private static final int MAX_IN_ROUND = 256;
+
+  private static final int MAX_BYTES_IN_ROUND = 4 << 20;
 
   private record Queued(Function<Metadata, Decision> decide, CompletableFuture<Verdict> answer) {}
 
@@ -40,6 +47,7 @@ final class MetadataLeader {
   private final Log log;
   private final long term;
   private final Supplier<@Nullable Metadata> applied;
+  private final Shelf shelf;
   private final Seeds seeds;
   private final Absences absences;
   private final Executor thread;
@@ -47,7 +55,7 @@ final class MetadataLeader {
   private final Deque<Queued> queue = new ArrayDeque<>();
   private final List<Spreading> spreading = new ArrayList<>();
   private final Map<String, Parked> parked = new HashMap<>();
-  private final List<Update> recent = new ArrayList<>();
+  private final RecentUpdates recent = new RecentUpdates();
   private final Queued tending;
   private @Nullable Metadata state;
   private boolean appending;
@@ -57,12 +65,14 @@ final class MetadataLeader {
       Log log,
       long term,
       Supplier<@Nullable Metadata> applied,
+      Shelf shelf,
       Seeds seeds,
       Absences absences,
       Executor thread) {
     this.log = log;
     this.term = term;
     this.applied = applied;
+    this.shelf = shelf;
     this.seeds = seeds;
     this.absences = absences;
     this.thread = thread;
@@ -107,7 +117,7 @@ final class MetadataLeader {
       parked.put(sync.coordinator(), question);
     }
     if (state == null && sync.founding() != null && !appending) {
-      append(new Update.Whole(sync.founding()), () -> {});
+      append(Codec.encode(new Update.Whole(sync.founding())), () -> {});
     }
     answerSpread();
   }
@@ -124,15 +134,43 @@ final class MetadataLeader {
     if (appending || over || state == null || queue.isEmpty()) {
       return;
     }
-    Queued next = queue.getFirst();
-    Decision decision = decide(next, state);
+    int most = state.format() >= Formats.SECOND ? MAX_IN_ROUND : 1;
+    var decided = new ArrayList<Spreading>();
+    var updates = new ArrayList<Update>();
+    var encoded = new ArrayList<byte[]>();
+    Metadata after = state;
+    long bytes = 0;
+    for (Queued next : queue) {
+      Decision decision = decide(next, after);
+      Update update = decision.update();
+      if (update != null) {
+        after = Metadata.apply(after, update);
+        updates.add(update);
+        encoded.add(Codec.encode(update));
+        bytes += encoded.getLast().length;
+      }
+      decided.add(new Spreading(after.version(), decision.verdict(), next.answer()));
+      if (decided.size() == most || bytes >= MAX_BYTES_IN_ROUND) {
+        break;
+      }
+    }
     append(
-        decision.update(),
+        entryOf(encoded),
         () -> {
-          queue.removeFirst();
-          spreading.add(
-              new Spreading(Metadata.versionOf(state), decision.verdict(), next.answer()));
+          decided.forEach(_ -> queue.removeFirst());
+          spreading.addAll(decided);
+          for (int i = 0; i < updates.size(); i++) {
+            recent.add(updates.get(i), encoded.get(i).length);
+          }
         });
+  }
+
+  private static byte[] entryOf(List<byte[]> updates) {
+    return switch (updates.size()) {
+      case 0 -> new byte[0];
+      case 1 -> updates.getFirst();
+      default -> Codec.encode(new Update.Several(updates));
+    };
   }
 
   /** A proposal is sent on to each next leader, so one that halted its node would halt them all. */
@@ -149,10 +187,10 @@ final class MetadataLeader {
     }
   }
 
-  private void append(@Nullable Update update, Runnable onCommit) {
+  private void append(byte[] entry, Runnable onCommit) {
     long startedAt = ClusterClock.monotonicMillis();
     appending = true;
-    log.append(term, update == null ? new byte[0] : Codec.encode(update))
+    log.append(term, entry)
         .thenApply(_ -> applied.get())
         .whenCompleteAsync(
             (after, failure) -> {
@@ -162,20 +200,14 @@ final class MetadataLeader {
               }
               state = after;
               onCommit.run();
-              committed(update, startedAt);
+              committed(startedAt);
             },
             thread);
   }
 
-  private void committed(@Nullable Update update, long startedAt) {
+  private void committed(long startedAt) {
     appending = false;
     leases.confirmed(startedAt);
-    if (update != null) {
-      recent.add(update);
-      if (recent.size() > RECENT_UPDATES) {
-        recent.removeFirst();
-      }
-    }
     parked.values().forEach(this::answer);
     parked.clear();
     answerSpread();
@@ -186,15 +218,20 @@ final class MetadataLeader {
     Metadata now = requireNonNull(state);
     String node = question.sync().coordinator();
     long behind = Math.max(0, now.version() - question.sync().version());
-    List<Update> updates =
-        behind > recent.size()
-            ? List.of(new Update.Whole(now))
-            : List.copyOf(recent.subList(recent.size() - (int) behind, recent.size()));
+    List<Update> updates = recent.last(behind);
+    Outline outline = null;
+    if (updates == null && now.format() < Formats.SECOND) {
+      updates = List.of(new Update.Whole(now));
+    } else if (updates == null) {
+      updates = List.of(new Update.Whole(now.withNamespaces(Map.of())));
+      outline = now.catalog().volumes().outline(shelf);
+    }
     // Only members get leases, because a later leader would not know to wait for anyone else.
     boolean member = now.topology().coordinators().containsKey(node);
     question
         .answer()
-        .complete(new Sync.Answer(updates, member ? leases.grant(node, question.askedAt()) : 0));
+        .complete(
+            new Sync.Answer(updates, member ? leases.grant(node, question.askedAt()) : 0, outline));
   }
 
   private void answerSpread() {

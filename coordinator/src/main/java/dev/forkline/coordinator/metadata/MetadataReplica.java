@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.metadata;
 
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Mesh;
@@ -15,7 +17,6 @@ import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -28,12 +29,11 @@ public final class MetadataReplica implements AutoCloseable {
   static final Question<Proposal, Verdict> PROPOSE =
       new Question<>("propose", Proposal.class, Verdict.class);
 
-  private static final String SNAPSHOT_FILE = "metadata";
-
   /** Longer than a machine takes to reboot. */
   private static final long REPLACE_AFTER_MILLIS = 5 * 60_000;
 
   private final Mesh mesh;
+  private final Shelf shelf;
   private final Seeds seeds;
   private final long replaceAfterMillis;
   private final ExecutorService thread;
@@ -41,21 +41,21 @@ public final class MetadataReplica implements AutoCloseable {
   private volatile @Nullable MetadataLeader leader;
 
   /** {@code replaceAfterMillis} is 0 for the default. */
-  public MetadataReplica(Mesh mesh, Seeds seeds, long replaceAfterMillis) {
+  public MetadataReplica(Mesh mesh, Shelf shelf, Seeds seeds, long replaceAfterMillis) {
     this.replaceAfterMillis = replaceAfterMillis > 0 ? replaceAfterMillis : REPLACE_AFTER_MILLIS;
     this.mesh = mesh;
+    this.shelf = shelf;
     this.seeds = seeds;
     thread = Threads.pool("metadata", 1);
+    VolumeFetch.serve(mesh, shelf, thread);
     mesh.answer(PROPOSE, proposal -> askLeader((lead, answer) -> lead.propose(proposal, answer)));
     mesh.answer(Sync.QUESTION, sync -> askLeader((lead, answer) -> lead.sync(sync, answer)));
   }
 
-  /** Creates {@code directory}, and fills it with what a replica can start from. */
-  public static void writeSnapshot(Path directory, @Nullable Metadata state) throws IOException {
-    Files.createDirectories(directory);
-    if (state != null) {
-      Sealed.write(directory.resolve(SNAPSHOT_FILE), state);
-    }
+  /** Null unless this node is a member. */
+  public @Nullable CatalogState catalog() {
+    Metadata now = state;
+    return now == null ? null : now.catalog();
   }
 
   public void schedule(Pulse pulse) {
@@ -101,8 +101,7 @@ public final class MetadataReplica implements AutoCloseable {
     @Override
     public void restore(@Nullable Path snapshot) throws IOException {
       try {
-        state =
-            snapshot == null ? null : Sealed.read(snapshot.resolve(SNAPSHOT_FILE), Metadata.class);
+        state = snapshot == null ? null : MetadataSnapshot.read(snapshot, shelf);
       } catch (Sealed.DamagedException e) {
         throw new CorruptSnapshotException("The metadata's snapshot is damaged", e);
       }
@@ -117,7 +116,7 @@ public final class MetadataReplica implements AutoCloseable {
 
     @Override
     public void snapshot(Path directory) throws IOException {
-      writeSnapshot(directory, state);
+      MetadataSnapshot.write(directory, state, shelf);
     }
 
     @Override
@@ -127,6 +126,7 @@ public final class MetadataReplica implements AutoCloseable {
               log,
               term,
               () -> state,
+              shelf,
               seeds,
               new Absences(replaceAfterMillis),
               MetadataReplica.this::run);

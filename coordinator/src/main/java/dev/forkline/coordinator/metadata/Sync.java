@@ -1,6 +1,9 @@
 package dev.forkline.coordinator.metadata;
 
+import dev.forkline.coordinator.catalog.Outline;
 import dev.forkline.coordinator.peers.Question;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,8 @@ record Sync(String coordinator, long version, @Nullable Metadata founding) {
    *
    * @param leaseMillis counted from when the question was sent. Until then, no change that this
    *     node lacks will be answered.
+   * @param outline the namespaces of an {@link Update.Whole} that has been sent without them
    */
-  record Answer(List<Update> updates, long leaseMillis) {}
+  record Answer(
+      List<Update> updates, long leaseMillis, @Since(Formats.SECOND) @Nullable Outline outline) {}
 }

@@ -4,6 +4,7 @@ import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.List;
 
 /** An entry of the metadata log, which is also how a node's copy is brought up to date. */
 sealed interface Update {
@@ -16,4 +17,8 @@ sealed interface Update {
 
   @Since(Formats.SECOND)
   record FormatRaised(int format) implements Update {}
+
+  /** Encoded updates that share one round of the log. Each makes a version of its own. */
+  @Since(Formats.SECOND)
+  record Several(List<byte[]> updates) implements Update {}
 }

@@ -3,8 +3,12 @@ package dev.forkline.coordinator.preload;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.process.Threads;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,7 @@ public final class Preloader implements AutoCloseable {
   private final ExecutorService thread = Threads.pool("preload", 1);
   private final AtomicReference<@Nullable CatalogState> next = new AtomicReference<>();
   private volatile boolean warm;
+  private final Set<String> compiled = new HashSet<>();
 
   public void take(CatalogState catalog) {
     if (next.getAndSet(catalog) == null) {
@@ -39,12 +44,23 @@ public final class Preloader implements AutoCloseable {
 
   private void compile() {
     try {
-      requireNonNull(next.getAndSet(null)).namespaces().values().stream()
+      Volumes all = requireNonNull(next.getAndSet(null)).volumes();
+      if (compiled.size() >= MAX_RUNBOOKS) {
+        return;
+      }
+      all.keySet().stream()
+          .filter(name -> all.sizeOf(name).runbooks() > 0)
+          .map(all::get)
           .flatMap(namespace -> namespace.runbooks().values().stream())
           .limit(MAX_RUNBOOKS)
-          .forEach(runbook -> Runbook.of(runbook.current().source()));
+          .forEach(runbook -> compile(runbook.current().source()));
     } finally {
       warm = true;
     }
+  }
+
+  private void compile(Json runbook) {
+    Runbook.of(runbook);
+    compiled.add(runbook.digest());
   }
 }

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * older than an answer given before.
  */
 public final class Listing implements AutoCloseable {
-  /** {@code span} is set if there is more than this one query. */
+  /** {@code span} is set for a listing of every namespace. */
   record Ask(int shard, Query query, @Since(Formats.SECOND) @Nullable Span span) {
     static Ask of(int shard, Span span) {
-      return new Ask(shard, span.queries().getFirst(), span.queries().size() > 1 ? span : null);
+      return new Ask(shard, span.query(), span.isEverywhere() ? span : null);
     }
 
     Span whole() {
@@ -53,7 +53,12 @@ public final class Listing implements AutoCloseable {
         ask ->
             shards
                 .proveLead(ask.shard())
-                .thenApplyAsync(store -> new Page(store.list(ask.whole())), scans));
+                .thenApplyAsync(store -> new Page(store.list(ask.whole(), this::exists)), scans));
+  }
+
+  /** A deleted namespace's history stays in the stores until it expires. */
+  private boolean exists(String namespace) {
+    return !metadata.catalog().state().removalsSoFar().deleted().contains(namespace);
   }
 
   public CompletableFuture<List<Summary>> list(Span span, long patienceMillis) {
@@ -65,9 +70,12 @@ public final class Listing implements AutoCloseable {
   private CompletableFuture<List<Page>> pages(Span span, int shards, long patienceMillis) {
     // A leader of the first format takes one namespace at a time.
     List<Span> parts =
-        metadata.catalog().format() >= Formats.SECOND
+        metadata.catalog().format() >= Formats.SECOND || !span.isEverywhere()
             ? List.of(span)
-            : span.queries().stream().map(Span::of).toList();
+            : metadata.catalog().state().namespaces().keySet().stream()
+                .map(span::in)
+                .map(Span::of)
+                .toList();
     var pages = new ArrayList<CompletableFuture<Page>>();
     for (int shard = 0; shard < shards; shard++) {
       for (Span part : parts) {

@@ -3,7 +3,6 @@ package dev.forkline.coordinator.shard;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each order to its namespace's limit on hosts as it leaves. A look when the tool is defined
@@ -13,16 +12,15 @@ final class HostBar {
   private HostBar() {}
 
   /**
-   * The order to send, or null for none. A barred call still goes to its worker, to be refused
-   * there, since only the worker knows whether it has sent that attempt already.
+   * The order to send. A barred call still goes to its worker, to be refused there, since only the
+   * worker knows whether it has sent that attempt already.
    */
-  static @Nullable ToWorker applied(ToWorker order, LocalCatalog catalog) {
+  static ToWorker applied(ToWorker order, LocalCatalog catalog) {
     return switch (order) {
       case ToWorker.Read(var call, var version, var deadline) ->
           new ToWorker.Read(checked(call, catalog), version, deadline);
       case ToWorker.Release(var call, var write, var deadline) ->
           new ToWorker.Release(checked(call, catalog), write, deadline);
-      case ToWorker.Warm(var tool) when catalog.barsAnywhere(tool) -> null;
       default -> order;
     };
   }

@@ -321,12 +321,8 @@ final class Term {
       }
       case Effect.Show(long id, var plan) ->
           readers.forSteps(plan.stepCount()).execute(() -> show(id, plan));
-      case Effect.Send(var worker, var message) -> {
-        var order = HostBar.applied(message, node.metadata().catalog());
-        if (order != null) {
-          node.workers().send(worker, order);
-        }
-      }
+      case Effect.Send(var worker, var message) ->
+          node.workers().send(worker, HostBar.applied(message, node.metadata().catalog()));
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
       case Effect.Observe(var workflow, var what) -> {
         if (what instanceof Effect.Observation.StepCommitted(var step, _)) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class AuthorityTest {
   private static final Level LEVEL = Level.namespace(Namespace.DEFAULT);
 
-  private CatalogState state = CatalogState.INITIAL;
+  private CatalogState state = CatalogState.initial();
   private long now;
 
   @Test

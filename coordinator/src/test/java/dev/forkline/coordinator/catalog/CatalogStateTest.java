@@ -22,7 +22,7 @@ class CatalogStateTest {
   private static final String NS = Namespace.DEFAULT;
   private static final long DAY = Duration.ofDays(1).toMillis();
 
-  private CatalogState state = CatalogState.INITIAL;
+  private CatalogState state = CatalogState.initial();
   private long now;
 
   @BeforeEach

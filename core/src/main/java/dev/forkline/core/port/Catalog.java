@@ -15,6 +15,16 @@ public interface Catalog {
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 
+  /** False while the namespace is being deleted, or may be for all this copy knows, and after. */
+  default boolean takesWorkflows(String namespace) {
+    return true;
+  }
+
+  /** Whether the tool's hosts are allowed. A call needs no look, as the node checks each order. */
+  default boolean mayCall(String namespace, Tool tool) {
+    return true;
+  }
+
   /** The calls that may be open at once, by host and port, where an operator has said so. */
   default Map<String, Integer> serverLimits() {
     return Map.of();

@@ -1,6 +1,7 @@
 package dev.forkline.core.predictor;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guesses parts of a step's output. A wrong guess costs a call and never a right answer, so any
@@ -26,6 +27,14 @@ public interface Predictor {
   default List<byte[]> save() {
     return List.of();
   }
+
+  /** The piece that holds one topic; null if it knows nothing of it, or cannot tell it apart. */
+  default byte @Nullable [] save(Topic topic) {
+    return null;
+  }
+
+  /** Its runbook has gone idle after {@link #save(Topic)}, or its namespace has been deleted. */
+  default void forget(Topic topic) {}
 
   /** Takes in one piece of what {@link #save} gave, on this node or on another. */
   default void load(byte[] piece) {}

@@ -127,6 +127,17 @@ public final class TablePredictor implements Predictor {
     return slots.values().stream().map(TablePredictor::encode).toList();
   }
 
+  @Override
+  public byte @Nullable [] save(Topic topic) {
+    Slot slot = slots.get(topic);
+    return slot == null ? null : encode(slot);
+  }
+
+  @Override
+  public void forget(Topic topic) {
+    drop(slots.remove(topic));
+  }
+
   private static byte[] encode(Slot slot) {
     synchronized (slot) {
       return Codec.encode(new Saved(slot.topic, slot.tables));

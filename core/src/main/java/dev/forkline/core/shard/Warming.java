@@ -29,7 +29,12 @@ final class Warming {
     List<Step> steps = prefix.runbook().steps();
     for (Step step : steps.subList(prefix.length(), steps.size())) {
       if (!prefix.isRead(step)) {
-        if (step.tool() != null && prefix.tool(step).usesTls()) {
+        if (step.tool() != null
+            && prefix.tool(step).usesTls()
+            && context
+                .node
+                .catalog()
+                .mayCall(prefix.submission().key().namespace(), prefix.tool(step))) {
           warm(prefix.tool(step));
         }
         return;

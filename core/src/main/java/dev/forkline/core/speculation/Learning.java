@@ -1,8 +1,5 @@
 package dev.forkline.core.speculation;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -12,7 +9,6 @@ import dev.forkline.core.predictor.Predictor;
 import dev.forkline.core.predictor.Question;
 import dev.forkline.runbook.json.TreeSize;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * each learns as fast as one that saw all the traffic, whichever predictor it has.
  */
 final class Learning {
-  /** At a few KiB each. Past this many, the one that was run longest ago is forgotten. */
-  private static final int MAX_RUNBOOKS = 16_384;
-
   /** Limits what all the others must absorb. A busy runbook is learned well from a sample. */
   private static final int MAX_NEWS_PER_RUNBOOK = 256;
 
@@ -38,42 +31,25 @@ final class Learning {
   /** Nobody could guess more than this, and the predictor would drop it. */
   private static final int MAX_ANSWER_SIZE = 4_096;
 
-  private record Name(String namespace, String runbook) {}
-
-  private record Saved(
+  record Saved(
       List<TrackRecord.Saved> records,
       List<byte[]> predictor,
       @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
 
   private final Predictor predictor;
   private final IntSupplier format;
-  private final LinkedHashMap<Name, TrackRecord> records = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<String, NamespaceRecord> namespaces = new HashMap<>();
+  final TrackRecords records;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
 
-  Learning(Predictor predictor, IntSupplier format) {
+  Learning(Predictor predictor, LessonArchive archive, IntSupplier format) {
     this.format = format;
     this.predictor = predictor;
+    records = new TrackRecords(predictor, archive);
   }
 
   TrackRecord record(String namespace, String runbook) {
-    synchronized (records) {
-      if (records.size() > MAX_RUNBOOKS) {
-        TrackRecord oldest = requireNonNull(records.pollFirstEntry()).getValue();
-        if (--oldest.shared.runbooks == 0) {
-          namespaces.remove(oldest.namespace);
-        }
-      }
-      return records.computeIfAbsent(
-          new Name(namespace, runbook),
-          _ -> {
-            NamespaceRecord shared =
-                namespaces.computeIfAbsent(namespace, _ -> new NamespaceRecord());
-            shared.runbooks++;
-            return new TrackRecord(namespace, runbook, shared);
-          });
-    }
+    return records.use(namespace, runbook);
   }
 
   Forecast guess(Question question) {
@@ -86,7 +62,7 @@ final class Learning {
         && !TreeSize.isWithin(answer.example(), MAX_ANSWER_SIZE)) {
       return;
     }
-    if (!learn(record, lesson)) {
+    if (!learn(record.isOut ? record(record.namespace, record.runbook) : record, lesson)) {
       return;
     }
     // A node that sees a step often enough soon knows its time without help.
@@ -136,16 +112,18 @@ final class Learning {
       TrackRecord record =
           switch (lesson) {
             case Lesson.Answered(var question, _, _) ->
-                record(question.topic().namespace(), question.topic().runbook());
-            case Lesson.Timed timed -> record(timed.namespace(), timed.runbook());
-            case Lesson.Hedged hedged -> record(hedged.namespace(), hedged.runbook());
+                records.hearOf(question.topic().namespace(), question.topic().runbook());
+            case Lesson.Timed timed -> records.hearOf(timed.namespace(), timed.runbook());
+            case Lesson.Hedged hedged -> records.hearOf(hedged.namespace(), hedged.runbook());
           };
-      learn(record, lesson);
+      if (record != null) {
+        learn(record, lesson);
+      }
     }
   }
 
   byte[] save() {
-    List<TrackRecord> all = records();
+    List<TrackRecord> all = records.all();
     return Codec.encode(
         new Saved(
             all.stream().map(TrackRecord::save).toList(),
@@ -153,33 +131,11 @@ final class Learning {
             format.getAsInt() < Formats.SECOND ? null : hedges(all)));
   }
 
-  /** Each payoff is a sum of lessons, and so is saved as one. */
   private static List<Lesson.Hedged> hedges(List<TrackRecord> records) {
-    var lessons = new ArrayList<Lesson.Hedged>();
     var done = new HashSet<String>();
-    for (TrackRecord record : records) {
-      if (done.add(record.namespace)) {
-        record.shared.hedges.forEach(
-            (of, seen) ->
-                lessons.add(
-                    new Lesson.Hedged(
-                        record.namespace, record.runbook, of.tool(), of.time(), seen.payoff())));
-      }
-    }
-    return lessons;
-  }
-
-  void load(byte[] bytes) {
-    Saved saved = Codec.decode(bytes, Saved.class);
-    saved.records().forEach(each -> record(each.namespace(), each.runbook()).load(each));
-    saved.predictor().forEach(predictor::load);
-    requireNonNullElse(saved.hedges(), List.<Lesson.Hedged>of())
-        .forEach(hedged -> learn(record(hedged.namespace(), hedged.runbook()), hedged));
-  }
-
-  List<TrackRecord> records() {
-    synchronized (records) {
-      return List.copyOf(records.values());
-    }
+    return records.stream()
+        .filter(record -> done.add(record.namespace))
+        .flatMap(record -> record.hedgesSeen().stream())
+        .toList();
   }
 }

@@ -14,7 +14,7 @@ final class NamespaceRecord {
   final WastePrice price = new WastePrice(calibration);
   final Map<Hedges, HedgeRecord> hedges = new ConcurrentHashMap<>();
 
-  /** How many of its runbooks have a record. The lock of {@link Learning}'s records guards it. */
+  /** How many of its runbooks have a record. The lock of {@link TrackRecords} guards it. */
   int runbooks;
 
   HedgeRecord hedges(String tool, HedgeTime time) {

@@ -6,6 +6,7 @@ import dev.forkline.core.predictor.TablePredictor;
 import dev.forkline.core.state.Submission;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's planner. Every method may be called from any thread. */
@@ -23,8 +24,12 @@ public final class Speculator implements Planner {
   }
 
   public Speculator(Catalog catalog, Predictor predictor, Tactics tactics) {
+    this(catalog, predictor, tactics, LessonArchive.NONE);
+  }
+
+  public Speculator(Catalog catalog, Predictor predictor, Tactics tactics, LessonArchive archive) {
     this.catalog = catalog;
-    this.learning = new Learning(predictor, catalog::format);
+    this.learning = new Learning(predictor, archive, catalog::format);
     this.tactics = tactics;
   }
 
@@ -57,7 +62,22 @@ public final class Speculator implements Planner {
     learning.absorb(gossip);
   }
 
-  /** All that has been learned, for a later {@link #load} here or on a new node. */
+  /** All that this node knows of one runbook, for another's {@link #load}; null if nothing. */
+  public byte @Nullable [] save(String namespace, String runbook) {
+    return learning.records.save(namespace, runbook);
+  }
+
+  /** Moves to the archive what has not been used since the last call. Call it every few seconds. */
+  public void archiveIdle() {
+    learning.records.archiveIdle();
+  }
+
+  /** Drops from memory all that was learned for these namespaces. */
+  public void forget(Predicate<String> namespaces) {
+    learning.records.forget(namespaces);
+  }
+
+  /** All that is in memory, for a later {@link #load} here or on a new node. */
   public byte[] save() {
     return learning.save();
   }
@@ -68,13 +88,12 @@ public final class Speculator implements Planner {
    * @throws RuntimeException if the bytes are damaged; the planner can still be used
    */
   public void load(byte[] saved) {
-    learning.load(saved);
+    learning.records.load(saved);
   }
 
   /** How well each step of a namespace's runbooks has been guessed lately. */
   public List<StepStatistics> statistics(String namespace) {
-    return learning.records().stream()
-        .filter(record -> record.namespace.equals(namespace))
+    return learning.records.in(namespace).stream()
         .sorted(Comparator.comparing(record -> record.runbook))
         .flatMap(record -> record.statistics().stream())
         .toList();

@@ -7,6 +7,7 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,12 @@ final class TrackRecord {
 
   final Calibration.OfRunbook calibration;
 
+  /** The lock of {@link TrackRecords} guards it. */
+  int usedInRound;
+
+  /** Whether it has left {@link TrackRecords}, though a long workflow may still hold it. */
+  volatile boolean isOut;
+
   private final Map<String, Timing> timings = new ConcurrentHashMap<>();
   private final Map<Topic, Rate> accuracies = new ConcurrentHashMap<>();
   private volatile long missesInARow;
@@ -121,6 +128,20 @@ final class TrackRecord {
       timings.clear();
       accuracies.clear();
     }
+  }
+
+  Set<Topic> topics() {
+    return accuracies.keySet();
+  }
+
+  /** Those of its whole namespace. Each payoff is a sum of lessons, and so is saved as one. */
+  List<Lesson.Hedged> hedgesSeen() {
+    var lessons = new ArrayList<Lesson.Hedged>();
+    shared.hedges.forEach(
+        (of, seen) ->
+            lessons.add(
+                new Lesson.Hedged(namespace, runbook, of.tool(), of.time(), seen.payoff())));
+    return lessons;
   }
 
   /** How many names it holds. */

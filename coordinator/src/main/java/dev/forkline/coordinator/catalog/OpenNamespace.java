@@ -1,0 +1,45 @@
+package dev.forkline.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A namespace that is in use, with what has been worked out from it. Thread-safe. */
+final class OpenNamespace {
+  final Namespace namespace;
+  private final Map<String, Program> programs = new ConcurrentHashMap<>();
+  private final Map<Json, Optional<String>> objections = new ConcurrentHashMap<>();
+
+  OpenNamespace(Namespace namespace) {
+    this.namespace = namespace;
+  }
+
+  @Nullable Program program(String name) {
+    Namespace.RunbookEntry runbook = namespace.runbooks().get(name);
+    return runbook == null ? null : programs.computeIfAbsent(name, _ -> link(runbook));
+  }
+
+  private Program link(Namespace.RunbookEntry runbook) {
+    var tools = new HashMap<String, Json>();
+    for (String tool : runbook.tools()) {
+      tools.put(tool, requireNonNull(namespace.tools().get(tool)).current().source());
+    }
+    return Program.of(runbook.current().source(), tools);
+  }
+
+  @Nullable String whyBarred(Json tool) {
+    HostLimit limit = namespace.hosts();
+    return limit == null
+        ? null
+        : objections
+            .computeIfAbsent(tool, _ -> Optional.ofNullable(limit.objection(Tool.of(tool))))
+            .orElse(null);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.forkline.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** One state of one namespace. It is open on the heap while in use, and else on a {@link Shelf}. */
+final class Volume {
+  final Namespace.Size size;
+  private volatile @Nullable OpenNamespace open;
+  private Shelf.@Nullable Place place;
+
+  /** Rounds of {@link Librarian} since it was last used. A lost update costs only time. */
+  private int idleRounds;
+
+  Volume(Namespace namespace) {
+    size = namespace.size();
+    open = new OpenNamespace(namespace);
+  }
+
+  Volume(Namespace.Size size, Shelf.Place place) {
+    this.size = size;
+    this.place = place;
+  }
+
+  OpenNamespace open() {
+    if (idleRounds != 0) {
+      idleRounds = 0;
+    }
+    OpenNamespace known = open;
+    return known != null ? known : unpack();
+  }
+
+  private synchronized OpenNamespace unpack() {
+    OpenNamespace unpacked = open;
+    if (unpacked == null) {
+      unpacked = new OpenNamespace(Packing.unpack(requireNonNull(place).read()));
+      open = unpacked;
+    }
+    return unpacked;
+  }
+
+  boolean isOpen() {
+    return open != null;
+  }
+
+  /** Counts a round, and says for how many whole ones it has not been used. */
+  int age() {
+    return idleRounds++;
+  }
+
+  synchronized byte[] packed() {
+    return place != null ? place.read() : Packing.pack(requireNonNull(open).namespace);
+  }
+
+  /** Returns its digest. */
+  synchronized String shelve(Shelf shelf) {
+    if (place == null) {
+      place = shelf.put(packed());
+    }
+    return place.digest;
+  }
+
+  synchronized void close(Shelf shelf) {
+    shelve(shelf);
+    open = null;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.forkline.coordinator.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import dev.forkline.core.codec.Codec;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The namespaces, by name. It is never modified, and a changed copy shares all but a few entries.
+ * Names and sizes are on the heap. A value may have to be read from the disk, so never go through
+ * them all.
+ */
+public final class Volumes extends AbstractMap<String, Namespace> {
+  static final Volumes NONE = new Volumes(TreePMap.empty(), 0);
+
+  private final TreePMap<String, Volume> byName;
+  private final long bytes;
+
+  private Volumes(TreePMap<String, Volume> byName, long bytes) {
+    this.byName = byName;
+    this.bytes = bytes;
+  }
+
+  static Volumes of(Map<String, Namespace> namespaces) {
+    if (namespaces instanceof Volumes volumes) {
+      return volumes;
+    }
+    Volumes all = NONE;
+    for (var entry : namespaces.entrySet()) {
+      all = all.with(entry.getKey(), new Volume(entry.getValue()));
+    }
+    return all;
+  }
+
+  /** Those of an outline, whose contents are all at hand. */
+  public static Volumes of(Outline outline, Function<String, Shelf.@Nullable Place> byDigest) {
+    Volumes all = NONE;
+    for (Outline.Entry entry : outline.entries()) {
+      var place = requireNonNull(byDigest.apply(entry.digest()));
+      all = all.with(entry.name(), new Volume(entry.size(), place));
+    }
+    return all;
+  }
+
+  /** Null removes it. */
+  Volumes with(String name, @Nullable Volume volume) {
+    Volume old = byName.get(name);
+    return new Volumes(
+        volume == null ? byName.minus(name) : byName.plus(name, volume),
+        bytes - (old == null ? 0 : old.size.bytes()) + (volume == null ? 0 : volume.size.bytes()));
+  }
+
+  /** Of all sources, with the older versions that are kept. */
+  long bytes() {
+    return bytes;
+  }
+
+  public Namespace.Size sizeOf(String name) {
+    return requireNonNull(byName.get(name)).size;
+  }
+
+  @Nullable OpenNamespace open(String name) {
+    Volume volume = byName.get(name);
+    return volume == null ? null : volume.open();
+  }
+
+  List<Volume> open() {
+    return byName.values().stream().filter(Volume::isOpen).toList();
+  }
+
+  /** Puts them all on the shelf, from which other nodes can then fetch them. */
+  public Outline outline(Shelf shelf) {
+    var entries = new ArrayList<Outline.Entry>();
+    byName.forEach(
+        (name, volume) -> entries.add(new Outline.Entry(name, volume.shelve(shelf), volume.size)));
+    return new Outline(entries);
+  }
+
+  /** Writes the outline, and then each namespace's packed bytes. Each part follows its length. */
+  public void writeTo(OutputStream stream, Shelf shelf) throws IOException {
+    var out = new DataOutputStream(stream);
+    write(out, Codec.encode(outline(shelf)));
+    for (Volume volume : byName.values()) {
+      write(out, volume.packed());
+    }
+    out.flush();
+  }
+
+  private static void write(DataOutputStream out, byte[] part) throws IOException {
+    out.writeInt(part.length);
+    out.write(part);
+  }
+
+  /** Reads what {@link #writeTo} wrote, and shelves what the shelf lacks. */
+  public static Volumes readFrom(InputStream stream, Shelf shelf) throws IOException {
+    var in = new DataInputStream(stream);
+    Volumes all = NONE;
+    for (var entry : Codec.decode(in.readNBytes(in.readInt()), Outline.class).entries()) {
+      Shelf.Place place = shelf.find(entry.digest());
+      if (place != null) {
+        in.skipNBytes(in.readInt());
+      } else {
+        place = shelf.put(in.readNBytes(in.readInt()));
+      }
+      if (!place.digest.equals(entry.digest())) {
+        throw new IOException("The definitions of namespace " + entry.name() + " are damaged.");
+      }
+      all = all.with(entry.name(), new Volume(entry.size(), place));
+    }
+    return all;
+  }
+
+  @Override
+  public @Nullable Namespace get(Object name) {
+    OpenNamespace open = name instanceof String text ? open(text) : null;
+    return open == null ? null : open.namespace;
+  }
+
+  @Override
+  public boolean containsKey(Object name) {
+    return name instanceof String && byName.containsKey(name);
+  }
+
+  @Override
+  public int size() {
+    return byName.size();
+  }
+
+  @Override
+  public NavigableSet<String> keySet() {
+    return byName.navigableKeySet();
+  }
+
+  @Override
+  public Set<Entry<String, Namespace>> entrySet() {
+    Map<String, Volume> plain = byName;
+    return Maps.transformValues(plain, volume -> volume.open().namespace).entrySet();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.forkline.store;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.state.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/** Finds one page of ended workflows. Their rows are indexed by namespace. */
+final class EndedRows {
+  /** With more namespaces than this, the latest endings are a shorter way to a first page. */
+  private static final int FEW_NAMESPACES = 32;
+
+  private static final int MAX_ENDINGS = 4_096;
+  private static final int CHUNK = 128;
+
+  /** Endings are in the order of their times, but for the clocks of two leaders. */
+  private static final long SKEW_MILLIS = 5_000;
+
+  private final Database database;
+  private final Marks marks;
+  private final Span span;
+  private final Predicate<String> listed;
+
+  /** {@code listed} picks the namespaces that count. */
+  EndedRows(Tables tables, Span span, Predicate<String> listed) {
+    database = tables.database;
+    marks = tables.marks;
+    this.span = span;
+    this.listed = listed;
+  }
+
+  List<Summary> page() throws RocksDBException {
+    Query query = span.query();
+    if (query.needsPerson() || statuses().isEmpty()) {
+      return List.of();
+    } else if (!span.isEverywhere()) {
+      return inEach(List.of(query.namespace()));
+    }
+    List<String> some = namespaces(FEW_NAMESPACES + 1);
+    if (some.size() <= FEW_NAMESPACES) {
+      return inEach(some);
+    }
+    List<Summary> latest = amongLatest();
+    return latest != null ? latest : inEach(namespaces(Integer.MAX_VALUE));
+  }
+
+  private List<Status> statuses() {
+    return List.of(Status.values()).stream()
+        .filter(status -> status.isEnded() && span.query().wants(status))
+        .toList();
+  }
+
+  /** Those that have a row in this shard. */
+  private List<String> namespaces(int limit) throws RocksDBException {
+    var names = new ArrayList<String>();
+    for (Key from = Keys.ALL_ROWS; names.size() < limit; ) {
+      List<Summary> next = database.range(from, Keys.ALL_ROWS.end(), 1, Summary.class);
+      if (next.isEmpty()) {
+        break;
+      }
+      names.add(next.getFirst().key().namespace());
+      from = Keys.ALL_ROWS.and(names.getLast()).end();
+    }
+    return names;
+  }
+
+  private List<Summary> inEach(List<String> namespaces) throws RocksDBException {
+    List<Summary> page = List.of();
+    for (String namespace : namespaces.stream().filter(listed).toList()) {
+      for (Status status : statuses()) {
+        List<Summary> rows = rows(span.in(namespace).between(since(page), Long.MAX_VALUE), status);
+        page = rows.isEmpty() ? page : span.merge(List.of(page, rows));
+      }
+    }
+    return page;
+  }
+
+  /** A row that is older than a full page need not be read. */
+  private long since(List<Summary> page) {
+    return page.size() < span.limit() ? span.query().since() : page.getLast().startedAt();
+  }
+
+  private List<Summary> rows(Query query, Status status) throws RocksDBException {
+    if (query.before() <= 0) {
+      return List.of();
+    }
+    Key listing = Keys.listing(query.namespace(), requireNonNullElse(query.runbook(), ""), status);
+    Cursor after = query.after();
+    Key from =
+        after != null && after.startedAt() < query.before()
+            ? Keys.row(listing, after).end()
+            : Keys.row(listing, new Cursor(query.before() - 1, ""));
+    Key to = Keys.row(listing, new Cursor(Math.max(query.since(), 0) - 1, ""));
+    return database.range(from, to, query.limit(), Summary.class);
+  }
+
+  /** Null unless the latest endings reach back to before the page's last start. */
+  private @Nullable List<Summary> amongLatest() throws RocksDBException {
+    List<Summary> page = List.of();
+    for (long to = marks.next(); to > marks.history(); to -= CHUNK) {
+      if (marks.next() - to >= MAX_ENDINGS) {
+        return null;
+      }
+      Key from = Keys.ending(Math.max(marks.history(), to - CHUNK));
+      List<Summary> rows = database.range(from, Keys.ending(to), CHUNK, Summary.class);
+      page = span.merge(List.of(page, span.matching(rows.stream(), listed)));
+      if (!rows.isEmpty() && rows.getFirst().endedAt() + SKEW_MILLIS < since(page)) {
+        break;
+      }
+    }
+    return page;
+  }
+}
