@@ -10,6 +10,9 @@ inputs:
   alertname: string
   service: string
 deadline: 10m
+# Its queries may be made while the alert is still pending. They are five-minute rates, so half a
+# minute changes little.
+prepare: true
 steps:
   - id: upstream
     tool: prometheus

@@ -56,6 +56,23 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
         "410": {$ref: "#/components/responses/Gone"}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/workflows/{id}/preparation:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+      - {$ref: "#/components/parameters/id"}
+    put:
+      operationId: prepareWorkflow
+      summary: Start the first reads of a workflow that may be submitted within a minute
+      description: The runbook must have `prepare` set. Nothing is written or shown, and the id stays free.
+      tags: [workflows]
+      x-role: run
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}
+      responses:
+        "202":
+          description: The reads start if there is room for them. They may be dropped at any time.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/workflows/{id}/events:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -1230,6 +1247,9 @@ components:
         dry_run: {const: true}
         status: {$ref: "#/components/schemas/Status"}
         started_at: {$ref: "#/components/schemas/Time"}
+        prepared_at:
+          description: When the preparation began that it has adopted. Expressions see this as `workflow.started_at`.
+          $ref: "#/components/schemas/Time"
         started_by: {type: string, description: The token's name.}
         resumed_from: {$ref: "#/components/schemas/WorkflowId"}
         trace_id: {type: string}
@@ -1344,6 +1364,7 @@ components:
         mode: {$ref: "#/components/schemas/Mode"}
         status: {$ref: "#/components/schemas/Status"}
         started_at: {$ref: "#/components/schemas/Time"}
+        prepared_at: {$ref: "#/components/schemas/Time"}
         wait_ms: {type: integer, description: "To the end, or else to the last committed step."}
         serial_ms: {type: integer, description: "The same steps, with the same tool times, one after another."}
         parallel_ms: {type: integer, description: "The same steps, with the same tool times, in parallel mode. Shown once the workflow has ended."}
@@ -1368,6 +1389,7 @@ components:
               serial_end_at_ms: {type: integer}
               items: {type: integer, description: How many its for_each has.}
               attempts: {type: integer, description: "Over all its items, or all the rounds of a poll."}
+              prepared: {type: boolean, description: "The call was sent before the submission, so `sent_at_ms` is negative."}
               guessed_calls: {type: integer}
               guessed: {type: boolean, description: The call was made on a guess that proved right.}
         discarded:
@@ -1381,6 +1403,7 @@ components:
               step: {type: string, description: Absent for a step that the workflow never reached.}
               sent_at_ms: {type: integer}
               replied_at_ms: {type: integer, description: Absent if the call was still open.}
+              prepared: {type: boolean}
     WorkflowPage:
       type: object
       required: [workflows]
@@ -1515,6 +1538,18 @@ components:
                 additionalProperties: {type: string}
               mode: {$ref: "#/components/schemas/Mode"}
               priority: {$ref: "#/components/schemas/Priority"}
+              prepare:
+                description: Prepares each workflow while its alert is still pending.
+                type: object
+                required: [tool]
+                additionalProperties: false
+                properties:
+                  tool: {type: string, description: "A read tool whose output is the `data.groups` of Prometheus's `/api/v1/rules`."}
+                  ahead: {type: string, default: 30s, description: "How long before the alert fires, from 1s to 30s."}
+                  labels:
+                    description: The external labels that the route's match or input needs.
+                    type: object
+                    additionalProperties: {type: string}
     Alerts:
       description: Alertmanager's payload, version 4. Other fields are ignored.
       type: object

@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import dev.forkline.api.alerts.PendingWatches;
 import dev.forkline.api.alerts.Webhook;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Gatekeeper;
@@ -26,6 +27,7 @@ public final class ApiNode implements AutoCloseable {
   private final Tracing tracing;
   private final List<Route> routes;
   private final Server server;
+  private final PendingWatches watches;
 
   /** Starts the coordinator, which tells {@code observer} what it commits. */
   interface Starter {
@@ -72,6 +74,7 @@ public final class ApiNode implements AutoCloseable {
       coordinator.close();
       throw e;
     }
+    watches = new PendingWatches(coordinator);
     LoggerFactory.getLogger(ApiNode.class)
         .info(
             "Coordinator {} serves the API at {}://{}",
@@ -93,6 +96,7 @@ public final class ApiNode implements AutoCloseable {
   /** Gives its shards away first, so that the requests still open find their new leaders. */
   @Override
   public void close() {
+    watches.close();
     coordinator.handOff();
     server.close();
     coordinator.close();

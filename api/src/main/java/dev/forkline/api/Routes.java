@@ -67,6 +67,7 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
     return List.of(
         Route.of(GET, WORKFLOW, READ, Workflows::get),
         Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody(),
+        Route.of(PUT, WORKFLOW + "/preparation", RUN, Workflows::prepare).withLargeBody(),
         Route.of(GET, WORKFLOW + "/events", READ, EventStream::follow),
         Route.of(GET, WORKFLOW + "/timeline", READ, Workflows::timeline),
         Route.of(POST, WORKFLOW + "/cancel", RUN, Workflows::cancel),

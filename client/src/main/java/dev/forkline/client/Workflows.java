@@ -44,6 +44,19 @@ public final class Workflows {
     return cluster.send(all.under(id).put(submission));
   }
 
+  /**
+   * Says that this submission may follow within a minute, so that its first reads can start. The
+   * runbook must have {@code prepare: true}. There is no workflow yet, and so no state.
+   */
+  public void prepare(String id, String runbook, JsonNode input) throws InterruptedException {
+    prepare(id, object().put("runbook", runbook).set("input", input));
+  }
+
+  /** The same with a whole submission. */
+  public void prepare(String id, ObjectNode submission) throws InterruptedException {
+    cluster.send(all.under(id, "preparation").put(submission));
+  }
+
   public JsonNode get(String id) throws InterruptedException {
     return cluster.send(all.under(id));
   }

@@ -91,6 +91,7 @@ class BugsTest {
             null,
             null,
             0,
+            null,
             null);
     var progress = new Progress("request", 0, Phase.RUNNING, List.of(), null);
     return new Batch(

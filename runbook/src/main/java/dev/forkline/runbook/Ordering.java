@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import java.util.List;
 import java.util.function.Function;
 
 /** Which steps may overtake which. {@code tools} gives the tool of a step that has one. */
@@ -20,6 +21,13 @@ public final class Ordering {
     }
     Tool tool = tools.apply(step);
     return tool.effect() == ToolEffect.READ && tool.freshForMillis() > 0;
+  }
+
+  /** The steps before the first write, wait, approval or poll, whether or not that is skipped. */
+  public static List<Step> preparableSteps(Function<Step, Tool> tools, Runbook runbook) {
+    return runbook.steps().stream()
+        .takeWhile(step -> step.isEnd() || !isBarrier(tools, step))
+        .toList();
   }
 
   /** Whether an earlier step keeps this read back, unless it is skipped. */

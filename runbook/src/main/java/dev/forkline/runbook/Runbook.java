@@ -17,6 +17,7 @@ public final class Runbook extends Definition {
           "description",
           "inputs",
           "deadline",
+          "prepare",
           "steps",
           "output",
           "on_failure",
@@ -25,6 +26,7 @@ public final class Runbook extends Definition {
 
   private final Inputs inputs;
   private final long deadlineMillis;
+  private final boolean prepares;
   private final Outline outline;
   private final List<Step> steps;
   private final Template output;
@@ -36,6 +38,10 @@ public final class Runbook extends Definition {
     inputs = new Inputs(runbook.get("inputs"));
     deadlineMillis = runbook.get("deadline").positiveMillis(0);
 
+    Field prepare = runbook.get("prepare");
+    prepares =
+        prepare.expect(prepare.node().isBoolean(), "true or false", "Write it without quotes.")
+            && prepare.node().booleanValue();
     List<Field> fields = stepFields(runbook.required("steps", "List what the runbook does."));
     outline = new Outline(fields, inputs, catalog);
     var read = new ArrayList<Step>();
@@ -100,6 +106,11 @@ public final class Runbook extends Definition {
   /** 0 if it has none. */
   public long deadlineMillis() {
     return deadlineMillis;
+  }
+
+  /** Whether its first reads may see the world as it was a minute before the submission. */
+  public boolean mayBePrepared() {
+    return prepares;
   }
 
   /**

@@ -43,6 +43,7 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             null,
             null,
             0,
+            null,
             null);
     return new Batch(List.of(new Fact.Started(submission), advanced(0, Phase.RUNNING)));
   }

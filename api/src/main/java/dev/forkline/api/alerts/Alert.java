@@ -58,6 +58,19 @@ record Alert(
         alone);
   }
 
+  /** One that has not fired. It has only its labels and annotations. */
+  static Alert pending(Map<String, String> labels, Map<String, String> annotations) {
+    return new Alert(false, "", 0, labels, annotations, "", true);
+  }
+
+  /** Whether the input needs nothing that an alert gets only when it fires. */
+  static boolean isKnownWhilePending(AlertRoute route, Set<String> declared) {
+    return requireNonNullElseGet(route.input(), () -> pending(Map.of(), Map.of()).byName(declared))
+        .values()
+        .stream()
+        .allMatch(part -> part.startsWith("labels") || part.startsWith("annotations"));
+  }
+
   /**
    * Alertmanager retries a delivery unchanged for its {@code group_interval}, and for at least ten
    * seconds. It does not say which, so only a sender that is set up like ours is taken to be quick.

@@ -70,7 +70,7 @@ final class AlertMemory {
       case Reply.Found found -> found.progress().status();
       case Reply.Expired(var status) -> status;
       // Its id has gone before any repeat saw how it ended, so it may have paged nobody.
-      case Reply.Refused _, Reply.Elsewhere _, Reply.Heard _ -> Status.FAILED;
+      default -> Status.FAILED;
     };
   }
 

@@ -5,15 +5,25 @@ import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.PendingSource;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Names;
+import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import java.util.List;
 import java.util.Map;
 
 /** Shows and replaces a namespace's alert routes. */
 public final class AlertRoutes {
   private static final int MAX_ROUTES = 1_000;
+
+  /** Half of a preparation's life. The rest is for an alert that is delivered late. */
+  static final long MAX_AHEAD_MILLIS = 30_000;
+
+  private static final long MIN_AHEAD_MILLIS = 1_000;
 
   private AlertRoutes() {}
 
@@ -24,14 +34,14 @@ public final class AlertRoutes {
   public static Answer put(Exchange exchange) {
     List<AlertRoute> routes =
         exchange.body().only("routes").objects("routes", MAX_ROUTES).stream()
-            .map(AlertRoutes::read)
+            .map(route -> checked(route, read(route), exchange.definitions()))
             .toList();
     exchange.change(new Change.PutAlertRoutes(exchange.namespace(), routes));
     return Answer.ok(Map.of("routes", routes));
   }
 
   private static AlertRoute read(Fields route) {
-    route.only("match", "runbook", "input", "mode", "priority");
+    route.only("match", "runbook", "input", "mode", "priority", "prepare");
     Map<String, String> input = route.texts("input");
     input.forEach(
         (field, part) -> {
@@ -46,6 +56,43 @@ public final class AlertRoutes {
         route.text("runbook", Names.NAME),
         route.has("input") ? input : null,
         route.choice("mode", Mode.SPECULATIVE),
-        route.choice("priority", Priority.NORMAL).recorded());
+        route.choice("priority", Priority.NORMAL).recorded(),
+        route.has("prepare") ? source(route.object("prepare")) : null);
+  }
+
+  private static PendingSource source(Fields prepare) {
+    prepare.only("tool", "ahead", "labels");
+    long ahead = prepare.has("ahead") ? prepare.durationMillis("ahead") : MAX_AHEAD_MILLIS;
+    if (ahead < MIN_AHEAD_MILLIS || ahead > MAX_AHEAD_MILLIS) {
+      throw prepare.wrong("ahead", "must be from 1s to 30s");
+    }
+    return new PendingSource(
+        prepare.text("tool", Names.NAME),
+        prepare.has("ahead") ? prepare.text("ahead") : ahead / 1000 + "s",
+        prepare.texts("labels"));
+  }
+
+  /** Refuses to prepare what no firing could ever adopt. The catalog judges the rest. */
+  private static AlertRoute checked(Fields text, AlertRoute route, Namespace definitions) {
+    Namespace.RunbookEntry entry = definitions.runbooks().get(route.runbook());
+    if (route.prepare() == null || entry == null) {
+      return route;
+    }
+    Runbook runbook = Runbook.of(entry.current().source());
+    Tool tool = definitions.tool(route.prepare().tool());
+    if (tool == null || tool.effect() == ToolEffect.WRITE) {
+      throw text.wrong("prepare.tool", "must name a read tool that lists Prometheus's rules");
+    }
+    if (!runbook.mayBePrepared()) {
+      throw text.wrong("prepare", "needs `prepare: true` in runbook " + route.runbook());
+    }
+    if (route.mode() == Mode.SERIAL) {
+      throw text.wrong("prepare", "has no effect in serial mode");
+    }
+    if (!Alert.isKnownWhilePending(route, runbook.inputNames())) {
+      throw text.wrong(
+          "input", "must take only labels and annotations, since a pending alert has nothing else");
+    }
+    return route;
   }
 }

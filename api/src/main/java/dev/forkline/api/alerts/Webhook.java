@@ -124,6 +124,8 @@ public final class Webhook {
     if (restore != null && startsAt < restore.at()) {
       submit = submit.asPossibleRepeat();
     }
+    submit =
+        submit.withHandover(AlertPreparations.claim(exchange.coordinator(), route, alert, submit));
     return switch (exchange.coordinator().ask(submit).join()) {
       case Reply.Found found -> found.created();
       // The same firing with other annotations is a different request under the same id.
@@ -131,7 +133,7 @@ public final class Webhook {
       case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
           throw new IllegalArgumentException("runbook " + route.runbook() + ": " + message);
       case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
-      case Reply.Expired _, Reply.Elsewhere _, Reply.Heard _ -> false;
+      default -> false;
     };
   }
 }

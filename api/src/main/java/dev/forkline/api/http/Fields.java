@@ -180,6 +180,10 @@ public final class Fields {
     return texts;
   }
 
+  public Fields object(String name) {
+    return inner(name, required(name));
+  }
+
   public List<Fields> objects(String name, int maxItems) {
     JsonNode list = required(name);
     if (!list.isArray() || list.size() > maxItems) {

@@ -67,6 +67,8 @@ public final class Metrics implements Observer, Server.Listener {
           120);
   private final Counter requests =
       counter("forkline_http_requests_total", "Answers of the API.", "method", "route", "code");
+  private final Counter preparations =
+      counter("forkline_preparations_total", "Preparations, by what became of them.", "fate");
   private final Counter lostNotices =
       counter(
           "forkline_notices_lost_total",
@@ -76,6 +78,9 @@ public final class Metrics implements Observer, Server.Listener {
     this.tallies = tallies;
     JvmGarbageCollectorMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
+    for (var fate : Effect.Observation.Fate.values()) {
+      preparations.initLabelValues(Wire.word(fate));
+    }
     var runbook = Level.Kind.RUNBOOK;
     expose(runbook, Count.COMPLETED, "completed", "Workflows that completed.");
     expose(runbook, Count.FAILED, "failed", "Workflows that failed.");
@@ -123,6 +128,8 @@ public final class Metrics implements Observer, Server.Listener {
     if (what instanceof Effect.Observation.StepCommitted(var step, _)
         && step.timing().attempts() > 0) {
       queues.observe(Timings.queueMillis(step.timing()) / 1000.0);
+    } else if (what instanceof Effect.Observation.Prepared(var fate)) {
+      preparations.labelValues(Wire.word(fate)).inc();
     } else if (what instanceof Effect.Observation.Entered(Phase.Ended ended)
         && ended.status() == Status.COMPLETED) {
       waits.observe((ended.at() - workflow.startedAt()) / 1000.0);

@@ -63,7 +63,7 @@ public final class Tallies implements Observer {
             requireNonNullElse(ended.savedByGuessing(), 0L));
       }
       case Effect.Observation.Entered(Phase.Doubting _) -> add(runbook, Count.DOUBTS, 1);
-      case Effect.Observation.Entered _ -> {}
+      case Effect.Observation.Entered _, Effect.Observation.Prepared _ -> {}
     }
   }
 

@@ -17,11 +17,14 @@ public final class Replies {
               410,
               "This workflow has ended, and its history has been dropped. Its id is still taken.",
               Map.of("workflow_status", status));
-      case Reply.Refused(var cause, var message) ->
-          throw new ProblemException(status(cause), message);
-      case Reply.Elsewhere _, Reply.Heard _ ->
+      case Reply.Refused refused -> throw problem(refused);
+      case Reply.Elsewhere _, Reply.Heard _, Reply.Prepared _, Reply.Looked _ ->
           throw new IllegalStateException("the coordinator follows these itself");
     };
+  }
+
+  static ProblemException problem(Reply.Refused refused) {
+    return new ProblemException(status(refused.cause()), refused.message());
   }
 
   private static int status(Reply.Cause cause) {

@@ -22,6 +22,7 @@ record Timeline(
     Mode mode,
     Status status,
     Instant startedAt,
+    @Nullable Instant preparedAt,
     long waitMs,
     long serialMs,
     @Nullable Long parallelMs,
@@ -44,10 +45,16 @@ record Timeline(
       @Nullable Integer items,
       int attempts,
       boolean shared,
+      boolean prepared,
       boolean guessed,
       int guessedCalls) {}
 
-  record Waste(int index, @Nullable String step, long sentAtMs, @Nullable Long repliedAtMs) {}
+  record Waste(
+      int index,
+      @Nullable String step,
+      long sentAtMs,
+      @Nullable Long repliedAtMs,
+      boolean prepared) {}
 
   /** {@code load} gives the text of a stand-in. */
   static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
@@ -61,7 +68,7 @@ record Timeline(
       // A resumed workflow's inherited steps took none of its time.
       if (submission.resumedFrom() == null || step.timing().confirmedAt() >= start) {
         Json args = step.args() == null ? null : load.apply(step.args());
-        rows.add(row(step.withValues(args, null), start, saved, committedAt(found, i)));
+        rows.add(row(step.withValues(args, null), submission, saved, committedAt(found, i)));
         saved += Timings.savedMillis(step.timing());
       }
     }
@@ -73,6 +80,7 @@ record Timeline(
         submission.mode(),
         found.progress().status(),
         Instant.ofEpochMilli(start),
+        submission.preparedAt() == null ? null : Instant.ofEpochMilli(submission.preparedAt()),
         wait,
         wait + saved,
         ended == null || ended.savedByGuessing() == null
@@ -81,7 +89,9 @@ record Timeline(
         rows,
         ended == null
             ? null
-            : ended.discarded().stream().map(call -> waste(call, found.steps(), start)).toList());
+            : ended.discarded().stream()
+                .map(call -> waste(call, found.steps(), submission))
+                .toList());
   }
 
   /** 0 if it is not known. The steps that an end does not list were committed along with it. */
@@ -93,7 +103,8 @@ record Timeline(
     return step < times.size() ? times.get(step) : found.remarks().endCommittedAt();
   }
 
-  private static Row row(StepRecord step, long start, long savedBefore, long committedAt) {
+  private static Row row(StepRecord step, Submission workflow, long savedBefore, long committedAt) {
+    long start = workflow.startedAt();
     StepRecord.Timing timing = step.timing();
     return new Row(
         step.id(),
@@ -111,6 +122,7 @@ record Timeline(
         items(step.args()),
         timing.attempts(),
         timing.isShared(),
+        workflow.isPrepared(timing.sentAt()),
         timing.guessed(),
         timing.guessedCalls());
   }
@@ -121,11 +133,13 @@ record Timeline(
     return tree != null && tree.isArray() ? Integer.valueOf(tree.size()) : null;
   }
 
-  private static Waste waste(Phase.Discarded call, List<StepRecord> steps, long start) {
+  private static Waste waste(Phase.Discarded call, List<StepRecord> steps, Submission workflow) {
+    long start = workflow.startedAt();
     return new Waste(
         call.step(),
         call.step() < steps.size() ? steps.get(call.step()).id() : null,
         call.sentAt() - start,
-        call.repliedAt() == 0 ? null : call.repliedAt() - start);
+        call.repliedAt() == 0 ? null : call.repliedAt() - start,
+        workflow.isPrepared(call.sentAt()));
   }
 }

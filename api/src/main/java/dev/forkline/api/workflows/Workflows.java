@@ -17,7 +17,9 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of one workflow. They are the hot path, so only a timeline takes a thread. */
 public final class Workflows {
@@ -31,22 +33,46 @@ public final class Workflows {
 
   public CompletableFuture<Answer> submit(Exchange exchange) {
     WorkflowKey key = key(exchange);
+    return ask(exchange, submission(exchange, tracing.begin(key, exchange.header("traceparent"))));
+  }
+
+  public static CompletableFuture<Answer> prepare(Exchange exchange) {
+    Request.Submit submit = submission(exchange, null);
+    // No runbook can have opted in yet, and an older leader would not know the request.
+    if (exchange.coordinator().catalog().format() < Formats.SECOND) {
+      throw ProblemException.invalid(Formats.needsUpgrade("A preparation"));
+    }
+    var prepare =
+        new Request.Prepare(
+            submit.key(), submit.runbook(), submit.input(), submit.mode(), Map.of(), 0);
+    return exchange
+        .coordinator()
+        .ask(prepare)
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refused refused) {
+                throw Replies.problem(refused);
+              }
+              return new Answer.Document(202, Map.of());
+            });
+  }
+
+  private static Request.Submit submission(Exchange exchange, @Nullable String traceParent) {
+    WorkflowKey key = key(exchange);
     Fields body = exchange.body().only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
     if (priority != Priority.NORMAL && exchange.coordinator().catalog().format() < Formats.SECOND) {
       throw new ProblemException(503, Formats.needsUpgrade("A priority"));
     }
-    return ask(
-        exchange,
-        new Request.Submit(
-                key,
-                body.text("runbook", Names.NAME),
-                body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
-                body.choice("mode", Mode.SPECULATIVE),
-                body.flag("dry_run", false),
-                exchange.token().name(),
-                tracing.begin(key, exchange.header("traceparent")))
-            .withPriority(priority));
+    return new Request.Submit(
+            key,
+            body.text("runbook", Names.NAME),
+            body.json("input", NO_INPUT, Limits.MAX_INPUT_BYTES),
+            body.choice("mode", Mode.SPECULATIVE),
+            body.flag("dry_run", false),
+            exchange.token().name(),
+            traceParent)
+        .withPriority(priority);
   }
 
   public static CompletableFuture<Answer> get(Exchange exchange) {

@@ -78,6 +78,7 @@ class OtlpTracingTest {
               first.begin(KEY, header),
               null,
               0,
+              null,
               null);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =

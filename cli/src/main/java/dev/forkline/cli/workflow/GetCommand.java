@@ -38,7 +38,8 @@ public final class GetCommand extends WorkflowCommand {
               "tool_ms",
               "commit_ms",
               "attempts",
-              "guessed");
+              "guessed",
+              "prepared");
           terminal.line(
               "The wait was %s ms, against %s ms one step at a time. Calls discarded: %d."
                   .formatted(

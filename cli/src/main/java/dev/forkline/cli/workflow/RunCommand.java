@@ -79,6 +79,12 @@ public final class RunCommand extends WorkflowCommand {
       description = "Print the id once the workflow has started.")
   boolean detach;
 
+  @Option(
+      names = "--prepare",
+      description =
+          "Only start its first reads, and print the id. Run it with that --id within a minute.")
+  boolean prepare;
+
   @Override
   protected int run(Cluster cluster) throws IOException, InterruptedException {
     ObjectNode submission =
@@ -95,6 +101,10 @@ public final class RunCommand extends WorkflowCommand {
             ? id
             : runbook + "-" + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     Workflows workflows = cluster.workflows(namespace);
+    if (prepare) {
+      workflows.prepare(workflow, submission);
+      return show(object().put("id", workflow), () -> terminal.line(workflow));
+    }
     try {
       JsonNode state = workflows.submit(workflow, submission);
       return detach ? show(state, () -> terminal.line(workflow)) : follow(workflows, workflow);

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param match labels that must have exactly these values
  * @param input the workflow's input fields, each with the part of the alert that fills it; null to
  *     fill them by their names
+ * @param prepare null unless its workflows are prepared while their alerts are pending
  */
 public record AlertRoute(
     Map<String, String> match,
     String runbook,
     @Nullable Map<String, String> input,
     Mode mode,
-    @Since(Formats.SECOND) @Nullable Priority priority) {
+    @Since(Formats.SECOND) @Nullable Priority priority,
+    @Since(Formats.SECOND) @Nullable PendingSource prepare) {
 
   /** As in Alertmanager, a missing label equals an empty one. */
   public boolean matches(Map<String, String> labels) {

@@ -84,7 +84,8 @@ final class ModelNode {
         null,
         null,
         0,
-        priority.recorded());
+        priority.recorded(),
+        null);
   }
 
   void run(int seconds) {

@@ -8,11 +8,17 @@ final class Auction {
   private static final int REMEMBERED = 64;
   private static final double BAND = 1;
 
+  /** A tool that is all but idle takes even a preparation that is seldom needed. */
+  private static final double MOST_KEPT = 0.9;
+
   private final float[] worths = new float[REMEMBERED];
   private int next;
 
   /** Whether a bid wins one of the {@code room} places that are left of {@code places}. */
   boolean wins(Gate.Bid bid, int room, int places) {
+    if (bid.prepared()) {
+      return room > keptFrom(bid, places);
+    }
     float worth = (float) bid.worth();
     worths[next] = worth;
     next = (next + 1) % REMEMBERED;
@@ -26,5 +32,15 @@ final class Auction {
       better += other > worth ? 1 : 0;
     }
     return better < REMEMBERED * room / plenty;
+  }
+
+  /**
+   * Nobody waits for a preparation, so it stops where guesses begin to compete. One that will be
+   * needed only moves a call earlier. The less likely that is, the more room it must leave.
+   */
+  private static double keptFrom(Gate.Bid preparation, int places) {
+    double doubt = 1 - preparation.odds();
+    double contested = Math.min(BAND * Math.sqrt(places), places / 2.0);
+    return contested + Math.min(2 * doubt * doubt, MOST_KEPT) * (places - contested);
   }
 }

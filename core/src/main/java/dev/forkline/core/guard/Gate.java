@@ -75,8 +75,17 @@ public interface Gate {
    *
    * @param odds that its result will be committed
    * @param savedMillis the wait that it is expected to save, with the odds counted in
+   * @param prepared whether its workflow has yet to be submitted, so that any other bid outranks it
    */
-  record Bid(double odds, double savedMillis, boolean hedge) {
+  record Bid(double odds, double savedMillis, boolean hedge, boolean prepared) {
+    public static Bid ofPreparation(double odds) {
+      return new Bid(odds, 0, false, true);
+    }
+
+    public Bid(double odds, double savedMillis, boolean hedge) {
+      this(odds, savedMillis, hedge, false);
+    }
+
     /**
      * Ranks the bids for one tool. A guess that is needed only moves a call earlier, so it is the
      * rest that cost anything. Savings are rough: each supposes that all the other bids win.

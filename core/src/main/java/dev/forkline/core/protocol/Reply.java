@@ -8,6 +8,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,14 @@ public sealed interface Reply {
   /** The answer to news of an alert: its latest firing, if any is remembered. */
   @Since(Formats.SECOND)
   record Heard(@Nullable Firing firing) implements Reply {}
+
+  /** The answer to a preparation, or to a claim on one, with any results that are handed over. */
+  @Since(Formats.SECOND)
+  record Prepared(@Nullable Handover handover) implements Reply {}
+
+  /** The tool's output for a {@link Request.Look}. */
+  @Since(Formats.SECOND)
+  record Looked(Json output) implements Reply {}
 
   /** The request changed nothing. */
   record Refused(Cause cause, String message) implements Reply {}

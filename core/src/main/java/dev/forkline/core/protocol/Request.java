@@ -13,6 +13,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A client's request to the leader of a workflow's shard. Each is safe to repeat. */
@@ -23,6 +24,7 @@ public sealed interface Request {
    * Starts a workflow. {@code input} is canonical.
    *
    * @param possibleRepeat true if the cluster of a backup may have run it, else null
+   * @param handover what another shard has prepared for it
    */
   record Submit(
       WorkflowKey key,
@@ -34,7 +36,8 @@ public sealed interface Request {
       @Nullable String traceParent,
       long ticket,
       @Since(Formats.SECOND) @Nullable Boolean possibleRepeat,
-      @Since(Formats.SECOND) @Nullable Priority priority)
+      @Since(Formats.SECOND) @Nullable Priority priority,
+      @Since(Formats.SECOND) @Nullable Handover handover)
       implements Request {
     public Submit(
         WorkflowKey key,
@@ -44,18 +47,44 @@ public sealed interface Request {
         boolean dryRun,
         String by,
         @Nullable String traceParent) {
-      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null, null);
+      this(key, runbook, input, mode, dryRun, by, traceParent, 0, null, null, null);
     }
 
     /** The workflow keeps the ticket, so a sender that had to ask twice can tell who started it. */
     public Submit withTicket(long mark) {
       return new Submit(
-          key, runbook, input, mode, dryRun, by, traceParent, mark, possibleRepeat, priority);
+          key,
+          runbook,
+          input,
+          mode,
+          dryRun,
+          by,
+          traceParent,
+          mark,
+          possibleRepeat,
+          priority,
+          handover);
+    }
+
+    public Submit withHandover(@Nullable Handover prepared) {
+      return new Submit(
+          key,
+          runbook,
+          input,
+          mode,
+          dryRun,
+          by,
+          traceParent,
+          ticket,
+          possibleRepeat,
+          priority,
+          prepared);
     }
 
     /** For a restored cluster only. Each of its writes waits for a person. */
     public Submit asPossibleRepeat() {
-      return new Submit(key, runbook, input, mode, dryRun, by, traceParent, ticket, true, priority);
+      return new Submit(
+          key, runbook, input, mode, dryRun, by, traceParent, ticket, true, priority, handover);
     }
 
     public Submit withPriority(Priority chosen) {
@@ -69,7 +98,8 @@ public sealed interface Request {
           traceParent,
           ticket,
           possibleRepeat,
-          chosen.recorded());
+          chosen.recorded(),
+          handover);
     }
   }
 
@@ -85,6 +115,34 @@ public sealed interface Request {
     public static Get now(WorkflowKey key) {
       return new Get(key, 0, 0, Status.RUNNING, Integer.MAX_VALUE);
     }
+  }
+
+  /**
+   * Starts the first reads of a workflow that may soon be submitted.
+   *
+   * @param labels those of a pending alert; empty if the submission will have this very key
+   * @param dueInMillis how soon the submission is expected; 0 if that is not known
+   */
+  @Since(Formats.SECOND)
+  record Prepare(
+      WorkflowKey key,
+      String runbook,
+      Json input,
+      Mode mode,
+      Map<String, String> labels,
+      long dueInMillis)
+      implements Request {}
+
+  /** Asks for what was prepared for an alert that now fires, and is to start this workflow. */
+  @Since(Formats.SECOND)
+  record ClaimPreparation(WorkflowKey key, Map<String, String> labels, String workflow)
+      implements Request {}
+
+  /** Has a worker call a read tool once, with no arguments. The call carries the key's id. */
+  @Since(Formats.SECOND)
+  record Look(WorkflowKey key, String tool) implements Request {
+    /** A leader gives up after this long. */
+    public static final long MAX_MILLIS = 15_000;
   }
 
   /** Stops a workflow. */

@@ -38,9 +38,14 @@ final class Agenda {
 
   /** Counts a live workflow in. */
   Claimant enter(String namespace) {
+    time.live(namespace, 1);
+    return visit(namespace);
+  }
+
+  /** For work that takes its namespace's time, but is no workflow. */
+  Claimant visit(String namespace) {
     Claimant claimant = claimants.computeIfAbsent(namespace, Claimant::new);
     claimant.live++;
-    time.live(namespace, 1);
     return claimant;
   }
 
@@ -120,6 +125,11 @@ final class Agenda {
     /** Counts a live workflow out. */
     void leave() {
       time.live(namespace, -1);
+      depart();
+    }
+
+    /** Ends a {@link #visit}. */
+    void depart() {
       if (--live == 0) {
         claimants.remove(namespace);
       }

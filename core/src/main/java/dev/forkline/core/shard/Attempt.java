@@ -34,6 +34,9 @@ final class Attempt {
   /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
   boolean overdue;
 
+  /** Its reply was handed over by a preparation, which had it from another workflow. */
+  boolean shared;
+
   /** Null unless it is a hedge, or has one. */
   @Nullable HedgedPair pair;
 

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.guard.Gate;
+import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Version;
@@ -28,6 +29,8 @@ final class Call implements Outlook.Call {
 
   /** How often a read that has timed out asks the gate whether it may go again. */
   private static final long ASK_TO_RETRY_MILLIS = 2000;
+
+  private static final WorkerId NO_WORKER = new WorkerId("", "");
 
   private final Reads reads;
   private final Context context;
@@ -354,6 +357,22 @@ final class Call implements Outlook.Call {
     reads.wake();
   }
 
+  /** Takes the reply that a preparation in another shard got for the same request. */
+  void receive(Handover.Read read, long sentAt) {
+    if (room.keeps(read.output(), false, false)) {
+      // No worker keeps it for this shard, so it is not among the attempts to forget.
+      var attempt =
+          new Attempt(
+              context.nextCall(), NO_WORKER, this, Attempt.Kind.ADOPTED, true, sentAt, null);
+      attempt.tookMillis = read.tookMillis();
+      attempt.repliedAt = Math.min(context.now(), sentAt + read.tookMillis());
+      attempt.shared = read.shared();
+      tries += read.shared() ? 0 : 1;
+      win(attempt, read.output(), null);
+    }
+    account();
+  }
+
   /** It waits for another workflow's call, and needs no place at the tool for that. */
   void onJoined() {
     if (ticket != null) {
@@ -438,7 +457,7 @@ final class Call implements Outlook.Call {
 
   /** Whether its output is the reply to another workflow's call. */
   boolean isShared() {
-    return sharer != null && sharer.hasTaken();
+    return winner != null ? winner.shared : sharer != null && sharer.hasTaken();
   }
 
   @Override
@@ -528,6 +547,9 @@ final class Call implements Outlook.Call {
   }
 
   boolean wasGuessed() {
+    if (reads.isPrepared(awaitedAt())) {
+      return false;
+    }
     if (sharer != null && sharer.hasTaken()) {
       return sharer.wasGuessed();
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ConfirmedValues {
   final StoredValues stored;
   private final Runbook runbook;
+  private final long pinnedAt;
   private final int inputBytes;
 
   /** By step; 0 if the output reads as null. */
@@ -35,6 +36,7 @@ final class ConfirmedValues {
   ConfirmedValues(Store store, Submission submission, Runbook runbook, boolean committed) {
     this.runbook = runbook;
     stored = new StoredValues(store, submission);
+    pinnedAt = submission.pinnedAt();
     inputBytes = submission.input().size();
     outputBytes = new int[runbook.steps().size()];
     if (!committed) {
@@ -100,7 +102,7 @@ final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, stored.key().id(), stored.startedAt(), input);
+    return Scope.start(runbook, stored.key().id(), pinnedAt, input);
   }
 
   private JsonNode storedView(int step) {

@@ -38,5 +38,18 @@ public sealed interface Effect {
 
     /** The workflow has entered another phase. */
     record Entered(Phase phase) implements Observation {}
+
+    /** A preparation has ended. Its submission was never logged. */
+    record Prepared(Fate fate) implements Observation {}
+
+    /** What became of a preparation. */
+    enum Fate {
+      /** A workflow took its calls. */
+      ADOPTED,
+      /** No submission came that could use it. */
+      UNUSED,
+      /** It gave way: to load, a bound, an operator's switch or a new definition. */
+      DROPPED
+    }
   }
 }

@@ -26,6 +26,7 @@ public final class Leader {
   private final KeyGuard keys;
   private final Watchers watchers;
   private final Runs runs;
+  private final Preparations preparations;
   private final Adoption adoption;
   private final Requests requests;
   private boolean untouched = true;
@@ -55,9 +56,11 @@ public final class Leader {
       writes = new Writes(context);
       keys = new KeyGuard(context);
       watchers = new Watchers(context, writes, this::progress, this::run);
-      runs = new Runs(new Services(context, attempts, writes, watchers));
+      var services = new Services(context, attempts, writes, watchers);
+      runs = new Runs(services);
+      preparations = new Preparations(services);
       adoption = new Adoption(context, attempts, runs, asked);
-      requests = new Requests(context, runs, writes, watchers);
+      requests = new Requests(services, runs, preparations);
       context.runChores();
     } catch (RuntimeException | StackOverflowError e) {
       context.leaveGate(); // Nobody could resign it.
@@ -198,6 +201,7 @@ public final class Leader {
     try {
       writes.resign();
       runs.resign();
+      preparations.resign();
     } finally {
       context.leaveGate();
     }
@@ -207,7 +211,7 @@ public final class Leader {
   public Census census() {
     return new Census(
         runs.count(),
-        runs.calls(),
+        runs.calls() + preparations.calls(),
         attempts.count(),
         writes.count(),
         keys.count(),

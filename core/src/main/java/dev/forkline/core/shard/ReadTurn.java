@@ -124,10 +124,13 @@ final class ReadTurn implements Turn {
         : Roster.Row.failed(ended.error());
   }
 
-  /** Any call for the first step was sent in its turn, whatever the leaders' clocks say. */
+  /**
+   * Unless the workflow was prepared, any call for the first step was sent in its turn, whatever
+   * the leaders' clocks say.
+   */
   private void keepAdopted(Call call, long freshFrom) {
     long logged = run.prefix().confirmedAt();
-    boolean first = step.index() == 0;
+    boolean first = step.index() == 0 && run.prefix().submission().preparedAt() == null;
     long cameAt = first ? logged : Math.min(roundAt, entry.context().endOf(logged, logged));
     if (step.poll() == null
         && call.keepAdopted(first ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt))) {

@@ -288,6 +288,10 @@ final class Reads {
     return prefix.submission().startedAt();
   }
 
+  boolean isPrepared(long sentAt) {
+    return prefix.submission().isPrepared(sentAt);
+  }
+
   long turnAt() {
     return owner.turnAt();
   }

@@ -12,9 +12,6 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.InvalidInputException;
-import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.Runbook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +20,21 @@ final class Requests {
   /** How long a sharer's answer waits for a resolution to reach it from the key's holder. */
   private static final long SHARED_RESOLVE_WAIT_MILLIS = 3000;
 
+  private final Services services;
   private final Context context;
   private final Runs runs;
   private final Writes writes;
   private final Watchers watchers;
+  private final Preparations preparations;
   private final Firings firings;
 
-  Requests(Context context, Runs runs, Writes writes, Watchers watchers) {
-    this.context = context;
+  Requests(Services services, Runs runs, Preparations preparations) {
+    this.services = services;
     this.runs = runs;
-    this.writes = writes;
-    this.watchers = watchers;
+    this.preparations = preparations;
+    context = services.context();
+    writes = services.writes();
+    watchers = services.watchers();
     firings = new Firings(context);
   }
 
@@ -43,6 +44,10 @@ final class Requests {
       watchers.watch(id, get);
       return;
     }
+    if (request instanceof Request.Look look) {
+      Lookup.start(services, look, reply -> context.emit(new Effect.Answer(id, reply)));
+      return;
+    }
     if (request instanceof Request.Resolve || request instanceof Request.ResolveShared) {
       runs.caughtUp(key);
     }
@@ -50,13 +55,17 @@ final class Requests {
     Reply other = act(request, before);
     if (other == null) {
       watchers.answer(id, key, 0, before == null);
-    } else if (other instanceof Reply.Refused(Reply.Cause cause, _)
-        && cause == Reply.Cause.OVERLOADED) {
-      // "Ask again" promises nothing, so it need not add to the load.
+    } else if (promisesNothing(other)) {
       context.emit(new Effect.Answer(id, other));
     } else {
       watchers.answer(id, key, () -> other);
     }
+  }
+
+  /** Such an answer need not wait for a commit, nor add to the load. */
+  private static boolean promisesNothing(Reply reply) {
+    return reply instanceof Reply.Prepared
+        || (reply instanceof Reply.Refused refused && refused.cause() == Reply.Cause.OVERLOADED);
   }
 
   private @Nullable Reply act(Request request, @Nullable Progress progress) {
@@ -67,8 +76,10 @@ final class Requests {
       case Request.AlertFires notice -> firings.on(notice);
       case Request.AlertResolved notice -> firings.on(notice);
       case Request.AlertAnswered news -> firings.on(news);
+      case Request.Prepare prepare -> preparations.on(prepare, progress != null);
+      case Request.ClaimPreparation claim -> preparations.on(claim);
       case Request _ when progress == null -> Watchers.notFound(request.key());
-      case Request.Get _ -> null;
+      case Request.Get _, Request.Look _ -> null;
       case Request.Cancel cancel -> {
         if (run != null) {
           run.stop(cancel.by());
@@ -109,18 +120,9 @@ final class Requests {
         inherit != null
             ? inherit.program()
             : context.node.catalog().program(key.namespace(), submit.runbook());
-    if (program == null) {
-      return new Reply.Refused(
-          Reply.Cause.INVALID, "There is no runbook \"" + submit.runbook() + "\".");
-    }
-    if (program.bytes() > Limits.MAX_PROGRAM_BYTES) {
-      return new Reply.Refused(
-          Reply.Cause.INVALID, "This runbook and its tools hold more than 16 MiB together.");
-    }
-    try {
-      Runbook.of(program.runbook()).checkInput(submit.input());
-    } catch (InvalidInputException e) {
-      return new Reply.Refused(Reply.Cause.INVALID, String.valueOf(e.getMessage()));
+    Reply unfit = Vetting.refusal(submit.runbook(), program, submit.input());
+    if (program == null || unfit != null) {
+      return unfit;
     }
     Priority priority = Priority.of(submit.priority());
     String refusal =
@@ -134,10 +136,11 @@ final class Requests {
     if (refusal != null) {
       return new Reply.Refused(Reply.Cause.OVERLOADED, refusal);
     }
+    Preparation prepared = preparations.adopt(submit, program, inherit != null);
     var submission =
         new Submission(
             key,
-            context.nextName(),
+            prepared == null ? context.nextName() : prepared.submission().nonce(),
             submit.runbook(),
             program.digest(),
             submit.input(),
@@ -148,12 +151,20 @@ final class Requests {
             submit.traceParent(),
             inherit == null ? null : inherit.from().key().id(),
             submit.ticket(),
-            submit.priority());
+            submit.priority(),
+            prepared == null ? null : prepared.submission().startedAt());
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
-      runs.start(submission, program, request, List.of(), List.of(), cleared);
+      runs.start(
+          submission,
+          program,
+          request,
+          List.of(),
+          List.of(),
+          cleared,
+          prepared == null ? null : prepared.release());
     } else {
-      runs.start(submission, program, request, inherit.steps(), inherit.items(), cleared);
+      runs.start(submission, program, request, inherit.steps(), inherit.items(), cleared, null);
     }
     return null;
   }

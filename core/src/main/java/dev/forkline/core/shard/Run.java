@@ -55,10 +55,16 @@ final class Run implements ReadsOwner {
   private boolean awake;
   private boolean queued;
   private boolean begun;
+  private boolean planned;
 
   private boolean over;
 
-  Run(Services services, Prefix prefix, Progress progress, Runnable onEndCommitted) {
+  Run(
+      Services services,
+      Prefix prefix,
+      Progress progress,
+      @Nullable Reads prepared,
+      Runnable onEndCommitted) {
     this.services = services;
     this.context = services.context();
     this.prefix = prefix;
@@ -69,7 +75,7 @@ final class Run implements ReadsOwner {
 
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
-    reads = new Reads(this, services, prefix);
+    reads = prepared != null ? prepared.passTo(this, prefix) : new Reads(this, services, prefix);
 
     claimant = context.agenda.enter(prefix.submission().key().namespace());
   }
@@ -136,6 +142,10 @@ final class Run implements ReadsOwner {
     if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
       rest();
     } else if (!services.attempts().isAdopting()) {
+      if (!planned && prefix.submission().preparedAt() != null) {
+        Preparation.dropAging(prefix, reads, context.now());
+      }
+      planned = true;
       Planner.Plan plan = lookahead().plan(context.now());
       plan.wants().forEach(reads::start);
       if (turn instanceof ReadTurn && !prefix.submission().dryRun()) {

@@ -41,18 +41,23 @@ final class Runs {
       Program program = programs.computeIfAbsent(submission.program(), store::program);
       add(
           Prefix.stored(context, submission, requireNonNull(program), progress.committed()),
-          progress);
+          progress,
+          null);
     }
   }
 
-  /** Starts a workflow. A resumed one begins with the steps and items that it inherits. */
+  /**
+   * Starts a workflow. A resumed one begins with the steps and items that it inherits, and a
+   * prepared one with its preparation's calls.
+   */
   void start(
       Submission submission,
       Program program,
       String request,
       List<StepRecord> steps,
       List<StepRecord> items,
-      boolean cleared) {
+      boolean cleared,
+      @Nullable Reads prepared) {
     String namespace = submission.key().namespace();
     log(namespace, program);
     context.journal.record(namespace, new Fact.Started(submission), submission.input().size());
@@ -64,7 +69,9 @@ final class Runs {
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
     var prefix = new Prefix(context, submission, program, steps);
     prefix.onLogged();
-    add(prefix, progress.withClearedFor(cleared ? context.restoreId() : null)).logbook().begin();
+    add(prefix, progress.withClearedFor(cleared ? context.restoreId() : null), prepared)
+        .logbook()
+        .begin();
   }
 
   private void log(String namespace, Program program) {
@@ -77,9 +84,9 @@ final class Runs {
     }
   }
 
-  private Run add(Prefix prefix, Progress progress) {
+  private Run add(Prefix prefix, Progress progress, @Nullable Reads prepared) {
     WorkflowKey key = prefix.submission().key();
-    var run = new Run(services, prefix, progress, () -> remove(key));
+    var run = new Run(services, prefix, progress, prepared, () -> remove(key));
     live.put(key, run);
     run.wake();
     return run;

@@ -43,13 +43,18 @@ final class RealPath {
 
   /** Takes in the results that have landed, and returns the sure reads that have none yet. */
   List<Want> advance() {
+    return advance(outlook.turn() + 1, demands.length);
+  }
+
+  /** The same, for the steps from {@code first} up to {@code limit}. */
+  List<Want> advance(int first, int limit) {
     var wants = new ArrayList<Want>(0);
     var barriers = new ArrayList<Step>(0);
     int turn = outlook.turn();
-    end = Math.min(demands.length, turn + MAX_STEPS_AHEAD);
+    end = Math.min(limit, turn + MAX_STEPS_AHEAD);
     for (int index = turn; index < end; index++) {
       Step step = outlook.runbook().steps().get(index);
-      if (index > turn && scope.view(index) == null) {
+      if (index >= first && scope.view(index) == null) {
         follow(step, barriers, wants);
       }
       if (isBarrier[index] && !isSkipped(index)) {

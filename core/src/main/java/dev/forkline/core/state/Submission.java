@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param by the name of the token that submitted it
  * @param traceParent the W3C trace context that its calls carry
  * @param ticket that of the request which started it
+ * @param preparedAt when the preparation began that it has adopted, if any
  */
 public record Submission(
     WorkflowKey key,
@@ -28,7 +29,45 @@ public record Submission(
     @Nullable String traceParent,
     @Nullable String resumedFrom,
     long ticket,
-    @Since(Formats.SECOND) @Nullable Priority priority) {
+    @Since(Formats.SECOND) @Nullable Priority priority,
+    @Since(Formats.SECOND) @Nullable Long preparedAt) {
+
+  /** Stands in for a submission where reads are made without one. Nobody waits for those. */
+  public static Submission unlogged(
+      WorkflowKey key,
+      String nonce,
+      String runbook,
+      Program program,
+      Json input,
+      Mode mode,
+      long at) {
+    return new Submission(
+        key,
+        nonce,
+        runbook,
+        program.digest(),
+        input,
+        mode,
+        false,
+        at,
+        "",
+        null,
+        null,
+        0,
+        Priority.LOW,
+        null);
+  }
+
+  /** What expressions see as {@code workflow.started_at}. */
+  public long pinnedAt() {
+    return preparedAt == null ? startedAt : preparedAt;
+  }
+
+  /** Whether a call that was sent at this time was its preparation's. */
+  public boolean isPrepared(long sentAt) {
+    return preparedAt != null && sentAt < startedAt;
+  }
+
   public Submission withInput(Json value) {
     return new Submission(
         key,
@@ -43,6 +82,7 @@ public record Submission(
         traceParent,
         resumedFrom,
         ticket,
-        priority);
+        priority,
+        preparedAt);
   }
 }

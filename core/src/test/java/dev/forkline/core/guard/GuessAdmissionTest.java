@@ -45,6 +45,28 @@ class GuessAdmissionTest {
   }
 
   @Test
+  void preparationsStopBeforeGuessesMustCompeteAndSoonerIfFewFire() {
+    var granted = new ArrayList<Integer>();
+    var site = new Site(1, "'max_concurrency':100", 1);
+    site.latency = _ -> 20_000;
+    site.confirmed();
+    site.run(1_000);
+
+    for (Gate.Bid bid :
+        List.of(
+            Gate.Bid.ofPreparation(0.2), Gate.Bid.ofPreparation(1), new Gate.Bid(0.1, 1, false))) {
+      int count = 0;
+      while (site.guess(bid, true)) {
+        count++;
+      }
+      granted.add(count);
+    }
+
+    // Guesses may fill 95 places, and the confirmed call holds one of them.
+    assertThat(granted).containsExactly(8, 77, 9);
+  }
+
+  @Test
   void scarceRoomGoesToTheBestBids() {
     var site = new Site(1, "'max_concurrency':100", 1);
     site.latency = _ -> site.about(1_000, 0.5);

@@ -46,6 +46,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean cutOff;
   @Nullable String refusal;
   @Nullable Restore restore;
+  Guessing guessing = Guessing.DEFAULT;
   int format = Formats.NEWEST;
 
   /** For the next leader. */
@@ -142,7 +143,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public Guessing guessing(String namespace, String name, String tool) {
-    return Guessing.DEFAULT;
+    return guessing;
   }
 
   @Override

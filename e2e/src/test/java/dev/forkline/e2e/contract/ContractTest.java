@@ -70,6 +70,10 @@ class ContractTest {
   @Execution(ExecutionMode.CONCURRENT)
   class Intervening extends InterveningStories {}
 
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
+  class Preparations extends PreparationStories {}
+
   /** One at a time, since each command is a JVM. */
   @Nested
   class CommandLine extends CommandLineStories {}

@@ -8,7 +8,6 @@ import dev.forkline.client.Request;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -151,13 +150,7 @@ class ShippedAlertmanagerTest {
   }
 
   private void configure(Stub target) throws IOException {
-    String shipped = Files.readString(Machine.ROOT.resolve("deploy/prometheus/alertmanager.yml"));
-    for (int i = 0; i < site.apis.size(); i++) {
-      shipped = shipped.replace("https://c" + i + ".example.com:7400", site.apis.get(i).toString());
-    }
-    assertThat(shipped).doesNotContain("example.com");
-    machine.write("alertmanager.yml", shipped.replaceAll("(?m)^ *(tls_config|ca_file):.*\n", ""));
-    machine.write("forkline-run.token", site.token);
+    machine.write("alertmanager.yml", Monitoring.shipped(machine, site));
     machine.write("rules.yml", "groups: [{name: all, rules: [{alert: Down, expr: broken > 0}]}]");
     machine.write(
         "prometheus.yml",

@@ -87,6 +87,8 @@ public final class Checker {
 
   void checkCohort(List<Entry> entries) {
     var cohort = new Cohort(entries, verdict);
+    var preparations = new PreparationRules(cohort, verdict);
+    cohort.preparedIds().forEach(preparations::checkUnsubmitted);
     for (History history : cohort.histories()) {
       new AnswerRules(history, retention).check();
       var run = new SerialRun(history, cohort);
@@ -95,6 +97,7 @@ public final class Checker {
       new VersionRule(history, cohort, editions).check();
       new GuessRules(history, cohort).check();
       new ReadRules(history, run, faults).check();
+      preparations.check(history, run);
       new WriteRules(history, cohort, run, faults).check();
       new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,14 +22,21 @@ import java.util.stream.Stream;
 final class Cohort {
   private final Map<String, History> histories = new TreeMap<>();
   private final Map<String, List<Exchange>> resolves = new HashMap<>();
+  private final Map<String, List<Exchange>> forewarnings;
+  private final Map<String, List<Call>> calls;
 
   Cohort(List<Entry> entries, Verdict verdict) {
-    var calls =
+    forewarnings =
+        only(Exchange.class, entries)
+            .filter(Cohort::isForewarning)
+            .collect(Collectors.groupingBy(Exchange::workflow));
+    calls =
         only(Call.class, entries)
             .sorted(Comparator.comparingLong(Call::arrived))
             .collect(Collectors.groupingBy(Call::workflow));
     var exchanges =
         only(Exchange.class, entries)
+            .filter(exchange -> !isForewarning(exchange))
             .sorted(Comparator.comparingLong(Exchange::answered))
             .collect(Collectors.groupingBy(Exchange::workflow));
     exchanges.forEach(
@@ -48,7 +56,7 @@ final class Cohort {
         (id, own) ->
             verdict.check(
                 Rule.SERIAL_STEPS,
-                histories.containsKey(id),
+                histories.containsKey(id) || forewarnings.containsKey(id),
                 () -> "Nobody submitted the workflow of " + own.getFirst()));
     only(Exchange.class, entries)
         .filter(exchange -> exchange.ask() == Ask.RESOLVE && exchange.mayHaveActed())
@@ -66,6 +74,24 @@ final class Cohort {
 
   Optional<History> history(String id) {
     return Optional.ofNullable(histories.get(id));
+  }
+
+  private static boolean isForewarning(Exchange exchange) {
+    return exchange.ask() == Ask.PREPARE || exchange.ask() == Ask.PEEK;
+  }
+
+  /** The ids that were prepared, whether or not they were then submitted. */
+  Set<String> preparedIds() {
+    return forewarnings.keySet();
+  }
+
+  /** The requests about an id from before its submission. They are no part of its history. */
+  List<Exchange> forewarnings(String id) {
+    return forewarnings.getOrDefault(id, List.of());
+  }
+
+  List<Call> calls(String id) {
+    return calls.getOrDefault(id, List.of());
   }
 
   List<Call> calls(String id, String step) {

@@ -5,6 +5,7 @@ import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Clock;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.workload.Runbook;
 import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.Tool;
 import dev.forkline.faults.workload.ToolStep;
@@ -29,9 +30,15 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
       history.verdict().tally("calls");
       if (call.speculative()) {
         Tool tool = Tool.named(call.tool());
+        boolean mayBePrepared =
+            history.mode().equals("parallel")
+                && history.runbook().equals(Runbook.FORESEE)
+                && Runbook.FORESEE.preparable().contains(call.step());
         history.check(
             Rule.GUESS_IS_ALLOWED,
-            history.mode().equals("speculative") && !tool.writes() && tool != Tool.HEALTH,
+            (history.mode().equals("speculative") || mayBePrepared)
+                && !tool.writes()
+                && tool != Tool.HEALTH,
             history.mode(),
             call);
       }

@@ -29,6 +29,7 @@ public record Admin(Api api, String namespace, Recorder recorder) {
     long end = Clock.now() + Clock.micros(duration);
     threads.execute(() -> recorder.expectAnswers(() -> hold(end)));
     threads.execute(() -> recorder.expectAnswers(() -> revise(end)));
+    threads.execute(() -> optIn(end));
     IntStream.range(0, FLOODERS)
         .forEach(
             flooder -> threads.execute(() -> recorder.expectAnswers(() -> flood(flooder, end))));
@@ -65,6 +66,14 @@ public record Admin(Api api, String namespace, Recorder recorder) {
       var submission = Json.object().put("runbook", Flood.NAME);
       submission.putObject("input");
       recorder.probe(Rule.ALL_FINISH, api.runToEnd(path, submission).has("output"), path);
+    }
+  }
+
+  private void optIn(long end) {
+    String path = "/v1/namespaces/%s/runbooks/%s".formatted(namespace, Runbook.FORESEE.name());
+    while (Clock.now() < end
+        && api.send(api.anyNode(), "PUT", path, Runbook.FORESEE.optedIn()).status() / 100 != 2) {
+      Clock.sleep(EDITION_MILLIS);
     }
   }
 

@@ -126,7 +126,8 @@ public final class Client {
     String path = pathOf(id);
     return switch (ask) {
       case SUBMIT, REPEAT, CONFLICT -> api.send(node, "PUT", path, request);
-      case GET, AUDIT, RESTORED -> api.get(node, path + query(request));
+      case PREPARE -> api.send(node, "PUT", path + "/preparation", request);
+      case GET, PEEK, AUDIT, RESTORED -> api.get(node, path + query(request));
       case TIMELINE -> api.get(node, path + "/timeline");
       case CANCEL, APPROVE, REFUSE ->
           api.send(node, "POST", path + "/" + ask.name().toLowerCase(Locale.ROOT), request);

@@ -9,6 +9,7 @@ import dev.forkline.faults.record.Json;
 import dev.forkline.faults.record.WorkflowIds;
 import dev.forkline.faults.tools.Canary;
 import dev.forkline.faults.tools.World;
+import dev.forkline.faults.workload.Runbook;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,12 @@ final class Operator {
 
   /** Returns the ids of the workflows that it started. */
   List<String> run(String id, ObjectNode submission) {
+    if (submission.path("runbook").asText().equals(Runbook.FORESEE.name())) {
+      prepare(id, submission);
+      if (chance(15)) {
+        return List.of();
+      }
+    }
     if (!client.insist(id, Ask.SUBMIT, submission).succeeded()) {
       return List.of();
     }
@@ -53,6 +60,17 @@ final class Operator {
       return List.of(id, resumed);
     }
     return List.of(id);
+  }
+
+  /** Some are for another input. The submission meets the calls at every stage. */
+  private void prepare(String id, ObjectNode submission) {
+    var body = submission.deepCopy();
+    if (chance(10)) {
+      body.withObjectProperty("input").put("big", 7);
+    }
+    client.ask(id, Ask.PREPARE, body);
+    Clock.sleep(random.nextLong(chance(50) ? 300 : 3000));
+    client.read(id, Ask.PEEK);
   }
 
   private void meddle(String id, ObjectNode submission) {

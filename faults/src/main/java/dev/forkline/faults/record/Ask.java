@@ -2,6 +2,10 @@ package dev.forkline.faults.record;
 
 /** What a client asked for. */
 public enum Ask {
+  /** A preparation, which a submission may follow. */
+  PREPARE,
+  /** A read of a workflow that is only prepared. */
+  PEEK,
   SUBMIT,
   /** An accepted submission again, with its fields in another order. */
   REPEAT,

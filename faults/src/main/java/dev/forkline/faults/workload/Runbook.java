@@ -42,11 +42,14 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   /** Has values that must not be guessed. */
   static final Runbook CONFIDE = confide();
 
+  /** Is prepared, once the cluster has taken {@link #optedIn}. */
+  public static final Runbook FORESEE = foresee();
+
   /** Most workflows run one of these. */
   static final List<Runbook> COMMON = List.of(triage(), mitigate(), escalate(), rollout());
 
   public static final List<Runbook> ALL =
-      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE)).toList();
+      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE)).toList();
 
   private Runbook(String name, List<Step> steps) {
     this(name, steps, Duration.ZERO, false);
@@ -82,6 +85,21 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
     return document;
   }
 
+  /** Its document with {@code prepare: true}, which a cluster refuses until it is upgraded. */
+  public ObjectNode optedIn() {
+    return document(0).put("prepare", true);
+  }
+
+  /** The ids of the steps that a preparation may call. */
+  public List<String> preparable() {
+    return steps.stream()
+        .takeWhile(
+            step -> step instanceof ToolStep call && !call.tool().writes() && !call.has(POLLS))
+        .filter(step -> ((ToolStep) step).tool() != HEALTH)
+        .map(Step::id)
+        .toList();
+  }
+
   private static ObjectNode notice(String argument) {
     var notice = Json.object().put("tool", Tool.NOTICE.id());
     notice.putObject("args").put(argument, "${{ failure.step }}");
@@ -103,6 +121,24 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             call("close", RESTART, "look")),
         Duration.ofMillis(2500),
         true);
+  }
+
+  private static Runbook foresee() {
+    return new Runbook(
+        "foresee",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("load", BRIEF, "errors"),
+            call("traces", SLOW, "errors"),
+            call("healthy", HEALTH, "errors"),
+            call("pods", LOOKUP, "traces", FOR_EACH),
+            call("deploys", FLAKY, "traces", CONDITIONAL),
+            call("metrics", NARROW, "errors"),
+            call("before", LEDGER, "errors"),
+            call("remark", NOTE, "traces"),
+            call("unaffected", LOOKUP, "errors"),
+            call("bounce", RESTART, "metrics"),
+            call("after", LEDGER, "errors")));
   }
 
   private static Runbook confide() {

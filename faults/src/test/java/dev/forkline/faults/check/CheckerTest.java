@@ -27,6 +27,8 @@ class CheckerTest {
   private static final Fault COORDINATOR_KILLED =
       new Fault("KILL_COORDINATOR", "c0", 0, Long.MAX_VALUE, false, true);
 
+  private static final String UNSUBMITTED = WorkflowIds.of(999_999);
+
   private final Doctored record = new Doctored();
 
   @Test
@@ -159,6 +161,10 @@ class CheckerTest {
     assertThat(report.text()).contains(rule + ": ");
   }
 
+  private static void forewarn(ObjectNode answer, Ask ask) {
+    answer.put("workflow", UNSUBMITTED).put("ask", ask.name());
+  }
+
   // No default, so a new rule does not compile until it has been shown able to fail.
   private Runnable breach(Rule rule) {
     return switch (rule) {
@@ -167,6 +173,15 @@ class CheckerTest {
               record
                   .entries("culprit")
                   .forEach(entry -> entry.withObjectProperty("args").put("of", "other"));
+      case PREPARED_IS_SHOWN ->
+          () -> record.calls("errors").forEach(call -> shift(call, "arrived", -5));
+      case PREPARATION_ONLY_READS ->
+          () -> {
+            record.copy(record.answers(Ask.SUBMIT), answer -> forewarn(answer, Ask.PREPARE));
+            record.copy(record.calls("bounce"), call -> call.put("workflow", UNSUBMITTED));
+          };
+      case PREPARATION_IS_HIDDEN ->
+          () -> record.copy(record.answers(Ask.SUBMIT), answer -> forewarn(answer, Ask.PEEK));
       case REAL_OUTPUT ->
           () ->
               record

@@ -35,11 +35,12 @@ public final class Clients {
 
   public void start() {
     cluster.onCommit = new People(cluster)::onCommit;
+    var forewarnings = new Forewarnings(cluster);
     int span = (int) ((world.calmAt() - world.now()) * dice.oneOf(0.1, 0.6, 0.9));
     for (int number = 0; number < cluster.setting.workflows(); number++) {
       Request.Submit submit = submission(number);
       busy++;
-      world.after(dice.between(0, span), () -> submit(submit));
+      world.after(dice.between(0, span), () -> forewarnings.precede(submit, this::submit));
     }
   }
 
@@ -60,7 +61,7 @@ public final class Clients {
         .withPriority(dice.oneOf(Priority.values()));
   }
 
-  private static Json input(String service) {
+  static Json input(String service) {
     return Json.of(JsonNodeFactory.instance.objectNode().put("service", service));
   }
 

@@ -160,7 +160,7 @@ final class Term {
           cluster.oracle.observed(workflow.key(), step);
       case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->
           cluster.oracle.observed(workflow.key(), phase);
-      case Effect.NoticeLost _ -> {}
+      case Effect.Observe(_, Effect.Observation.Prepared _), Effect.NoticeLost _ -> {}
     }
   }
 

@@ -73,6 +73,8 @@ public final class Lab {
   static List<Sample> run(Setup setup, Congestion congestion) {
     var lab = new Lab(setup, congestion);
     lab.scheduleArrival();
+    var preparer = new LabPreparer(setup, lab.agenda, lab::prepare);
+    preparer.start();
     if (setup.gossip() && setup.coordinators() > 1) {
       lab.gossip();
     }
@@ -81,7 +83,7 @@ public final class Lab {
         throw new IllegalStateException(lab.awaited + " workflows never ended");
       }
     }
-    return lab.samples;
+    return preparer.withFalseAlarms(lab.samples, lab.tools);
   }
 
   private void scheduleArrival() {
@@ -105,6 +107,14 @@ public final class Lab {
     live.put(arrival.id(), arrival);
     nodes.get(key.shard(nodes.size())).post(new Event.Asked(arrival.index(), request));
     scheduleArrival();
+  }
+
+  private void prepare(Arrival alert) {
+    var key = new WorkflowKey(namespace(alert), alert.id());
+    var input = LabCatalog.json(alert.input());
+    var request =
+        new Request.Prepare(key, alert.runbook().name(), input, setup.mode(), Map.of(), 0);
+    nodes.get(key.shard(nodes.size())).post(new Event.Asked(-1, request));
   }
 
   private String namespace(Arrival arrival) {

@@ -14,4 +14,14 @@ public record Sample(
     double ceiling,
     Usage used,
     int serialCalls,
-    boolean high) {}
+    boolean high) {
+
+  Sample plus(Usage more) {
+    var sum =
+        new Usage(
+            used.calls() + more.calls(),
+            used.hedges() + more.hedges(),
+            used.seconds() + more.seconds());
+    return new Sample(arrival, waited, serial, ceiling, sum, serialCalls, high);
+  }
+}

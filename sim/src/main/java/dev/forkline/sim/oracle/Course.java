@@ -1,9 +1,11 @@
 package dev.forkline.sim.oracle;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
@@ -57,8 +59,15 @@ final class Course {
     this.dossier = dossier;
     this.parent = parent;
     this.startedAt = startedAt;
-    input = submission.input().tree();
+    long pinnedAt = requireNonNullElse(submission.preparedAt(), submission.startedAt());
+    input = ((ObjectNode) submission.input().tree()).put(Expr.Start.FIELD, pinnedAt / 1000);
     earliestTurn = startedAt;
+  }
+
+  /** The earliest that it can have wanted a read. Another leader's clock may have timed that. */
+  long wantedFrom(long maxSkew) {
+    long lead = submission.startedAt() - submission.pinnedAt();
+    return submission.preparedAt() == null ? startedAt : startedAt - lead - maxSkew;
   }
 
   /** What the serial run does at a step whose earlier steps are all committed. */

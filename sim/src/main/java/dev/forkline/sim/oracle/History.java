@@ -25,6 +25,9 @@ final class History {
   final Map<CallId, Deed> deedsByAttempt = new HashMap<>();
   final Set<WorkerId> deaths = new HashSet<>();
 
+  /** The workflow that has committed each prepared call. */
+  final Map<Exchange, WorkflowKey> adopters = new HashMap<>();
+
   Dossier dossier(WorkflowKey key) {
     return dossiers.computeIfAbsent(key, _ -> new Dossier());
   }

@@ -74,6 +74,7 @@ final class LogRules {
     Program program = requireNonNull(programs.get(submission.program()));
     dossier.course =
         new Course(submission, script, program, dossier, parent, submission.startedAt() - skew);
+    new PreparationRules(world, history).checkStart(dossier.course);
   }
 
   private void commit(Course course, int index, StepRecord record, long term, long skew) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Is told each thing as it happens, and throws a {@link Violation} at the first that must not. */
 public final class Oracle {
   private final World world;
+  private final List<Script> scripts;
   private final History history = new History();
   private final WriteRules writes;
   private final LogRules log;
@@ -33,6 +34,7 @@ public final class Oracle {
 
   public Oracle(World world, List<Script> scripts) {
     this.world = world;
+    this.scripts = scripts;
     writes = new WriteRules(world, history);
     restores = new RestoreRules(world);
     log = new LogRules(world, history, scripts, writes);
@@ -110,6 +112,7 @@ public final class Oracle {
       writes.checkSent(exchange);
     } else {
       new ReadRules(world, history).checkSent(exchange);
+      new PreparationRules(world, history).checkSent(exchange, scripts);
       history.dossier(call.workflow()).reads.add(exchange);
     }
     return exchange;

@@ -47,7 +47,11 @@ record ReadRules(World world, History history) {
           "rule 1: a reply was given by this tool, for these arguments",
           source);
       var sharing = new SharingRules(world, history);
-      if (!source.call.workflow().equals(course.submission.key()) || source.step != step) {
+      var preparing = new PreparationRules(world, history);
+      boolean unshared = !(record.timing().isShared() && source.tool.isShared());
+      if (unshared && source.step == step && preparing.isFor(course, source.call.workflow())) {
+        preparing.checkCommitted(course, source);
+      } else if (!source.call.workflow().equals(course.submission.key()) || source.step != step) {
         sharing.check(course, record, source);
       }
       if (source.tool.isShared()) {

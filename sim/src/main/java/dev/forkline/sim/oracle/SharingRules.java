@@ -23,7 +23,7 @@ record SharingRules(World world, History history) {
         "a serial workflow shares nothing",
         source);
     require(
-        source.endedAt >= course.startedAt - source.tool.shareForMillis(),
+        source.endedAt >= course.wantedFrom(world.maxSkewMillis()) - source.tool.shareForMillis(),
         "a shared reply was answered at most share_for before it was wanted",
         source);
     require(

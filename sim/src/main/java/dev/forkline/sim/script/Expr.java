@@ -33,6 +33,21 @@ public sealed interface Expr {
     }
   }
 
+  /** The second in which the workflow started. The oracle keeps that beside the input. */
+  record Start() implements Expr {
+    public static final String FIELD = "started_at";
+
+    @Override
+    public String cel() {
+      return "string(int(workflow.started_at))";
+    }
+
+    @Override
+    public String value(Bindings bindings) {
+      return bindings.input().path(FIELD).asText();
+    }
+  }
+
   /** The item of a {@code for_each}. */
   record Item() implements Expr {
     @Override

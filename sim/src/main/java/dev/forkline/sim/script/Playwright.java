@@ -35,7 +35,7 @@ public final class Playwright {
       var read = new ScriptStep.Use(Toolbox.LOGS, List.of(arg), null, 0, null, 0, false, false, 0);
       steps.add(new ScriptStep(index, null, read, false));
     }
-    return new Script("fan", steps, new Expr.Part(2, "value", false), 0, false);
+    return new Script("fan", steps, new Expr.Part(2, "value", false), 0, false, false);
   }
 
   private Script write(String name) {
@@ -47,7 +47,8 @@ public final class Playwright {
               : new ScriptStep(steps.size(), unless, action(), dice.chance(0.3)));
     }
     long deadline = dice.chance(extras) ? dice.millis(1_000, 20_000) : 0;
-    return new Script(name, List.copyOf(steps), expr(), deadline, dice.chance(0.4));
+    return new Script(
+        name, List.copyOf(steps), expr(), deadline, dice.chance(0.4), dice.chance(0.6));
   }
 
   private ScriptStep.Action action() {
@@ -93,7 +94,7 @@ public final class Playwright {
 
   private Expr expr() {
     if (steps.isEmpty() || dice.chance(0.15)) {
-      return new Expr.Service();
+      return dice.chance(0.1) ? new Expr.Start() : new Expr.Service();
     }
     ScriptStep from = dice.chance(0.6) ? steps.getLast() : dice.among(steps);
     return switch (from.action()) {

@@ -7,7 +7,12 @@ import java.util.List;
 
 /** A generated runbook. A deadline of 0 is none. */
 public record Script(
-    String name, List<ScriptStep> steps, Expr output, long deadlineMillis, boolean notices) {
+    String name,
+    List<ScriptStep> steps,
+    Expr output,
+    long deadlineMillis,
+    boolean notices,
+    boolean prepares) {
 
   /** The runbook that the system is given. */
   public Json source() {
@@ -15,6 +20,9 @@ public record Script(
         JsonNodeFactory.instance.objectNode().put("kind", "runbook").put("name", name);
     runbook.putArray("steps").addAll(steps.stream().map(ScriptStep::source).toList());
     runbook.put("output", ScriptStep.placeholder(output));
+    if (prepares) {
+      runbook.put("prepare", true);
+    }
     if (deadlineMillis > 0) {
       runbook.put("deadline", deadlineMillis + "ms");
     }

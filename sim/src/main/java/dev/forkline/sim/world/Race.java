@@ -42,6 +42,8 @@ public enum Race {
   NEIGHBOUR_OUTLIVES_SHARED_WRITE("the same, where another workflow sent the write"),
   SHARER_OUTLIVES_OWNER("a workflow commits the reply to a call whose own workflow had ended"),
   DECIDED_AFTER_RESTORE("a write from before a restore is released on a person's word"),
+  PREPARED_CALL_STILL_OPEN("a submission adopts a prepared call that is still open"),
+  PREPARED_BY_ANOTHER_SHARD("a firing alert commits what was read under another id"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;

@@ -1,0 +1,80 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Owns reads that belong to no submitted workflow. Nothing of it is logged. */
+abstract class EarlyReader implements ReadsOwner {
+  final Context context;
+  final Prefix prefix;
+  final Reads reads;
+  private final Alarms.Alarm alarm;
+  private final Agenda.Claimant claimant;
+  private boolean awake;
+  private boolean over;
+
+  EarlyReader(Services services, Submission submission, Program program) {
+    context = services.context();
+    prefix = new Prefix(context, submission, program, List.of());
+    reads = new Reads(this, services, prefix);
+    alarm = context.alarms.make(this::wake);
+    claimant = context.agenda.visit(submission.key().namespace());
+  }
+
+  /** Looks at its calls, after one has ended or a time has come. */
+  abstract void advance();
+
+  @Override
+  public final void wake() {
+    if (!awake) {
+      awake = true;
+      context.soon(() -> claimant.offer(this::look));
+    }
+  }
+
+  private void look() {
+    awake = false;
+    alarm.clear();
+    if (!over) {
+      advance();
+    }
+  }
+
+  @Override
+  public final void wakeAt(long time) {
+    alarm.ringBy(time);
+  }
+
+  @Override
+  public final long turnAt() {
+    return submission().startedAt();
+  }
+
+  /** No step of its own is ever committed, so it sends no read that must follow one. */
+  @Override
+  public final boolean awaitCommit(int step) {
+    return step < 0;
+  }
+
+  final Submission submission() {
+    return prefix.submission();
+  }
+
+  final boolean isOver() {
+    return over;
+  }
+
+  final void stop() {
+    over = true;
+    claimant.depart();
+    alarm.clear();
+  }
+
+  /** Stops, and lets all its calls go. */
+  final void end(Predicate<Call> used) {
+    stop();
+    reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());
+  }
+}

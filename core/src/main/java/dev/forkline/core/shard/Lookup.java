@@ -1,0 +1,74 @@
+package dev.forkline.core.shard;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try at a read that the cluster makes for itself. It goes through a worker, which has the
+ * tool's secrets, and counts against the tool's limits like a step's.
+ */
+final class Lookup extends EarlyReader {
+  private static final Json NO_ARGS = Json.parse("{}");
+
+  private final Consumer<Reply> answer;
+
+  private Lookup(Services services, Submission own, Program program, Consumer<Reply> answer) {
+    super(services, own, program);
+    this.answer = answer;
+  }
+
+  /** It runs as the only step of a runbook that is named after the request's key. */
+  static void start(Services services, Request.Look look, Consumer<Reply> answer) {
+    Context context = services.context();
+    Tool tool = context.node.catalog().tool(look.key().namespace(), look.tool());
+    if (tool == null || tool.effect() == ToolEffect.WRITE) {
+      answer.accept(Vetting.invalid("There is no read tool \"" + look.tool() + "\"."));
+      return;
+    }
+    String name = look.key().id();
+    var runbook = JsonNodeFactory.instance.objectNode().put("kind", "runbook").put("name", name);
+    runbook.putArray("steps").addObject().put("id", "look").put("tool", tool.name());
+    var program = Program.of(Json.of(runbook), Map.of(tool.name(), tool.source()));
+    var own =
+        Submission.unlogged(
+            look.key(), context.nextName(), name, program, NO_ARGS, Mode.SERIAL, context.now());
+    new Lookup(services, own, program, answer).wake();
+  }
+
+  @Override
+  void advance() {
+    Step step = prefix.next();
+    Call call = reads.call(step, prefix.version(step, NO_ARGS, 0));
+    Reply reply = result(call);
+    if (reply == null) {
+      call.takeTurn(Long.MIN_VALUE);
+      wakeAt(turnAt() + Request.Look.MAX_MILLIS);
+    } else {
+      end(_ -> true);
+      answer.accept(reply);
+    }
+  }
+
+  private @Nullable Reply result(Call call) {
+    Reply.Retrying setback = call.retrying();
+    String failure = setback != null ? setback.reason() : call.error();
+    if (call.output() != null) {
+      return new Reply.Looked(call.output());
+    }
+    if (failure == null && context.now() >= turnAt() + Request.Look.MAX_MILLIS) {
+      failure = "no reply within " + Request.Look.MAX_MILLIS + " ms";
+    }
+    return failure == null ? null : Vetting.invalid(failure);
+  }
+}

@@ -1,0 +1,218 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.guard.Gate;
+import dev.forkline.core.port.Admission;
+import dev.forkline.core.protocol.Handover;
+import dev.forkline.core.protocol.Version;
+import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.speculation.FirstReads;
+import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Ordering;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first reads of a workflow that has not been submitted. It has no {@link Turn} and no {@link
+ * Logbook}, so it can neither write nor commit. Its calls have the names that the workflow will ask
+ * for, and {@link ReadTurn} judges them like any others.
+ */
+final class Preparation extends EarlyReader {
+  static final long LIFE_MILLIS = 60_000;
+
+  /** While nothing happens, it asks ever less often for room, and whether it is still wanted. */
+  private static final long FIRST_PAUSE_MILLIS = 250;
+
+  private static final long MAX_PAUSE_MILLIS = 2_000;
+
+  /** The other deliveries of an alert follow the first within this time. */
+  private static final long CLAIMED_MILLIS = 5_000;
+
+  // Of the node's memory for reads. Guesses may fill a third of it, and so find room beside these.
+  private static final double STARTS_BELOW_SHARE = 1 / 6.0;
+  private static final double KEPT_BELOW_SHARE = 1 / 4.0;
+
+  private static final long OVERHEAD_BYTES = 2_048;
+  private static final long CALL_OVERHEAD_BYTES = 512;
+
+  private final FirstReads plan;
+  private final String request;
+  private final long dueAt;
+  private final Gate.Bid bid;
+  private final Consumer<Preparation> review;
+  private List<Version> lastMissing = List.of();
+  private long changedAt;
+  private long endsAt;
+  private @Nullable String claimant;
+
+  /**
+   * Starts no read until it is woken.
+   *
+   * @param dueAt when the submission is expected, if that is known
+   * @param odds that the submission will come
+   * @param review runs whenever it has changed, and may drop it
+   */
+  Preparation(
+      Services services,
+      Submission submission,
+      Program program,
+      long dueAt,
+      double odds,
+      Consumer<Preparation> review) {
+    super(services, submission, program);
+    this.dueAt = dueAt;
+    bid = Gate.Bid.ofPreparation(odds);
+    this.review = review;
+    endsAt = submission.startedAt() + LIFE_MILLIS;
+    request = request(program, submission.input());
+    plan = new FirstReads(new RunOutlook(context, prefix, reads));
+  }
+
+  /** What a submission must have in common with a preparation, besides its name. */
+  static String request(Program program, Json input) {
+    return Digests.of(program.digest(), Digests.ofValue(input));
+  }
+
+  @Override
+  void advance() {
+    review.accept(this);
+    if (isOver()) {
+      return;
+    }
+    List<Version> missing = claimant == null ? plan.missing() : List.of();
+    changedAt = missing.equals(lastMissing) ? changedAt : context.now();
+    lastMissing = missing;
+    long pause = Math.clamp(context.now() - changedAt, FIRST_PAUSE_MILLIS, MAX_PAUSE_MILLIS);
+    wakeAt(context.now() + (missing.isEmpty() ? MAX_PAUSE_MILLIS : pause));
+    for (Version version : missing) {
+      // A reply that is stale by the time of the submission would only be asked for again.
+      long worthItAt = dueAt - freshFor(prefix, version) / 2;
+      if (context.now() < worthItAt) {
+        wakeAt(worthItAt);
+      } else if (heldShare() < STARTS_BELOW_SHARE) {
+        reads.start(new Planner.Want(version, false, bid));
+      }
+    }
+  }
+
+  private double heldShare() {
+    ReadRoom room = context.node.workers().readRoom();
+    return (double) room.heldBytes() / room.capacityBytes();
+  }
+
+  private static long freshFor(Prefix prefix, Version version) {
+    return prefix.tool(prefix.runbook().steps().get(version.step())).freshForMillis();
+  }
+
+  /**
+   * False once it is too old, its node is short of time or memory, its runbook has changed, or none
+   * of its tools may be guessed at.
+   */
+  boolean isWanted() {
+    var catalog = context.node.catalog();
+    String namespace = submission().key().namespace();
+    String runbook = submission().runbook();
+    Program current = catalog.program(namespace, runbook);
+    return context.now() < endsAt
+        && context.node.admission().luxury(submission()) == Admission.Luxury.GUESSES
+        && heldShare() < KEPT_BELOW_SHARE
+        && current != null
+        && current.digest().equals(submission().program())
+        && Ordering.preparableSteps(prefix::tool, prefix.runbook()).stream()
+            .filter(step -> Ordering.mayStartEarly(prefix::tool, step))
+            .map(step -> prefix.tool(step).name())
+            .anyMatch(tool -> catalog.guessing(namespace, runbook, tool).enabled());
+  }
+
+  /** Without a call to gain from, adopting it would only set the workflow's start back. */
+  boolean isUseful() {
+    return reads.calls().stream().anyMatch(call -> call.output() != null || call.open() > 0);
+  }
+
+  /** Ends it, and gives up its calls. A refusal that came before the submission fails no step. */
+  Reads release() {
+    stop();
+    reads.errands().forget(Integer.MAX_VALUE);
+    reads.retire(Call::hasFailed, List.of());
+    return reads;
+  }
+
+  /**
+   * Gives its results to one workflow, as often as that asks, since an alert is delivered to every
+   * coordinator at once. It starts nothing more.
+   */
+  @Nullable Handover handOver(String workflow) {
+    if (claimant != null && !claimant.equals(workflow)) {
+      return null;
+    }
+    claimant = workflow;
+    endsAt = Math.min(endsAt, context.now() + CLAIMED_MILLIS);
+    var results = new ArrayList<Handover.Read>();
+    for (Call call : reads.calls()) {
+      Json output = call.output();
+      if (output != null) {
+        results.add(
+            new Handover.Read(
+                call.version(), output, call.sentAt(), call.tookMillis(), call.isShared()));
+      }
+    }
+    return new Handover(request, submission().startedAt(), results);
+  }
+
+  /** Takes over another shard's results, under this workflow's name. */
+  void receive(Handover handover) {
+    for (Handover.Read read : handover.reads()) {
+      Version theirs = read.version();
+      Step step = prefix.runbook().steps().get(theirs.step());
+      Version ours = prefix.version(step, theirs.args(), 0);
+      if (ours.tool().equals(theirs.tool())) {
+        reads.call(step, ours).receive(read, read.sentAt() - context.seat.skewMillis());
+      }
+    }
+  }
+
+  /** Lets its calls go. Those that a workflow has taken were no waste. */
+  void drop() {
+    end(call -> claimant != null && call.output() != null);
+  }
+
+  /**
+   * Drops the prepared calls that a workflow could not use at once, and that may go stale before
+   * their turns. The planner then starts them together, where their turns would one by one.
+   */
+  static void dropAging(Prefix prefix, Reads reads, long now) {
+    reads.retire(
+        call ->
+            !call.isInTurn()
+                && prefix.submission().isPrepared(call.sentAt())
+                && now - call.sentAt() > freshFor(prefix, call.version()) * 3 / 4,
+        List.of());
+  }
+
+  boolean isFor(String wanted) {
+    return request.equals(wanted);
+  }
+
+  boolean isClaimed() {
+    return claimant != null;
+  }
+
+  long ageMillis() {
+    return context.now() - submission().startedAt();
+  }
+
+  long bytes() {
+    long bytes = OVERHEAD_BYTES + submission().input().size();
+    for (Call call : reads.calls()) {
+      Json output = call.output();
+      bytes += CALL_OVERHEAD_BYTES + call.version().args().size();
+      bytes += output == null ? 0 : output.size();
+    }
+    return bytes;
+  }
+}
