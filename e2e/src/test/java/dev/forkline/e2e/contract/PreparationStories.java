@@ -84,7 +84,8 @@ abstract class PreparationStories extends Story {
     Tool logs = read();
     String plain = runbook("steps: [{id: 'a', tool: '%s'}]", logs);
     String typed =
-        runbook("prepare: true, inputs: {service: 'int'}, steps: [{id: 'a', tool: '%s'}]", logs);
+        runbook(
+            "prepare: true, inputs: {service: 'integer'}, steps: [{id: 'a', tool: '%s'}]", logs);
     for (String runbook : List.of(plain, typed, "unknown")) {
       api.put("/workflows/" + fresh("unfit") + "/preparation", submission(runbook, "cart")).is(400);
     }
