@@ -48,6 +48,7 @@ import dev.forkline.coordinator.sharing.Courier;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
+import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
@@ -173,6 +174,7 @@ final class Parts {
                         speculator,
                         courier.commons(),
                         observer)));
+    door.watchBulkWork(shards.workers().intake()::queuedMillis);
     hearing = new Hearing(mesh, shards.workers(), this::members);
     health = own(new Health(mesh, metadata, door));
     router = new Router(mesh, metadata, door);
@@ -270,6 +272,7 @@ final class Parts {
     pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
+    pulse.every(Pulse.MILLIS, this::paceBulkWork);
     pulse.every(Mesh.BEAT_MILLIS, inSecondFormat(mesh::findDetours));
     pulse.every(GoBetween.EVERY_MILLIS, inSecondFormat(shards.workers().goBetween()::search));
     pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
@@ -300,6 +303,12 @@ final class Parts {
             shards.liveWorkflows());
     health.take(load);
     door.read(load, health.excusesDelay());
+  }
+
+  private void paceBulkWork() {
+    WorkerPool workers = shards.workers();
+    long delayMillis = shards.meanDelayMillis() + workers.lateMillis();
+    workers.intake().advance(Pulse.MILLIS, delayMillis);
   }
 
   private @Nullable NamespaceQuota quotaOf(String namespace) {

@@ -36,10 +36,13 @@ import org.jspecify.annotations.Nullable;
 final class OpenCalls {
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
+  /** More would only wait longer for the link, and be copied by each collection meanwhile. */
+  private static final long MAX_REPLY_BYTES = 48 << 20;
+
   // The workers of one process share its heap.
   static final Room ORDERS = new Room(HEAP_BYTES / 20);
   private static final Room CONNECTIONS = new Room(HEAP_BYTES / 4);
-  private static final Room REPLIES = new Room(HEAP_BYTES / 12);
+  private static final Room REPLIES = new Room(Math.min(HEAP_BYTES / 12, MAX_REPLY_BYTES));
 
   /** A connection, and what it may read before its reply asks for room. */
   private static final int CONNECTION_BYTES = 2 * Room.SMALL_BYTES;

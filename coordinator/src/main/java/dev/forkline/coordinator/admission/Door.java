@@ -6,6 +6,7 @@ import dev.forkline.core.state.Submission;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class Door implements Admission {
   private final Median delay = new Median();
   private long readAt;
   private volatile Load load = Load.NONE;
+  private volatile ToLongFunction<String> bulkQueuedMillis = _ -> 0;
   private volatile double guessing = 1;
   private volatile boolean overloaded;
   private volatile int fairLive = FEW_WORKFLOWS;
@@ -103,6 +105,9 @@ public final class Door implements Admission {
     if (last.lacksRoomForAny() || (last.lacksRoomForTheBiggest() && tab.live() > fairLive)) {
       return last.shortage();
     }
+    if (bulkQueuedMillis.applyAsLong(namespace) > bearableQueueMillis(priority)) {
+      return "This namespace has more large replies and wide steps waiting than the cluster can take.";
+    }
     if (!tab.hasRoomFor(priority)) {
       return "The coordinator is overloaded, and this namespace has had its share.";
     }
@@ -111,6 +116,22 @@ public final class Door implements Admission {
       tab.start();
     }
     return overQuota;
+  }
+
+  /**
+   * Bulk work is paced so that it causes no delay. Only a queue that stands shows too much of it.
+   */
+  private static long bearableQueueMillis(Priority priority) {
+    return switch (priority) {
+      case LOW -> 15_000;
+      case NORMAL -> 30_000;
+      case HIGH -> 60_000;
+    };
+  }
+
+  /** Says for how long each namespace's bulk work has queued without a break. */
+  public void watchBulkWork(ToLongFunction<String> queuedMillis) {
+    bulkQueuedMillis = queuedMillis;
   }
 
   /** The biggest namespace loses its guesses first, and within it the lowest priority. */

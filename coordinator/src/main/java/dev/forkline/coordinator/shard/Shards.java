@@ -16,7 +16,6 @@ import dev.forkline.core.codec.Codec;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.room.Room;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
 import dev.forkline.core.shard.Seat;
@@ -31,6 +30,7 @@ import dev.forkline.store.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,6 +64,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final StoreReaders readers = new StoreReaders();
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
+  private volatile long meanDelayMillis;
 
   /** The services are made from the pool of workers, which reports to these shards. */
   public Shards(Stores stores, Peers peers, Function<WorkerPool, Services> services) {
@@ -88,8 +89,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** Called a few times a second. */
   public void survey() {
-    lagMillis = median(Term::survey);
-    commitDelayMillis = median(Term::takeCommitDelayMillis);
+    long[] lags = sorted(Term::survey);
+    long[] commitDelays = sorted(Term::takeCommitDelayMillis);
+    lagMillis = median(lags);
+    commitDelayMillis = median(commitDelays);
+    meanDelayMillis = mean(lags) + mean(commitDelays);
     if (canLead()) {
       replicas.values().stream()
           .filter(ShardReplica::awaitsNode)
@@ -105,6 +109,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   /** How much longer than their quickest the leaders' commits take, as a median too. */
   public long commitDelayMillis() {
     return commitDelayMillis;
+  }
+
+  /** Both of those together, as a mean: what a few large commits cost the workflows beside them. */
+  public long meanDelayMillis() {
+    return meanDelayMillis;
   }
 
   /** In all the shards that this node leads, at the last survey. */
@@ -172,12 +181,12 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   @Override
-  public void reported(WorkerId worker, FromWorker message, Room.Portion portion) {
+  public void reported(WorkerId worker, FromWorker message, String namespace, Runnable done) {
     Term term = term(message.shard());
     if (term == null) {
-      portion.close();
+      done.run();
     } else {
-      term.post(new Event.Reported(worker, message), portion);
+      term.post(new Event.Reported(worker, message), namespace, done);
     }
   }
 
@@ -293,8 +302,15 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return replica == null ? null : replica.term();
   }
 
-  private long median(ToLongFunction<Term> measure) {
-    long[] all = terms().mapToLong(measure).sorted().toArray();
+  private long[] sorted(ToLongFunction<Term> measure) {
+    return terms().mapToLong(measure).sorted().toArray();
+  }
+
+  private static long mean(long[] all) {
+    return Math.round(Arrays.stream(all).average().orElse(0));
+  }
+
+  private static long median(long[] all) {
     return all.length == 0 ? 0 : all[all.length / 2];
   }
 

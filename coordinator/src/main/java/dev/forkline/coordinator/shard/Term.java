@@ -13,7 +13,6 @@ import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.Packing;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.room.Room;
 import dev.forkline.core.shard.Census;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
@@ -62,7 +61,7 @@ final class Term {
   private final AtomicLong requestIds = new AtomicLong();
   private final Map<Long, CompletableFuture<Reply>> requests = new ConcurrentHashMap<>();
   private final List<CompletableFuture<ShardStore>> awaitingRound = new ArrayList<>();
-  private final Set<Room.Portion> portions = new HashSet<>();
+  private final Set<Runnable> awaitingCommit = new HashSet<>();
 
   private @Nullable Leader leader;
   private long now;
@@ -104,23 +103,26 @@ final class Term {
     loop.execute(() -> handle(event));
   }
 
-  /** The event keeps its room until what it leads to is committed, so a slow log lets less in. */
-  void post(Event event, Room.Portion portion) {
+  /**
+   * {@code done} runs once what the event leads to in that namespace is committed, or cannot be.
+   */
+  void post(Event event, String namespace, Runnable done) {
     loop.execute(
         () -> {
-          portions.add(portion);
+          awaitingCommit.add(done);
           handle(event);
           if (leader == null) {
-            giveBack(portion);
+            stopAwaiting(done);
           } else {
-            leader.afterCommit(portion.line().namespace(), () -> giveBack(portion));
+            leader.afterCommit(namespace, () -> stopAwaiting(done));
           }
         });
   }
 
-  private void giveBack(Room.Portion portion) {
-    portions.remove(portion);
-    portion.close();
+  private void stopAwaiting(Runnable done) {
+    if (awaitingCommit.remove(done)) {
+      done.run();
+    }
   }
 
   CompletableFuture<Reply> ask(Request request) {
@@ -208,7 +210,7 @@ final class Term {
         report(bug);
       }
     }
-    List.copyOf(portions).forEach(this::giveBack);
+    List.copyOf(awaitingCommit).forEach(this::stopAwaiting);
     time.end();
     requests.values().forEach(reply -> reply.completeExceptionally(deposed()));
     awaitingRound.forEach(confirmed -> confirmed.completeExceptionally(deposed()));

@@ -5,6 +5,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.transport.Link;
@@ -46,8 +47,10 @@ final class LargeOrders {
   }
 
   private boolean offer(ToolCall call, ToWorker order, int copiesOfArgs) {
+    boolean small =
+        call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= Room.SMALL_BYTES;
     // A worker of the first format refuses a read that later ones have overtaken.
-    if (call.args().size() <= SMALL_ARGS_BYTES || link.peer().format() < Formats.SECOND) {
+    if (small || link.peer().format() < Formats.SECOND) {
       return false;
     }
     waiting.put(call.id(), order);

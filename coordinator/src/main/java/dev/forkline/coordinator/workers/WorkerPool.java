@@ -32,11 +32,10 @@ public final class WorkerPool implements Workers, Link.Handler {
   public interface Listener {
     void reported(WorkerId worker, FromWorker message);
 
-    /** A large report keeps its room until what it leads to is committed. */
-    default void reported(WorkerId worker, FromWorker message, Room.Portion portion) {
-      try (portion) {
-        reported(worker, message);
-      }
+    /** For a large report. {@code done} runs once what it leads to is committed, or cannot be. */
+    default void reported(WorkerId worker, FromWorker message, String namespace, Runnable done) {
+      reported(worker, message);
+      done.run();
     }
 
     void joined(WorkerId worker);
@@ -54,13 +53,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       Comparator.<WorkerLink, String>comparing(worker -> worker.id.name())
           .thenComparing(worker -> worker.id.incarnation());
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-
-  /** Enough to keep the logs busy. Any more would only stand in their queues. */
-  private static final long MAX_ARRIVING_BYTES = 32 << 20;
-
-  private final ReadRoom readRoom = new ReadRoom(HEAP_BYTES / 4, Room.SMALL_BYTES);
-  private final Room arriving = new Room(Math.min(HEAP_BYTES / 32, MAX_ARRIVING_BYTES));
+  private final ReplyIntake intake = new ReplyIntake();
   private final Listener listener;
   private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
@@ -73,6 +66,10 @@ public final class WorkerPool implements Workers, Link.Handler {
   public WorkerPool(Listener listener, Peers peers) {
     this.listener = listener;
     goBetween = new GoBetween(peers, this, listener);
+  }
+
+  public ReplyIntake intake() {
+    return intake;
   }
 
   public GoBetween goBetween() {
@@ -129,7 +126,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public ReadRoom readRoom() {
-    return readRoom;
+    return intake.reads;
   }
 
   @Override
@@ -209,14 +206,16 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public Room room(Link link) {
-    return arriving;
+    return intake.arriving;
   }
 
   @Override
   public void received(Link link, byte[] message, Room.Portion portion) {
     WorkerLink worker = requireNonNull(byLink.get(link));
     FromWorker report = ((Uplink.Report) Codec.decode(message, Uplink.class)).message();
-    listener.reported(worker.id, report, portion);
+    int bytes = message.length;
+    listener.reported(
+        worker.id, report, portion.line().namespace(), () -> intake.onCommitted(portion, bytes));
     goBetween.reported(worker.id, report);
   }
 

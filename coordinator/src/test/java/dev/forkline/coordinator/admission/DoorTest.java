@@ -36,6 +36,14 @@ class DoorTest {
   }
 
   @Test
+  void aNamespaceWhoseBulkWorkKeepsQueueingIsRefusedAloneAndByPriority() {
+    door.watchBulkWork(namespace -> namespace.equals("bulky") ? 20_000 : 0);
+    assertThat(door.refusal("bulky", LOW)).contains("large replies");
+    assertThat(door.refusal("bulky", NORMAL)).isNull();
+    assertThat(door.refusal("calm", LOW)).isNull();
+  }
+
+  @Test
   void refusalsEndAndGuessingResumesAfterAStorm() {
     Flow storm = node.flow("storm", NORMAL, 3 * CAPACITY);
     node.run(20);

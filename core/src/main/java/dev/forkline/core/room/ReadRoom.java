@@ -2,6 +2,8 @@ package dev.forkline.core.room;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What the reads of a node's leaders may hold, from their orders until their steps are committed.
@@ -15,19 +17,25 @@ public final class ReadRoom {
   public record StepName(String namespace, String runbook, String step) {}
 
   private final Room room;
+  private final BulkPace pace = new BulkPace();
   private final int smallBytes;
+  private final int unpacedCalls;
   private final SequencedMap<StepName, Integer> largeReplies = new LinkedHashMap<>();
   private volatile boolean knowsAny;
 
-  /** {@code smallBytes} is the least that an open read counts for. */
-  public ReadRoom(long capacityBytes, int smallBytes) {
+  /**
+   * @param smallBytes the least that an open read counts for
+   * @param unpacedCalls how many calls a step may make before it is bulk work
+   */
+  public ReadRoom(long capacityBytes, int smallBytes, int unpacedCalls) {
+    this.unpacedCalls = unpacedCalls;
     room = new Room(capacityBytes);
     this.smallBytes = smallBytes;
   }
 
   /** One in which no read waits. */
   public static ReadRoom unlimited() {
-    return new ReadRoom(Room.UNLIMITED_BYTES, Room.SMALL_BYTES);
+    return new ReadRoom(Room.UNLIMITED_BYTES, Room.SMALL_BYTES, Integer.MAX_VALUE);
   }
 
   public long capacityBytes() {
@@ -38,6 +46,15 @@ public final class ReadRoom {
     return room.heldBytes();
   }
 
+  /** Whoever makes the room must advance this. */
+  public BulkPace pace() {
+    return pace;
+  }
+
+  public int unpacedCalls() {
+    return unpacedCalls;
+  }
+
   public int smallBytes() {
     return smallBytes;
   }
@@ -45,6 +62,13 @@ public final class ReadRoom {
   /** What a namespace's reads hold, and how many of its steps wait for room. */
   public Room.Use use(String namespace) {
     return room.use(namespace);
+  }
+
+  /** Those with work that waits for room or for the pace. */
+  public Set<String> namespacesWaiting() {
+    var all = new TreeSet<>(room.namespacesWaiting());
+    all.addAll(pace.namespacesWaiting());
+    return all;
   }
 
   public Room.Portion portion(Room.Line line) {

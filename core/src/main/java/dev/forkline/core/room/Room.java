@@ -86,6 +86,11 @@ public final class Room {
     return tenant == null ? new Use(0, 0) : new Use(tenant.heldBytes, tenant.waiting);
   }
 
+  /** Those with a portion that waits, in no order and with repeats. */
+  public synchronized List<String> namespacesWaiting() {
+    return queuesThatWait.stream().map(it -> it.waiting.getFirst().line.namespace()).toList();
+  }
+
   /** An empty portion. In its line, it comes after those that have asked for room before it. */
   public Portion portion(Line line) {
     return new Portion(line);

@@ -1,9 +1,11 @@
 package dev.forkline.core.room;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One queue for each key, served in turn, so that a long one holds up no other. */
@@ -29,6 +31,11 @@ public final class RoundRobin<K, T> {
       queues.put(next.getKey(), next.getValue());
     }
     return item;
+  }
+
+  /** Those that have a queue. */
+  public Set<K> keys() {
+    return Collections.unmodifiableSet(queues.keySet());
   }
 
   public void clear() {

@@ -38,6 +38,7 @@ final class ItemCalls {
       calls.add(first);
     }
     StepRoom room = first.room();
+    room.expect(items);
     int expectedBytes = items == 1 ? 0 : room.expectedBytes();
     long landedBytes = 0;
     long awaitedBytes = 0;

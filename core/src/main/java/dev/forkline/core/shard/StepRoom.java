@@ -15,6 +15,7 @@ final class StepRoom {
   private final ReadRoom room;
   private final ReadRoom.StepName name;
   private final Room.Portion portion;
+  private final StepPace pace;
   private final Runnable onGrant;
   private final Runnable wake;
   private final Runnable onClose;
@@ -37,6 +38,7 @@ final class StepRoom {
     this.wake = wake;
     this.room = room;
     portion = room.portion(new Room.Line(name.namespace(), tool));
+    pace = new StepPace(room, name.namespace(), onGrant);
   }
 
   /** The likely size of a reply, or 0 if that is small. */
@@ -51,14 +53,25 @@ final class StepRoom {
 
   /** Whether a call in its turn may start now. If not, the step is woken when one may. */
   boolean admits(long cost) {
+    if (waiting || !pace.allowsInTurn()) {
+      return false;
+    }
+    waiting = !portion.growTo(heldBytes + cost, onGrant);
     if (!waiting) {
-      waiting = !portion.growTo(heldBytes + cost, onGrant);
+      pace.started();
     }
     return !waiting;
   }
 
   boolean admitsEarly(long cost) {
-    return isModest(cost) && portion.tryGrowTo(heldBytes + cost, Room.Need.SPARE);
+    boolean admitted =
+        isModest(cost)
+            && pace.allowsEarly()
+            && portion.tryGrowTo(heldBytes + cost, Room.Need.SPARE);
+    if (admitted) {
+      pace.started();
+    }
+    return admitted;
   }
 
   /** Whether a result that must wait for other reads may stay, although it adds so much. */
@@ -74,6 +87,11 @@ final class StepRoom {
     return moreBytes <= 0 || heldBytes + moreBytes <= 2L * Limits.MAX_FOR_EACH_BYTES + ofItems;
   }
 
+  /** Its turn has come, and it has so many items. */
+  void expect(int items) {
+    pace.expect(items);
+  }
+
   void learn(int replyBytes) {
     room.learn(name, replyBytes);
   }
@@ -87,7 +105,7 @@ final class StepRoom {
   }
 
   boolean isWaiting() {
-    return waiting;
+    return waiting || pace.isWaiting();
   }
 
   void onGrown() {
@@ -107,12 +125,12 @@ final class StepRoom {
   /** It keeps what it holds, and asks for no more. */
   void retire() {
     retired = true;
-    if (waiting) {
-      portion.stopWaiting();
-    }
+    pace.cancel();
+    portion.stopWaiting();
   }
 
   void close() {
+    pace.cancel();
     portion.close();
     onClose.run();
   }

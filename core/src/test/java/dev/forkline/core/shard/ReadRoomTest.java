@@ -27,7 +27,7 @@ class ReadRoomTest {
 
   private static Story inRoomOf(long bytes, String runbook) {
     var story = new Story(runbook);
-    story.stage.room = new ReadRoom(bytes, Room.SMALL_BYTES);
+    story.stage.room = new ReadRoom(bytes, Room.SMALL_BYTES, Integer.MAX_VALUE);
     story.stage.planning = false;
     story.failOver();
     return story;
@@ -84,6 +84,28 @@ class ReadRoomTest {
     }
     assertThat(story.reads).hasSize(300);
     assertThat(List.of("a", "b", "c")).allMatch(id -> story.status(id) == Status.COMPLETED);
+  }
+
+  @Test
+  void aWideStepStartsAtTheNodesPaceAndHoldsUpNoNarrowOne() {
+    var story =
+        new Story(
+            "steps: [{id: look, tool: logs, for_each: input.items, args: {n: '${{ item }}'}}]");
+    story.stage.room = new ReadRoom(1L << 30, Room.SMALL_BYTES, 32);
+    story.failOver();
+    story.ask(
+        Story.submission("wide", "{'items': " + IntStream.range(0, 1_000).boxed().toList() + "}"));
+    int atOnce = story.reads.size();
+    assertThat(atOnce).isBetween(100, 200);
+
+    story.ask(Story.submission("narrow", "{'items': [1, 2, 3]}"));
+    assertThat(story.reads).hasSize(atOnce + 3);
+    for (int tick = 0; tick < 10; tick++) {
+      story.stage.room.pace().advance(100, 0);
+      story.admit();
+      story.pass(100);
+    }
+    assertThat(story.reads).hasSize(1_003);
   }
 
   @Test

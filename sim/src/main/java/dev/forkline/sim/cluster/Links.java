@@ -3,6 +3,7 @@ package dev.forkline.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.Workers;
+import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
@@ -20,6 +21,7 @@ final class Links implements Workers {
   private final Coordinator node;
   private final Dice dice;
   private final ReadRoom room;
+  private boolean paymentDue;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
   private final Map<WorkerId, Long> readings = new HashMap<>();
@@ -31,8 +33,27 @@ final class Links implements Workers {
     // A reply has some 60 bytes.
     room =
         cluster.world.mix().has(Fault.SHORT_OF_ROOM)
-            ? new ReadRoom(dice.oneOf(40, 200, 600, 2_000), dice.oneOf(1, 50, 80))
+            ? new ReadRoom(
+                dice.oneOf(40, 200, 600, 2_000), dice.oneOf(1, 50, 80), dice.oneOf(1, 2, 1_000))
             : ReadRoom.unlimited();
+    while (room.pace().tryToPay(BulkPace.CALL_BYTES)) {
+      // What it has saved would pay for a whole simulation.
+    }
+  }
+
+  /** Keeps time for the pace while anything waits for it. */
+  void payBillsSoon() {
+    BulkPace pace = room.pace();
+    if (!paymentDue && pace.hasBills()) {
+      paymentDue = true;
+      node.after(
+          dice.millis(1, 500),
+          () -> {
+            paymentDue = false;
+            pace.advance(dice.between(1, 4), dice.between(0, 200));
+            payBillsSoon();
+          });
+    }
   }
 
   @Override

@@ -139,6 +139,8 @@ final class Term {
     }
     String namespace = cluster.setting.namespaces().getFirst();
     world.reachedIf(node.links.readRoom().use(namespace).waiting() > 0, Race.STEP_WAITS_FOR_ROOM);
+    world.reachedIf(node.links.readRoom().pace().hasBills(), Race.STEP_IS_PACED);
+    node.links.payBillsSoon();
     keepTime();
   }
 
