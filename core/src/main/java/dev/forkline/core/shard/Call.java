@@ -211,7 +211,7 @@ final class Call implements Outlook.Call {
    * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
    */
   void speculate(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
-    boolean useful = !isSettled() && ticket == null && ownOpen() == (bid.hedge() ? 1 : 0);
+    boolean useful = !isSettled() && ticket == null && (bid.hedge() ? open() == 1 && waiting() > 0 : ownOpen() == 0);
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
     }
@@ -243,7 +243,7 @@ final class Call implements Outlook.Call {
       }
     } else if (!send(bid.hedge() ? Attempt.Kind.HEDGE : Attempt.Kind.GUESS, guessed, permit)) {
       permit.settle(false, context.now());
-    } else if (watcher != null) {
+    } else if (watcher != null && ownOpen() == 2) {
       List<Attempt> both = attempts.stream().filter(this::isAwaited).toList();
       HedgedPair.watch(both.getFirst(), both.getLast(), watcher);
     }
@@ -463,6 +463,11 @@ final class Call implements Outlook.Call {
   @Override
   public boolean isFree() {
     return sharer != null && tries == 0;
+  }
+
+  @Override
+  public int waiting() {
+    return sharer != null && sharer.isJoined() ? sharer.crowd() : 1;
   }
 
   long freshFrom() {

@@ -154,6 +154,9 @@ final class Sharer {
       letDown();
       beginWaiting();
       call.onJoined();
+      if (sure && Integer.bitCount(crowd(search)) == 1) {
+        reads.wake(); // Each time that the crowd has doubled, its planner weighs a hedge.
+      }
     }
     other = open;
     patience.ringBy(joinUntil());
@@ -231,6 +234,15 @@ final class Sharer {
 
   boolean isJoined() {
     return other != null && other.success() == null;
+  }
+
+  /** For how many workflows a hedge of the call that it has joined would work. */
+  int crowd() {
+    return isJoined() ? crowd(search) : 0;
+  }
+
+  private static int crowd(Sharers.@Nullable Search search) {
+    return search == null ? 0 : search.seeker().crowd();
   }
 
   boolean hasTaken() {

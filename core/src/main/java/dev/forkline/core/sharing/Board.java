@@ -21,6 +21,9 @@ final class Board {
   /** No read waits longer for leave to call, whatever else is stuck. */
   private static final long MAX_WAIT_MILLIS = 600;
 
+  /** Room for a call and its hedge. */
+  private static final int MAX_UNCLEARED = 2;
+
   private static final long REPEAT_QUESTION_MILLIS = Register.WATCH_MILLIS / 2;
 
   /** For another node's call, {@code dueAt} ends it. For this node's, it says to offer it again. */
@@ -95,6 +98,10 @@ final class Board {
     return seeker.requirement.isMetBy(call, node.self);
   }
 
+  int crowd() {
+    return open.size() == 1 ? seekers.size() - watchers.size() - contenders.size() : 0;
+  }
+
   void remove(Seeker seeker, long now) {
     seekers.remove(seeker);
     seeker.match = null;
@@ -117,7 +124,7 @@ final class Board {
 
   /** Retries at a tool that is down need no leave, and must not flood the keeper. */
   boolean offer(Seeker seeker, CallId id, long keepMillis, long now) {
-    boolean wanted = seeker.cleared || open.values().stream().noneMatch(it -> isOwn(it.call()));
+    boolean wanted = seeker.cleared || open.values().stream().filter(it -> isOwn(it.call())).count() < MAX_UNCLEARED;
     if (wanted) {
       var call = new SharedCall(id, node.self, node.causes.snapshot(), now, keepMillis, null);
       stopWaiting(seeker);

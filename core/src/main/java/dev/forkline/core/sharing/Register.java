@@ -70,6 +70,12 @@ final class Register {
     SharedCall.Success success = call.success();
     if (success != null) {
       node.shelf.put(query, call, success);
+      // It may have overtaken a call that others wait for.
+      for (Open other : open.values()) {
+        latest.followers().add(other.call().owner());
+        latest.followers().addAll(other.followers());
+      }
+      latest.followers().remove(call.owner());
     } else {
       open.put(call.id(), latest);
     }

@@ -54,6 +54,13 @@ public final class Seeker {
     }
   }
 
+  /** How many reads at this node wait for the one open call; 0 if there is another already. */
+  public int crowd() {
+    synchronized (commons) {
+      return commons.board(query).crowd();
+    }
+  }
+
   /** It wants no call any more, until it looks again. */
   public void leave(long now) {
     synchronized (commons) {

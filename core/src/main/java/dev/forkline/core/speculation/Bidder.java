@@ -142,7 +142,9 @@ final class Bidder {
     long age = candidate.elapsedMillis(draft.now);
     // It wins about half the time, and each of those wins is shorter by its late start.
     double gain = Math.max(0, seen.payoff().saves(latency.meanMillis()) - age / 2.0);
-    boolean trial = !tried && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
+    gain *= candidate.calls().isEmpty() ? 1 : candidate.calls().getFirst().waiting();
+    boolean joined = candidate.calls().stream().anyMatch(Outlook.Call::isFree);
+    boolean trial = !tried && !joined && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
     if ((!trial && gain == 0) || !quotes.allows(step)) {
       return;
     }

@@ -82,8 +82,8 @@ final class LateHedger {
     double odds = odds(draft, call, candidates);
     double mean = timing.latency().meanMillis();
     // A trial bids as if its call would take as long again.
-    boolean trial = before == 0 && odds > 0.5 && seen.isTrialDue();
-    double saved = odds * (trial ? age : seen.payoff().saves(mean));
+    boolean trial = before == 0 && !call.isFree() && odds > 0.5 && seen.isTrialDue();
+    double saved = odds * call.waiting() * (trial ? age : seen.payoff().saves(mean));
     if (!trial && saved <= quotes.priceOf(step, seen.payoff().takes(mean))) {
       return false;
     }

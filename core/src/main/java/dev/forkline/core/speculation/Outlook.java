@@ -70,6 +70,11 @@ public interface Outlook {
     /** How many attempts are at the tool now, with any of another workflow's that it has joined. */
     int open();
 
+    /** How many workflows a hedge would help; 0 if another workflow has seen to one. */
+    default int waiting() {
+      return 1;
+    }
+
     /** When the attempt that gave the result was sent, or else the oldest open one. */
     long sentAt();
 
