@@ -1326,6 +1326,7 @@ components:
         args: {}
         output: {description: "An approval's is {approved, by, at, comment}."}
         error: {type: string}
+        shared: {const: true, description: "The reply to this read, or to one of its items, was given to another workflow's call."}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
         carried_on: {const: true, description: The runbook says to go on after this failure or doubt.}
         resolved:
@@ -1391,6 +1392,7 @@ components:
               attempts: {type: integer, description: "Over all its items, or all the rounds of a poll."}
               prepared: {type: boolean, description: "The call was sent before the submission, so `sent_at_ms` is negative."}
               guessed_calls: {type: integer}
+              shared: {type: boolean, description: "It used another workflow's call. sent_at_ms is then when it began to wait for that, and attempts counts only its own."}
               guessed: {type: boolean, description: The call was made on a guess that proved right.}
         discarded:
           description: Calls that no committed step used. Shown once the workflow has ended.

@@ -26,7 +26,8 @@ record Explanation(
     Schedule parallel,
     Schedule speculative,
     List<String> unmeasured,
-    List<String> brakes) {
+    List<String> brakes,
+    SharingGain sharing) {
   /**
    * @param after the step that must be confirmed first, whatever is guessed
    */
@@ -55,7 +56,8 @@ record Explanation(
                 step -> (step.poll() != null || step.isForEach()) && learned.repeats(step) == null)
             .map(Step::id)
             .toList(),
-        new Brakes(graph, learned).all());
+        new Brakes(graph, learned).all(),
+        SharingGain.of(graph));
   }
 
   private static ToLongFunction<Step> measure(
@@ -107,6 +109,7 @@ record Explanation(
             ? "With right guesses, every read starts at once. A write waits for all steps before it."
             : "What keeps it from going faster:");
     brakes.forEach(brake -> terminal.line("  - " + brake));
+    sharing.lines().forEach(terminal::line);
   }
 
   private List<String> line(String label, Schedule schedule) {

@@ -1,5 +1,6 @@
 package dev.forkline.cli.explain;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Program;
@@ -18,14 +19,21 @@ import java.util.Set;
 final class Graph {
   private final Program program;
   private final List<Step> steps;
+  private final JsonNode written;
 
   Graph(Program program) {
     this.program = program;
     steps = Runbook.of(program.runbook()).steps();
+    written = program.runbook().tree().path("steps");
   }
 
   List<Step> steps() {
     return steps;
+  }
+
+  /** The step as it is written. */
+  JsonNode source(Step step) {
+    return written.path(step.index());
   }
 
   Tool tool(Step step) {

@@ -39,6 +39,7 @@ public final class GetCommand extends WorkflowCommand {
               "commit_ms",
               "attempts",
               "guessed",
+              "shared",
               "prepared");
           terminal.line(
               "The wait was %s ms, against %s ms one step at a time. Calls discarded: %d."

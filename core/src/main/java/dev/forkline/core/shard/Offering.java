@@ -15,18 +15,25 @@ import org.jspecify.annotations.Nullable;
  * so outlives a workflow that is cancelled, is refuted or stops waiting.
  */
 final class Offering {
+  private static final long ASK_EVERY_MILLIS = 250;
+
   private final Context context;
   private final Commons commons;
   private final SharedQuery query;
   private final CallId id;
+  private final boolean stoppable;
+  private final Alarms.Alarm review;
   private final List<Attempt> open = new ArrayList<>(1);
   private final List<Runnable> afterwards = new ArrayList<>(0);
 
-  Offering(Context context, Commons commons, SharedQuery query, Attempt first) {
+  /** Only a job is {@code stoppable}. Any other call runs on anyway, so its reply is kept. */
+  Offering(Context context, Commons commons, SharedQuery query, Attempt first, boolean stoppable) {
     this.context = context;
     this.commons = commons;
     this.query = query;
+    this.stoppable = stoppable;
     id = first.id;
+    review = context.alarms.make(this::stopIfUnwanted);
     context.sharers.offerings.add(this);
     add(first);
   }
@@ -40,6 +47,20 @@ final class Offering {
   /** A worker drops the reply to a call that it has been told to forget, so that must wait. */
   void whenOver(Runnable forget) {
     afterwards.add(forget);
+    if (stoppable) {
+      review.ringBy(context.now());
+    }
+  }
+
+  private void stopIfUnwanted() {
+    if (open.isEmpty()) {
+      return;
+    }
+    if (afterwards.size() < open.size() || commons.isAwaited(query, id, context.now())) {
+      review.ringBy(context.now() + ASK_EVERY_MILLIS);
+    } else {
+      withdraw();
+    }
   }
 
   void onEnded(Attempt attempt, Outcome outcome) {
@@ -61,6 +82,8 @@ final class Offering {
   private void conclude(SharedCall.@Nullable Success success) {
     context.sharers.offerings.remove(this);
     open.forEach(attempt -> attempt.offering = null);
+    open.clear();
+    review.clear();
     commons.conclude(query, id, success, context.now());
     afterwards.forEach(Runnable::run);
   }

@@ -197,7 +197,7 @@ final class Sharer {
     } else if (search != null) {
       long keepMillis = Math.min(tool.shareForMillis(), tool.freshForMillis());
       if (search.seeker().offer(attempt.id, keepMillis, context.now())) {
-        var _ = new Offering(context, commons, query, attempt);
+        var _ = new Offering(context, commons, query, attempt, tool.endpoint().job() != null);
       }
       // One that has run out of patience may still get the older call's reply first.
       if (contending) {

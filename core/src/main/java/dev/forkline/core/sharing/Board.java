@@ -156,6 +156,19 @@ final class Board {
     settle(now);
   }
 
+  /** The workflow that made this call no longer wants it. */
+  void disown(CallId id, long now) {
+    Open own = open.get(id);
+    if (own != null && joinersOf(id).isEmpty()) {
+      node.send(own.keeper(), new ShareMail.Unwanted(query, id), now);
+    }
+    settle(now);
+  }
+
+  boolean knows(CallId id) {
+    return open.containsKey(id);
+  }
+
   void onRelayed(String keeper, SharedCall call, long now) {
     // The keeper has dropped the question if this answers it.
     if (asked != null && asked.requirement().isMetBy(call, node.self)) {
@@ -167,6 +180,10 @@ final class Board {
     } else if (!isOwn(call)) {
       open.put(call.id(), new Open(call, keeper, now + Register.LAPSE_MILLIS));
       joinWaiting(call);
+      if (joinersOf(call.id()).isEmpty()) {
+        open.remove(call.id());
+        node.send(keeper, new ShareMail.Unwanted(query, call.id()), now);
+      }
     }
     settle(now);
   }
@@ -205,13 +222,14 @@ final class Board {
   /** Those who still wait for it must look again. */
   private void close(CallId id) {
     open.remove(id);
-    for (Seeker seeker : seekers) {
-      SharedCall joined = seeker.match;
-      if (joined != null && joined.success() == null && joined.id().equals(id)) {
-        seeker.match = null;
-        seeker.tell();
-      }
+    for (Seeker seeker : joinersOf(id)) {
+      seeker.match = null;
+      seeker.tell();
     }
+  }
+
+  private List<Seeker> joinersOf(CallId id) {
+    return seekers.stream().filter(it -> it.match != null && it.match.success() == null && it.match.id().equals(id)).toList();
   }
 
   private boolean isOwn(SharedCall call) {

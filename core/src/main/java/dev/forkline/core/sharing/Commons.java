@@ -79,6 +79,14 @@ public final class Commons {
     finish(now);
   }
 
+  /** Whether a read anywhere may be waiting for an offered call. Ask again until it is false. */
+  public synchronized boolean isAwaited(SharedQuery query, CallId call, long now) {
+    board(query).disown(call, now);
+    finish(now);
+    Board board = boards.get(query);
+    return board != null && board.knows(call);
+  }
+
   /** {@code now} must have been read after the mail arrived. */
   public synchronized void receive(String from, ShareMail mail, long now) {
     correspondents.heard(from, mail, now);
@@ -123,6 +131,7 @@ public final class Commons {
       case ShareMail.Declined(var query) -> register(query).onDeclined(from, now);
       case ShareMail.Offered(var query, var call) -> register(query).onOffered(call, now);
       case ShareMail.Withdrawn(var query, var call) -> register(query).onWithdrawn(call, now);
+      case ShareMail.Unwanted(var query, var call) -> register(query).onUnwanted(from, call, now);
       case ShareMail.Relayed(var query, var call) -> board(query).onRelayed(from, call, now);
       case ShareMail.Voided(var query, var call) -> board(query).onVoided(call, now);
       case ShareMail.Cleared(var query, var heard) -> {

@@ -95,6 +95,17 @@ final class Register {
     settle(now);
   }
 
+  void onUnwanted(String from, CallId id, long now) {
+    Open known = open.get(id);
+    if (known != null && !known.call().owner().equals(from)) {
+      known.followers().remove(from);
+    } else if (known != null && known.followers().isEmpty()) {
+      open.remove(id);
+      node.send(from, new ShareMail.Voided(query, id), now);
+    }
+    settle(now);
+  }
+
   private void release(String from, long againAt) {
     if (from.equals(cleared)) {
       cleared = null;

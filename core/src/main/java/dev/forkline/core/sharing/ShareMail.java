@@ -33,9 +33,12 @@ public record ShareMail(Milestone sender, long sentAt, long receiversLife, Note 
   /** To the keeper: my call will bring no reply. */
   public record Withdrawn(SharedQuery query, CallId call) implements Note {}
 
+  /** To the keeper: no read at this node waits for that call. From its owner: may I stop it? */
+  public record Unwanted(SharedQuery query, CallId call) implements Note {}
+
   /** From the keeper: what an owner has {@link Offered}. */
   public record Relayed(SharedQuery query, SharedCall call) implements Note {}
 
-  /** From the keeper: that call was withdrawn, or its owner has fallen silent. */
+  /** From the keeper: that call was withdrawn or is unwanted, or its owner has fallen silent. */
   public record Voided(SharedQuery query, CallId call) implements Note {}
 }

@@ -297,6 +297,21 @@ class SharedReadsTest {
   }
 
   @Test
+  void jobIsCancelledOnlyOnceNoWorkflowWantsIt() {
+    var story = new Story(READ);
+    story.stage.redefine("metrics", "job", Story.json(JOB).tree());
+    List.of("a", "b").forEach(id -> submit(story, id, "{}"));
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    story.pass(2_000);
+    assertThat(story.forgotten()).isEmpty();
+
+    story.ask(new Request.Cancel(Story.key("b"), "test"));
+    story.pass(1_000);
+
+    assertThat(story.forgotten()).containsExactly(callOf(story, "a", "load").call().id());
+  }
+
+  @Test
   void confirmedReadUsesAGuessThatIsThenRefuted() {
     Story story = submitted(CHAIN, "guesser", "b");
     story.guess("guesser", "load", "{'service':'cart'}");

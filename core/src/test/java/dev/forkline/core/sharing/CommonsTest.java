@@ -137,6 +137,22 @@ class CommonsTest {
     assertThat(nodes.callers).containsExactly(owner, joiner);
   }
 
+  @ParameterizedTest
+  @MethodSource("queries")
+  void callIsAwaitedUntilItsLastJoinerAnywhereHasLeft(SharedQuery query) {
+    Nodes.Read owner = nodes.want("c1", query, null, 0);
+    nodes.pass(10);
+    List<Nodes.Read> joiners = NAMES.stream().map(node -> nodes.want(node, query, null, 0)).toList();
+    nodes.pass(10);
+
+    for (Nodes.Read joiner : joiners) {
+      assertThat(owner.isCallAwaited()).isTrue();
+      joiner.leave();
+    }
+
+    assertThat(owner.isCallAwaited()).isFalse();
+  }
+
   @Test
   void silentKeeperCostsAMomentAndTheOthersStillShare() {
     nodes.paused.add("c0");

@@ -53,6 +53,20 @@ final class Nodes {
       }
     }
 
+    void leave() {
+      seeker.leave(clock(node));
+    }
+
+    /** Its owner asks until the keeper has had time to hear from everyone. */
+    boolean isCallAwaited() {
+      boolean awaited = true;
+      for (int asked = 0; asked < 4 && call != null; asked++) {
+        awaited = commons(node).isAwaited(query, call, clock(node));
+        pass(250);
+      }
+      return awaited;
+    }
+
     void answer(Json output) {
       if (call != null) {
         commons(node)
