@@ -29,13 +29,13 @@ steps:
       summary: >-
         ${{ input.service }} ${{ steps.errors == null ? 'may be failing, and Prometheus cannot say' : 'is failing' }}
       source: ${{ input.service }}
-  # These reads do not wait for the page, since its tool affects none.
+  # These reads do not wait for the page, since its tool affects none. They only gather evidence,
+  # so the alerts about one service share them.
   - id: pods
-    tool: prometheus
+    tool: prometheus-shared
     if: steps.errors != null && double(steps.errors[0].value[1]) > input.threshold
     args:
       query: topk(3, pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
-      time: ${{ workflow.started_at }}
     on_error: continue
     retry_for: 15s
   - id: logs
@@ -44,8 +44,9 @@ steps:
     for_each: steps.pods.map(sample, sample.metric.pod)
     args:
       query: '{pod=${{ strings.quote(item) }}} |= "error"'
-      start: ${{ workflow.started_at - duration('15m') }}
-      end: ${{ workflow.started_at }}
+      # Rounded, or no two workflows would ask the same. The end is rounded up, to miss no line.
+      start: ${{ workflow.started_at.floor(duration('10s')) - duration('15m') }}
+      end: ${{ workflow.started_at.floor(duration('10s')) + duration('10s') }}
       limit: 5
     on_error: continue
     timeout: 15s

@@ -14,33 +14,31 @@ deadline: 10m
 # minute changes little.
 prepare: true
 steps:
+  # One outage fires many alerts, which follow the same trail and so can share its queries.
   - id: upstream
-    tool: prometheus
+    tool: prometheus-shared
     args:
       # quote keeps a label's value inside its PromQL string.
       query: topk(1, upstream:errors:rate5m{service=${{ strings.quote(input.service) }}})
-      time: ${{ workflow.started_at }}
   - id: pod
-    tool: prometheus
+    tool: prometheus-shared
     args:
       query: topk(1, pod:errors:rate5m{service=${{ strings.quote(steps.upstream[0].metric.upstream) }}})
-      time: ${{ workflow.started_at }}
   - id: node
-    tool: prometheus
+    tool: prometheus-shared
     args:
       query: kube_pod_info{pod=${{ strings.quote(steps.pod[0].metric.pod) }}}
-      time: ${{ workflow.started_at }}
+  # This reading decides the silence, so each alert takes its own.
   - id: busy
     tool: prometheus
     args:
       query: node:cpu_busy:rate5m{node=${{ strings.quote(steps.node[0].metric.node) }}}
       time: ${{ workflow.started_at }}
   - id: hog
-    tool: prometheus
+    tool: prometheus-shared
     if: double(steps.busy[0].value[1]) > 0.9
     args:
       query: topk(1, pod:cpu:rate5m{node=${{ strings.quote(steps.node[0].metric.node) }}})
-      time: ${{ workflow.started_at }}
   - id: quiet
     tool: silence
     if: steps.hog != null

@@ -19,6 +19,8 @@ output:
   lines: ${{ body.data.result.map(stream, stream.values.map(entry, entry[1])).flatten() }}
 # Log lines can hold anything, so one workflow's are never tried on behalf of another.
 never_guess: {output: true}
+# The runbooks quote these lines, and decide nothing by them.
+share_for: 10s
 # A little over Loki's own default, so that its error arrives first.
 timeout: 65s
 # Loki has no such default. This is a cautious start: raise it to fit your queriers.

@@ -20,3 +20,22 @@ output: >
 # Half of the default --query.max-concurrency. People need their dashboards in an outage.
 max_concurrency: 10
 retry_for: 2m
+---
+kind: tool
+name: prometheus-shared
+description: >
+  The same, for finding evidence. Alerts that ask the same query get one answer, which may be ten
+  seconds older than they are. So a read that decides a change should use prometheus.
+effect: read
+url: http://prometheus.example:9090
+path: /api/v1/query
+form:
+  query: ${{ args.query }}
+  time: ${{ args.?time }}
+  timeout: 25s
+output: >
+  cel.bind(warnings, body.?warnings.orValue([]).filter(w, !w.startsWith('PromQL info')),
+    {'': body.data.result}[size(warnings) == 0 ? '' : 'a partial answer: ' + warnings.join('; ')])
+share_for: 10s
+max_concurrency: 6
+retry_for: 2m

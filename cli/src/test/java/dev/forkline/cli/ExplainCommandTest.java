@@ -15,6 +15,8 @@ class ExplainCommandTest {
       """
       {kind: tool, name: logs, effect: read, url: "http://127.0.0.1", never_guess: {args: [user], output: [token]}}
       ---
+      {kind: tool, name: load, effect: read, url: "http://127.0.0.1", share_for: 10s}
+      ---
       {kind: tool, name: probe, effect: live-read, url: "http://127.0.0.1"}
       ---
       {kind: tool, name: scale, effect: write, url: "http://127.0.0.1"}
@@ -109,6 +111,36 @@ class ExplainCommandTest {
                 + " If its answer does not depend on that step, move it up.",
             "again cannot start before the wait nap ends.",
             "grown cannot start before the write grow ends.");
+  }
+
+  @Test
+  void saysWhatSharingGainsAndWhereItIsUnwise() throws IOException {
+    JsonNode said =
+        explain(
+                """
+            - {id: rounded, tool: load, args: {at: "${{ workflow.started_at.floor(duration('1m')) }}"}}
+            - {id: exact, tool: load, args: {at: "${{ workflow.started_at }}"}}
+            - {id: own, tool: load, args: {q: ["${{ workflow.id }}"]}}
+            - {id: lines, tool: logs}
+            - {id: cpu, tool: load}
+            - {id: tell, tool: chat, args: {text: "${{ steps.rounded.x }}"}}
+            - {id: grow, tool: scale, if: steps.cpu.x > 1}
+            - {id: again, tool: load}
+            """)
+            .path("sharing");
+
+    assertThat(said.path("unshared").asInt()).isEqualTo(6 * 30);
+    assertThat(said.path("now").asInt()).isEqualTo(4 * 30 + 2);
+    assertThat(said.path("possible").asInt()).isEqualTo(3 * 30 + 3);
+    assertThat(said.path("advice").valueStream().map(JsonNode::asText))
+        .satisfiesExactly(
+            it -> assertThat(it).startsWith("exact could be shared if its time were rounded"),
+            it -> assertThat(it).startsWith("own shares nothing"),
+            it -> assertThat(it).isEqualTo("lines could be shared if logs had share_for."),
+            it -> assertThat(it).startsWith("cpu decides grow, which can change its answer."),
+            it ->
+                assertThat(it)
+                    .startsWith("again can use only calls that were sent after its own grow"));
   }
 
   private JsonNode explain(String steps) throws IOException {

@@ -1,8 +1,8 @@
 package dev.forkline.cli.explain;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Runbook;

@@ -41,7 +41,8 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
   private static Finding examine(Graph graph, Step read) {
     boolean optedIn = graph.tool(read).isShared();
     List<String> expressions = expressions(graph.source(read).path("args"));
-    boolean exactTime = expressions.stream().anyMatch(it -> START.matcher(it).find() && !FLOOR.matcher(it).find());
+    boolean exactTime =
+        expressions.stream().anyMatch(it -> START.matcher(it).find() && !FLOOR.matcher(it).find());
     Optional<String> obstacle = obstacle(graph, read, expressions);
     boolean shared = optedIn && !exactTime && obstacle.isEmpty();
     Optional<Step> remedy = remedyDecidedBy(graph, read);
@@ -70,11 +71,15 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
       return Optional.of(read.id() + " shares nothing, since its arguments hold workflow.id.");
     }
     if (!graph.mayStartEarly(read) || read.poll() != null) {
-      return Optional.of(read.id() + " can use only calls that were sent in its turn, so it shares few.");
+      return Optional.of(
+          read.id() + " can use only calls that were sent in its turn, so it shares few.");
     }
     return graph
         .barrier(read)
-        .map(barrier -> "%s can use only calls that were sent after its own %s, so it shares few.".formatted(read.id(), barrier.id()));
+        .map(
+            barrier ->
+                "%s can use only calls that were sent after its own %s, so it shares few."
+                    .formatted(read.id(), barrier.id()));
   }
 
   /** A write that rests on the read, and that can change what the read's tool answers. */
@@ -87,7 +92,8 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
   }
 
   private static boolean isGuardedBy(Graph graph, Step write, Step read) {
-    return graph.guards(write).stream().anyMatch(guard -> guard.equals(read) || graph.sources(guard).contains(read));
+    return graph.guards(write).stream()
+        .anyMatch(guard -> guard.equals(read) || graph.sources(guard).contains(read));
   }
 
   private static List<String> expressions(JsonNode args) {
@@ -103,7 +109,8 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
     var lines = new ArrayList<>(List.of(""));
     lines.add(
         "%d alerts at once with one input would make %d reads. Sharing leaves %d%s."
-            .formatted(workflows, unshared, now, possible < now ? ", and could leave " + possible : ""));
+            .formatted(
+                workflows, unshared, now, possible < now ? ", and could leave " + possible : ""));
     advice.forEach(each -> lines.add("  - " + each));
     return lines;
   }

@@ -116,7 +116,8 @@ final class WorkflowView {
             ? text(step, "error")
             : step.has("output") ? shorten(step.path("output").toString()) : "";
     String sharedRead = step.path("shared").asBoolean() ? " (shared)" : "";
-    String sharing = step.has("shared_from") ? " (sent by " + text(step, "shared_from") + ")" : sharedRead;
+    String sharing =
+        step.has("shared_from") ? " (sent by " + text(step, "shared_from") + ")" : sharedRead;
     String resolving =
         step.has("resolved") ? " (resolved by " + text(step.path("resolved"), "by") + ")" : "";
     terminal.line(

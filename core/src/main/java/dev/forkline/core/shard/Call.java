@@ -211,7 +211,10 @@ final class Call implements Outlook.Call {
    * Starts a guessed or hedged attempt now, if the gate has room. One that failed is not redone.
    */
   void speculate(Gate.Bid bid, boolean guessed, @Nullable HedgeWatcher watcher) {
-    boolean useful = !isSettled() && ticket == null && (bid.hedge() ? open() == 1 && waiting() > 0 : ownOpen() == 0);
+    boolean useful =
+        !isSettled()
+            && ticket == null
+            && (bid.hedge() ? open() == 1 && waiting() > 0 : ownOpen() == 0);
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
     }

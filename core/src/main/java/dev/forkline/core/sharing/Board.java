@@ -124,7 +124,9 @@ final class Board {
 
   /** Retries at a tool that is down need no leave, and must not flood the keeper. */
   boolean offer(Seeker seeker, CallId id, long keepMillis, long now) {
-    boolean wanted = seeker.cleared || open.values().stream().filter(it -> isOwn(it.call())).count() < MAX_UNCLEARED;
+    boolean wanted =
+        seeker.cleared
+            || open.values().stream().filter(it -> isOwn(it.call())).count() < MAX_UNCLEARED;
     if (wanted) {
       var call = new SharedCall(id, node.self, node.causes.snapshot(), now, keepMillis, null);
       stopWaiting(seeker);
@@ -229,7 +231,9 @@ final class Board {
   }
 
   private List<Seeker> joinersOf(CallId id) {
-    return seekers.stream().filter(it -> it.match != null && it.match.success() == null && it.match.id().equals(id)).toList();
+    return seekers.stream()
+        .filter(it -> it.match != null && it.match.success() == null && it.match.id().equals(id))
+        .toList();
   }
 
   private boolean isOwn(SharedCall call) {

@@ -144,7 +144,8 @@ final class Bidder {
     double gain = Math.max(0, seen.payoff().saves(latency.meanMillis()) - age / 2.0);
     gain *= candidate.calls().isEmpty() ? 1 : candidate.calls().getFirst().waiting();
     boolean joined = candidate.calls().stream().anyMatch(Outlook.Call::isFree);
-    boolean trial = !tried && !joined && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
+    boolean trial =
+        !tried && !joined && age == 0 && candidate.premises().isSure() && seen.isTrialDue();
     if ((!trial && gain == 0) || !quotes.allows(step)) {
       return;
     }

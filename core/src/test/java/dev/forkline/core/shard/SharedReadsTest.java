@@ -35,6 +35,9 @@ class SharedReadsTest {
         - {id: load, tool: metrics, args: {service: "${{ steps.culprit.name }}"}}
       """;
 
+  private static final String JOB =
+      "{'id':'body.id','poll':{'path':'/status'},'done':'body.done','cancel':{'path':'/stop'}}";
+
   /** Longer than the pause between two calls of one query. */
   private static final long MOMENT = 30;
 

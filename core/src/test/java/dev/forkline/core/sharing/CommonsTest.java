@@ -142,7 +142,8 @@ class CommonsTest {
   void callIsAwaitedUntilItsLastJoinerAnywhereHasLeft(SharedQuery query) {
     Nodes.Read owner = nodes.want("c1", query, null, 0);
     nodes.pass(10);
-    List<Nodes.Read> joiners = NAMES.stream().map(node -> nodes.want(node, query, null, 0)).toList();
+    List<Nodes.Read> joiners =
+        NAMES.stream().map(node -> nodes.want(node, query, null, 0)).toList();
     nodes.pass(10);
 
     for (Nodes.Read joiner : joiners) {

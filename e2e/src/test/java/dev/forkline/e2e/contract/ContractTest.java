@@ -56,6 +56,10 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class SharedReads extends SharedReadStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Limits extends LimitStories {}
 
   @Nested

@@ -31,6 +31,8 @@ class AlertTest {
       var monitoring = new Monitoring(machine, site, shop);
       Stub slowPrometheus = machine.own(Stub.inFrontOf(monitoring.prometheus, () -> 600));
       site.tools("prometheus", slowPrometheus.url());
+      // Or the practice runs would have answered its queries.
+      site.edit("prometheus", "share_for: 10s", "share_for: 0s");
       site.tools("alertmanager", monitoring.alertmanager);
       site.apply("default", RUNBOOK);
       site.cluster.send(
@@ -68,7 +70,7 @@ class AlertTest {
           .extracting(call -> call.parameter("query"))
           .containsAnyElementsOf(state.path("steps").findValuesAsText("query"));
       assertThat(step(state, "pod").at("/output/0/metric/pod").asText()).isEqualTo("back-0-0");
-      assertThat(step(state, "pod").at("/output/0/value/0").asDouble())
+      assertThat(step(state, "busy").at("/output/0/value/0").asDouble())
           .as("the query is pinned to the workflow's start")
           .isEqualTo(
               (double) Instant.parse(state.path("started_at").asText()).toEpochMilli() / 1000);

@@ -2,7 +2,6 @@ package dev.forkline.e2e.integration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Measures upstream-outage in each mode, on real Prometheus and Alertmanager with a delay in front.
- * The modes get the same alerts at the same moments, each in its own namespace.
+ * Measures upstream-outage, with no sharing, in each mode, on real Prometheus and Alertmanager with
+ * a delay in front. The modes get the same alerts at the same moments, each in its own namespace.
  *
  * <p>{@code bin/test -pl e2e -am -Dtest=PrometheusGain -Dnoise=0.25 -Dlimit=10}
  */
@@ -36,9 +35,8 @@ class PrometheusGain {
       LongSupplier delay = () -> Math.round(500 * Math.exp(0.3 * random.nextGaussian()));
       Stub prometheus = machine.own(Stub.inFrontOf(monitoring.prometheus, delay));
       site.tools("prometheus", prometheus.url());
-      Path tool = directory.resolve("definitions/prometheus.yaml");
-      Files.writeString(
-          tool, Files.readString(tool).replace("max_concurrency: 10", "max_concurrency: " + LIMIT));
+      site.edit("prometheus", "share_for: 10s\nmax_concurrency: 6", "max_concurrency: 10");
+      site.edit("prometheus", "max_concurrency: 10", "max_concurrency: " + LIMIT);
       site.tools("alertmanager", machine.own(Stub.inFrontOf(monitoring.alertmanager, delay)).url());
       for (String mode : MODES) {
         site.forkline("namespace", "create", mode).exits(0);

@@ -53,6 +53,13 @@ final class Site {
     machine.write("definitions/" + example + ".yaml", URL.matcher(text).replaceAll("url: " + url));
   }
 
+  /** Changes some text of the tools that were copied. */
+  void edit(String example, String text, String replacement) throws IOException {
+    Path file = machine.directory.resolve("definitions/" + example + ".yaml");
+    assertThat(file).content().contains(text);
+    Files.writeString(file, Files.readString(file).replace(text, replacement));
+  }
+
   /** Applies these examples as they are, with the tools that were copied. */
   void apply(String namespace, String... runbooks) throws IOException, InterruptedException {
     for (String name : runbooks) {
