@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What shared reads give a runbook in an alert storm, if no step is skipped.
@@ -63,6 +64,11 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
       needs.add("its time were rounded, as by workflow.started_at.floor(duration('10s'))");
     }
     String advice = "%s could be shared if %s.".formatted(read.id(), String.join(" and ", needs));
+    advice +=
+        writesDecidedBy(graph, read)
+            .findFirst()
+            .map(write -> " Do not, if %s is a remediation.".formatted(write.id()))
+            .orElse("");
     return new Finding(shared, true, Optional.of(advice).filter(_ -> !shared));
   }
 
@@ -84,11 +90,15 @@ record SharingGain(int workflows, int unshared, int now, int possible, List<Stri
 
   /** A write that rests on the read, and that can change what the read's tool answers. */
   private static Optional<Step> remedyDecidedBy(Graph graph, Step read) {
+    return writesDecidedBy(graph, read)
+        .filter(write -> graph.tool(write).affects(graph.tool(read).name()))
+        .findFirst();
+  }
+
+  private static Stream<Step> writesDecidedBy(Graph graph, Step read) {
     return graph.steps().stream()
         .filter(step -> graph.kind(step).equals("write"))
-        .filter(write -> graph.tool(write).affects(graph.tool(read).name()))
-        .filter(write -> graph.sources(write).contains(read) || isGuardedBy(graph, write, read))
-        .findFirst();
+        .filter(write -> graph.sources(write).contains(read) || isGuardedBy(graph, write, read));
   }
 
   private static boolean isGuardedBy(Graph graph, Step write, Step read) {
