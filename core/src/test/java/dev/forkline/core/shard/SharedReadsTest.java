@@ -36,7 +36,7 @@ class SharedReadsTest {
       """;
 
   private static final String JOB =
-      "{'id':'body.id','poll':{'path':'/status'},'done':'body.done','cancel':{'path':'/stop'}}";
+      "{'id':'body.id','poll':{'path':'/status/${{ job_id }}'},'done':'body.done','cancel':{'path':'/stop/${{ job_id }}'}}";
 
   /** Longer than the pause between two calls of one query. */
   private static final long MOMENT = 30;
