@@ -221,9 +221,16 @@ final class Call implements Outlook.Call {
     Sharer sharing = sharer;
     if (sharing == null || bid.hedge()) {
       bidAndSend(bid, guessed, watcher);
-    } else if (!sharing.sparesGuess(() -> speculate(bid, guessed, watcher))) {
+    } else if (!sharing.sparesGuess(() -> speculateLate(bid, guessed))) {
       bidAndSend(bid, guessed, watcher);
       sharing.standBy();
+    }
+  }
+
+  /** An operator may have switched guessing off while the keeper decided who calls. */
+  private void speculateLate(Gate.Bid bid, boolean guessed) {
+    if (reads.mayGuess(tool)) {
+      speculate(bid, guessed, null);
     }
   }
 

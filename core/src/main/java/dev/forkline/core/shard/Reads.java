@@ -183,17 +183,20 @@ final class Reads {
 
   /** The log may have stalled, and an operator have switched guessing off meanwhile. */
   private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
-    Gate.Target target = target(tool, order.version());
-    if (attempt.kind == Attempt.Kind.CONFIRMED
-        || context
-            .node
-            .catalog()
-            .guessing(target.namespace(), target.runbook(), tool.name())
-            .enabled()) {
+    if (attempt.kind == Attempt.Kind.CONFIRMED || mayGuess(tool)) {
       context.send(attempt.worker, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
     }
+  }
+
+  boolean mayGuess(Tool tool) {
+    Submission submission = prefix.submission();
+    return context
+        .node
+        .catalog()
+        .guessing(submission.key().namespace(), submission.runbook(), tool.name())
+        .enabled();
   }
 
   private Allowances.Place place(Attempt attempt, Tool tool) {
