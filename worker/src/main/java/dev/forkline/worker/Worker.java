@@ -10,6 +10,7 @@ import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.DeskEffect;
 import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.OrderUnpacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
@@ -23,6 +24,8 @@ import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.mcp.McpCarrier;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +42,7 @@ public final class Worker implements AutoCloseable {
   private final Coordinators coordinators;
   private final Caller caller;
   private final OpenCalls calls;
+  private final Map<Link, OrderUnpacker> unpackers = new HashMap<>();
   private final Desk desk = new Desk();
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private @Nullable Drain drain;
@@ -151,8 +155,14 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  private void obey(String from, Downlink message) {
+  private ToWorker unpack(Link link, Downlink.Packed packed) {
+    return unpackers.computeIfAbsent(link, _ -> new OrderUnpacker()).unpack(packed);
+  }
+
+  private void obey(Link link, Downlink message) {
+    String from = link.peer().id();
     switch (message) {
+      case Downlink.Packed packed -> handle(new DeskEvent.Ordered(from, unpack(link, packed)));
       case Downlink.Order(var order) -> handle(new DeskEvent.Ordered(from, order));
       case Downlink.Coordinators list -> coordinators.follow(list);
       case Downlink.Check(var other) -> {
@@ -179,7 +189,7 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void received(Link link, byte[] message) {
-      obey(link.peer().id(), Codec.decode(message, Downlink.class));
+      obey(link, Codec.decode(message, Downlink.class));
     }
 
     @Override
@@ -190,25 +200,23 @@ public final class Worker implements AutoCloseable {
     @Override
     public void received(Link link, byte[] message, Room.Portion portion) {
       String from = link.peer().id();
-      switch (Codec.decode(message, Downlink.class)) {
-        case Downlink.Order(ToWorker.Read read) -> {
+      switch (unpack(link, (Downlink.Packed) Codec.decode(message, Downlink.class))) {
+        case ToWorker.Read read -> {
           handle(new DeskEvent.OrderedLate(from, read));
           calls.keepUntilEnd(read.call().id(), portion);
         }
-        case Downlink.Order(ToWorker.Release release) -> {
+        case ToWorker.Release release -> {
           handle(new DeskEvent.Ordered(from, release));
           calls.keepUntilEnd(release.call().id(), portion);
         }
-        case Downlink other -> {
-          portion.close();
-          obey(from, other);
-        }
+        default -> throw new IllegalArgumentException("only a call's order is offered");
       }
     }
 
     @Override
     public void closed(Link link) {
       coordinators.closed(link);
+      unpackers.remove(link);
     }
   }
 }

@@ -1,13 +1,12 @@
 package dev.forkline.coordinator.workers;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
-import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import java.util.Map;
@@ -35,8 +34,9 @@ final class LargeOrders {
   /** Returns false for an order that is to be sent plainly. */
   boolean take(ToWorker order) {
     return switch (order) {
-      case ToWorker.Read read -> offer(read.call(), order, 2);
-      case ToWorker.Release release -> offer(release.call(), order, 1);
+      case ToWorker.Read read -> offer(read.call(), order);
+      case ToWorker.Release release -> offer(release.call(), order);
+      case ToWorker.Warm(var tool) -> tool.size() > Room.SMALL_BYTES; // It is not worth sending.
       // It would overtake its write, and so stop that from ever being sent.
       case ToWorker.Inquire(var call, var write, _) when waiting.containsKey(call) -> {
         leaders.accept(new FromWorker.WriteOpen(call, write));
@@ -46,19 +46,16 @@ final class LargeOrders {
     };
   }
 
-  private boolean offer(ToolCall call, ToWorker order, int copiesOfArgs) {
-    boolean small =
-        call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= Room.SMALL_BYTES;
-    // A worker of the first format refuses a read that later ones have overtaken.
-    if (small || link.peer().format() < Formats.SECOND) {
+  private boolean offer(ToolCall call, ToWorker order) {
+    if (call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= Room.SMALL_BYTES) {
       return false;
     }
     waiting.put(call.id(), order);
     link.send(
         new Parcel(
             call.line(),
-            copiesOfArgs * call.args().size() + call.tool().size(),
-            () -> Codec.encode(new Downlink.Order(order)),
+            call.args().size() + call.tool().size(),
+            () -> Codec.encode(OrderPacker.packAlone(order)),
             () -> waiting.remove(call.id())));
     return true;
   }

@@ -2,9 +2,12 @@ package dev.forkline.coordinator.workers;
 
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +20,7 @@ final class WorkerLink {
   final Link link;
   final WorkerId id;
   final LargeOrders largeOrders;
+  private final OrderPacker packer = new OrderPacker();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
@@ -35,12 +39,21 @@ final class WorkerLink {
     largeOrders = new LargeOrders(link, report -> leaders.accept(id, report));
   }
 
-  void send(Downlink message) {
-    link.send(Codec.encode(message));
+  void order(ToWorker order) {
+    if (order instanceof ToWorker.Forget) {
+      // Among hundreds of workers each names about one call, and nobody waits for it.
+      link.sendWithNext(Codec.encode(new Downlink.Order(order)));
+    } else if (link.peer().format() < Formats.SECOND) {
+      send(new Downlink.Order(order));
+    } else if (!largeOrders.take(order)) {
+      synchronized (packer) {
+        send(packer.pack(order));
+      }
+    }
   }
 
-  void sendWithNext(Downlink message) {
-    link.sendWithNext(Codec.encode(message));
+  void send(Downlink message) {
+    link.send(Codec.encode(message));
   }
 
   void heard() {

@@ -144,11 +144,8 @@ public final class WorkerPool implements Workers, Link.Handler {
       goBetween.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
-    if (link != null && message instanceof ToWorker.Forget) {
-      // Among hundreds of workers each names about one call, and nobody waits for it.
-      link.sendWithNext(new Downlink.Order(message));
-    } else if (link != null && !link.largeOrders.take(message)) {
-      link.send(new Downlink.Order(message));
+    if (link != null) {
+      link.order(message);
     }
   }
 

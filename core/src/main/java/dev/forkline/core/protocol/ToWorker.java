@@ -4,9 +4,31 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** From a shard's leader to a worker. A worker never retries a call by itself. */
 public sealed interface ToWorker {
+  /** The source of the tool that it is about, if any. */
+  default @Nullable Json definition() {
+    return switch (this) {
+      case Read read -> read.call().tool();
+      case Release release -> release.call().tool();
+      case Warm(var tool) -> tool;
+      case Forget _, Adopt _, Inquire _, Acknowledge _ -> null;
+    };
+  }
+
+  default ToWorker withDefinition(Json tool) {
+    return switch (this) {
+      case Read(var call, var version, long deadline) ->
+          new Read(call.withTool(tool), version, deadline);
+      case Release(var call, var write, long deadline) ->
+          new Release(call.withTool(tool), write, deadline);
+      case Warm _ -> new Warm(tool);
+      case Forget _, Adopt _, Inquire _, Acknowledge _ -> this;
+    };
+  }
+
   /**
    * Make this read, unless the worker's clock has passed {@code deadline}. Report it, and keep its
    * result until it is forgotten.

@@ -48,6 +48,21 @@ public record ToolCall(
     return new Room.Line(workflow.namespace(), step, idempotencyKey != null);
   }
 
+  ToolCall withTool(Json other) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        other,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge);
+  }
+
   public ToolCall refused(String why) {
     return new ToolCall(
         id,

@@ -14,6 +14,10 @@ import dev.forkline.runbook.Json;
  */
 public record Version(
     WorkflowKey workflow, String nonce, int step, int round, String tool, Json args, int after) {
+  public Version withArgs(Json other) {
+    return new Version(workflow, nonce, step, round, tool, other, after);
+  }
+
   @Override
   public String toString() {
     return workflow + " step " + step;

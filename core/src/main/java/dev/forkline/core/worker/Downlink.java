@@ -1,5 +1,7 @@
 package dev.forkline.core.worker;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
@@ -8,6 +10,13 @@ import java.util.List;
 public sealed interface Downlink {
   /** From the leader of a shard. */
   record Order(ToWorker message) implements Downlink {}
+
+  /**
+   * An order as {@link OrderPacker} leaves it. If its tool's definition is null, that is the one in
+   * the link's {@code slot}. Otherwise it goes there.
+   */
+  @Since(Formats.SECOND)
+  record Packed(ToWorker message, int slot) implements Downlink {}
 
   /**
    * Every coordinator's advertised {@code host:port}, sent when a link opens and when they change.

@@ -1,0 +1,47 @@
+package dev.forkline.core.worker;
+
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.room.Room;
+import dev.forkline.runbook.Json;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Leaves out of one link's orders what its worker already has. They must arrive in the order in
+ * which they were packed, at an {@link OrderUnpacker}.
+ */
+public final class OrderPacker {
+  static final int SLOTS = 256;
+  static final int NO_SLOT = -1;
+
+  /** From the least lately used. */
+  private final SequencedMap<Json, Integer> slots = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** For an order that others may overtake, so that it neither fills a slot nor uses one. */
+  public static Downlink packAlone(ToWorker order) {
+    return new Downlink.Packed(withoutCopyOfArgs(order), NO_SLOT);
+  }
+
+  public Downlink pack(ToWorker order) {
+    Json tool = order.definition();
+    if (tool == null) {
+      return new Downlink.Order(order);
+    }
+    if (tool.size() > Room.SMALL_BYTES) {
+      return packAlone(order);
+    }
+    Integer known = slots.get(tool);
+    if (known != null) {
+      return new Downlink.Packed(withoutCopyOfArgs(order).withDefinition(Json.NULL), known);
+    }
+    int slot = slots.size() < SLOTS ? slots.size() : slots.pollFirstEntry().getValue();
+    slots.put(tool, slot);
+    return new Downlink.Packed(withoutCopyOfArgs(order), slot);
+  }
+
+  private static ToWorker withoutCopyOfArgs(ToWorker order) {
+    return order instanceof ToWorker.Read(var call, var version, long deadline)
+        ? new ToWorker.Read(call, version.withArgs(Json.NULL), deadline)
+        : order;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.forkline.core.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.runbook.Json;
+import org.jspecify.annotations.Nullable;
+
+/** Puts back into one link's orders what its {@link OrderPacker} has left out. */
+public final class OrderUnpacker {
+  private final @Nullable Json[] slots = new @Nullable Json[OrderPacker.SLOTS];
+
+  public ToWorker unpack(Downlink.Packed packed) {
+    ToWorker order = packed.message();
+    if (Json.NULL.equals(order.definition())) {
+      order = order.withDefinition(requireNonNull(slots[packed.slot()], "an empty slot"));
+    } else if (packed.slot() != OrderPacker.NO_SLOT) {
+      slots[packed.slot()] = order.definition();
+    }
+    return order instanceof ToWorker.Read(var call, var version, long deadline)
+        ? new ToWorker.Read(call, version.withArgs(call.args()), deadline)
+        : order;
+  }
+}
