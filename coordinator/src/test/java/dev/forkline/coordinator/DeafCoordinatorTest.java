@@ -74,7 +74,7 @@ class DeafCoordinatorTest {
 
     @Override
     public void opened(Link link) {
-      byte[] beat = Codec.encode(new Uplink.Heartbeat(1, false, 0));
+      byte[] beat = Codec.encode(new Uplink.Heartbeat(1, false, 0, null));
       var _ = timer.scheduleWithFixedDelay(() -> link.send(beat), 0, 100, MILLISECONDS);
     }
 

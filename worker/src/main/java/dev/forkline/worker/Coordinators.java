@@ -83,6 +83,10 @@ final class Coordinators {
     }
   }
 
+  boolean allRead(int format) {
+    return links.values().stream().allMatch(link -> link.peer().format() >= format);
+  }
+
   void tellAll(Uplink message) {
     byte[] bytes = Codec.encode(message);
     links.values().forEach(link -> link.send(bytes));

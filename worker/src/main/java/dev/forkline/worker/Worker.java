@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
@@ -43,12 +44,14 @@ public final class Worker implements AutoCloseable {
   private final Caller caller;
   private final OpenCalls calls;
   private final Map<Link, OrderUnpacker> unpackers = new HashMap<>();
+  private final Strain strain;
   private final Desk desk = new Desk();
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
   private @Nullable Drain drain;
 
   private Worker(String name, NodeConfig config, Secrets secrets) {
     id = new WorkerId(name, Incarnations.current());
+    strain = new Strain(config.duties() instanceof NodeConfig.Worker duties ? duties.count() : 1);
     var self = new Peer(name, Role.WORKER, config.zone(), id.incarnation());
     network = new Network(self, config.token(), config.tls(), 1);
     loop = network.bootstrap().config().group().next();
@@ -107,6 +110,7 @@ public final class Worker implements AutoCloseable {
   private void beat() {
     long now = now();
     coordinators.timePassed(now);
+    strain.measure(desk.openCalls(), now);
     coordinators.tellAll(heartbeat());
     // Most of the desk's timers are coarse, so they share the heartbeat's wake-up.
     wakeDesk();
@@ -120,7 +124,11 @@ public final class Worker implements AutoCloseable {
   }
 
   private Uplink heartbeat() {
-    return new Uplink.Heartbeat(now(), desk.isDraining(), desk.openCalls());
+    return new Uplink.Heartbeat(
+        now(),
+        desk.isDraining(),
+        desk.openCalls(),
+        coordinators.allRead(Formats.SECOND) ? strain.get() : null);
   }
 
   private void finishIfDrained() {

@@ -21,12 +21,13 @@ final class WorkerLink {
   final WorkerId id;
   final LargeOrders largeOrders;
   private final OrderPacker packer = new OrderPacker();
+  final Ration ration = new Ration();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */
   final AtomicInteger load = new AtomicInteger();
 
-  volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0);
+  volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0, null);
   volatile boolean up;
 
   /** Of its last heartbeat, on its own clock, so that a pause of this node does not count. */

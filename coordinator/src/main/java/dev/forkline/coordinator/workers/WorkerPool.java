@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +45,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     CompletableFuture<Downlink.Clear> clear(WorkerId worker);
   }
 
-  private record Roster(List<WorkerId> up, List<WorkerLink> takingCalls) {}
+  private record Roster(List<WorkerId> up, WorkerOrder takingCalls) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WorkerPool.class);
   private static final Comparator<WorkerLink> BY_NAME =
@@ -54,17 +53,20 @@ public final class WorkerPool implements Workers, Link.Handler {
           .thenComparing(worker -> worker.id.incarnation());
 
   private final ReplyIntake intake = new ReplyIntake();
+  private final String self;
   private final Listener listener;
   private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
-  private volatile Roster roster = new Roster(List.of(), List.of());
+  private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean cutOff;
 
   public WorkerPool(Listener listener, Peers peers) {
     this.listener = listener;
+    self = peers.self();
+    roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
     goBetween = new GoBetween(peers, this, listener);
   }
 
@@ -81,24 +83,16 @@ public final class WorkerPool implements Workers, Link.Handler {
     return link != null && link.up;
   }
 
-  /** The less loaded of two, which spreads load without every leader rushing to one worker. */
   @Override
   public @Nullable WorkerId pick() {
-    List<WorkerLink> candidates = roster.takingCalls();
-    if (candidates.isEmpty()) {
-      return null;
-    }
-    var random = ThreadLocalRandom.current();
-    WorkerLink one = candidates.get(random.nextInt(candidates.size()));
-    WorkerLink other = candidates.get(random.nextInt(candidates.size()));
-    WorkerLink picked = other.load.get() < one.load.get() ? other : one;
-    picked.load.incrementAndGet();
-    return picked.id;
+    WorkerOrder order = roster.takingCalls();
+    return order.workers().isEmpty() ? null : order.pick().id;
   }
 
   /** How long work waits on the median worker: as long as its heartbeats are late. */
   public long lateMillis() {
-    long[] all = roster.takingCalls().stream().mapToLong(w -> w.lateMillis).sorted().toArray();
+    long[] all =
+        roster.takingCalls().workers().stream().mapToLong(w -> w.lateMillis).sorted().toArray();
     return all.length == 0 ? 0 : all[all.length / 2];
   }
 
@@ -236,6 +230,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     worker.heartbeat = heartbeat;
     worker.largeOrders.reportDelays();
+    worker.ration.renew(heartbeat.strain());
     worker.load.set(heartbeat.openCalls());
     if (changed) {
       up(worker);
@@ -269,7 +264,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     roster =
         new Roster(
             up.stream().map(worker -> worker.id).toList(),
-            up.stream().filter(WorkerLink::takesCalls).toList());
+            new WorkerOrder(self, up.stream().filter(WorkerLink::takesCalls).toList()));
   }
 
   /** Only a process on the same machine can tell an exit from a pause or a partition. */

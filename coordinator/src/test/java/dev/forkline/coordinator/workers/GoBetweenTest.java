@@ -38,7 +38,7 @@ class GoBetweenTest {
 
   GoBetweenTest() throws IOException {
     b.opened(link);
-    b.received(link, Codec.encode(new Uplink.Heartbeat(1, false, 0)));
+    b.received(link, Codec.encode(new Uplink.Heartbeat(1, false, 0, null)));
   }
 
   @Test

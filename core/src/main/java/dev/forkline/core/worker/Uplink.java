@@ -1,7 +1,10 @@
 package dev.forkline.core.worker;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
+import org.jspecify.annotations.Nullable;
 
 /** From a worker to a coordinator. */
 public sealed interface Uplink {
@@ -15,8 +18,14 @@ public sealed interface Uplink {
    * worker starts to drain.
    *
    * @param clockMillis the worker's monotonic clock
+   * @param strain how full it is: at 1, further calls are better given to another worker
    */
-  record Heartbeat(long clockMillis, boolean draining, int openCalls) implements Uplink {}
+  record Heartbeat(
+      long clockMillis,
+      boolean draining,
+      int openCalls,
+      @Since(Formats.SECOND) @Nullable Float strain)
+      implements Uplink {}
 
   /** For the leader of {@code message.shard()}. */
   record Report(FromWorker message) implements Uplink {}
