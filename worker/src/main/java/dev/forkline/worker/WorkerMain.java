@@ -36,12 +36,6 @@ public final class WorkerMain {
           "--sun-misc-unsafe-memory-access=allow",
           "-Dio.netty.leakDetection.level=disabled");
 
-  /**
-   * To add where dozens of workers share a machine. None is then busy enough for the optimising
-   * compiler to earn back its own time and memory.
-   */
-  public static final List<String> CROWD_FLAGS = List.of("-XX:TieredStopAtLevel=1");
-
   /** Variables for the process, to go with {@link #JVM_FLAGS}. */
   public static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "1");
 

@@ -3,7 +3,6 @@ package dev.forkline.cli.local;
 import com.sun.management.OperatingSystemMXBean;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
-import dev.forkline.worker.WorkerMain;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -25,11 +24,6 @@ import picocli.CommandLine.Option;
       "In a directory that holds one, start the nodes that are not running, with their data."
     })
 public final class UpCommand implements Callable<Integer> {
-  /**
-   * From this many worker processes on, each is quiet, and its size matters more than its speed.
-   */
-  private static final int CROWD = 36;
-
   @Option(
       names = "--dir",
       required = true,
@@ -76,8 +70,7 @@ public final class UpCommand implements Callable<Integer> {
       List<LocalNode> nodes = files.nodes();
       List<String> apis = nodes.stream().map(LocalNode::api).filter(Objects::nonNull).toList();
       List<String> share = coordinatorShare(apis.size());
-      List<String> crowd = nodes.size() - apis.size() >= CROWD ? WorkerMain.CROWD_FLAGS : List.of();
-      new Startup(files.root, nodes, node -> node.workers() > 0 ? crowd : share).run(timeout);
+      new Startup(files.root, nodes, node -> node.workers() > 0 ? List.of() : share).run(timeout);
       terminal.table(
           List.of(
               List.of("Coordinators:", String.join(" ", apis)),

@@ -63,6 +63,7 @@ final class Call implements Outlook.Call {
 
   private long retryUntil = Alarms.NEVER;
   private long freshFrom = Long.MIN_VALUE;
+  private long adoptsFrom = Long.MAX_VALUE;
   private long keptFrom = Long.MAX_VALUE;
   private long queuedAt;
 
@@ -87,19 +88,20 @@ final class Call implements Outlook.Call {
   }
 
   /**
-   * Counts an earlier leader's attempt that is still open, if that leader would have. A new leader
-   * begins the turn again, but the step's turn came only once. Returns whether it has kept one.
+   * Counts an earlier leader's attempt, if that leader would have. A new leader begins the turn
+   * again, but the step's turn came only once. Returns whether it has kept one.
    */
   boolean keepAdopted(long freshThen) {
-    for (Attempt attempt : attempts) {
-      if (attempt.kind == Attempt.Kind.ADOPTED
-          && attempt.repliedAt == 0
-          && attempt.sentAt >= freshThen) {
-        keptFrom = Math.min(keptFrom, attempt.sentAt);
-        freshFrom = Math.min(freshFrom, keptFrom);
-      }
-    }
+    adoptsFrom = freshThen;
+    attempts.forEach(this::keepIfAdopted);
     return keptFrom != Long.MAX_VALUE;
+  }
+
+  private void keepIfAdopted(Attempt attempt) {
+    if (attempt.kind == Attempt.Kind.ADOPTED && attempt.sentAt >= adoptsFrom) {
+      keptFrom = Math.min(keptFrom, attempt.sentAt);
+      freshFrom = Math.min(freshFrom, keptFrom);
+    }
   }
 
   /** Its step's turn has come: only attempts sent from {@code freshFrom} on can count. */
@@ -109,7 +111,7 @@ final class Call implements Outlook.Call {
       this.freshFrom = Math.min(freshFrom, keptFrom);
       retryAt = allowedAt;
       timedOut = false;
-      if ((winner != null && winner.sentAt < freshFrom)
+      if ((winner != null && winner.sentAt < this.freshFrom)
           || (sharer != null && sharer.dropIfSentBefore(freshFrom))) {
         winner = null;
         output = null;
@@ -285,6 +287,7 @@ final class Call implements Outlook.Call {
   /** Counts an attempt as this call's. */
   void add(Attempt attempt) {
     attempts.add(attempt);
+    keepIfAdopted(attempt);
     tries++;
     leaveQueue();
   }

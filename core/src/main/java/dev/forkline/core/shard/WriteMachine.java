@@ -197,9 +197,9 @@ final class WriteMachine {
           retry(call, reason, pause, now);
         }
       }
-      // A refusal after the time-out. Of several attempts, a person could not tell whose it is.
+      // A refusal after the time-out.
       case Outcome.Unknown(var reason, _)
-          when attempts == 1 && stage instanceof Write.Stage.InDoubt ->
+          when hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt ->
           stage = new Write.Stage.InDoubt(reason);
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, reason, pause, now);
@@ -214,6 +214,11 @@ final class WriteMachine {
       }
       case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
     }
+  }
+
+  /** Of several, a person could not tell whose refusal they are shown. */
+  private boolean hasOneUnknownAttempt() {
+    return attempts == 1 || (tool.deduplicatesMillis() == 0 && resolved == null);
   }
 
   /** Takes back an attempt that was logged, but never handed to its worker. */

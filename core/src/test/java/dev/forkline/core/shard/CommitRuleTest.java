@@ -227,6 +227,17 @@ class CommitRuleTest {
   }
 
   @Test
+  void slowReadThatWasAnsweredWhileTheLeaderChangedIsNotMadeAgain() {
+    var story = new Story(PAGE_OWNER);
+    story.submit("a");
+    story.reply("culprit", "{'name':'cart'}");
+    story.pass(11_000);
+    story.failOver(held(story.readsOf("owner").getFirst(), 11_000, "{'who':'al'}"));
+    assertThat(story.readsOf("owner")).hasSize(1);
+    assertThat(story.writtenArgs()).containsExactly("{'who':'al'}");
+  }
+
+  @Test
   void adoptedResultKeepsItsAge() {
     Story story = guessingCart();
     story.failOver(held(story.reads.get(1), 11_000, "{'who':'al'}"));

@@ -118,6 +118,17 @@ class StopAndHoldTest {
   }
 
   @Test
+  void lateRefusalIsShownThoughAnEarlierAttemptWasNotSent() {
+    Story story = writing("page");
+    story.endWrite(new Outcome.NotSent());
+    story.pass(1000);
+    story.endWrite(new Outcome.Unknown("timed out", 0));
+    story.endWrite(new Outcome.Unknown("HTTP 422", 0));
+    assertThat(story.writes).hasSize(2);
+    assertThat(story.doubt("a").reason()).contains("422");
+  }
+
+  @Test
   void lateRefusalEndsAWorkflowThatWasCancelledInDoubt() {
     Story story = writing("page");
     story.pass(8000);
