@@ -101,6 +101,12 @@ which a review showed could pass the size of a log entry.
 The price is in small limits. When a coordinator and a worker die together, each of its shards holds its recent peak, which can add up to
 more than that coordinator's share.
 
+## A keeper believed a deposed leader
+
+One simulator seed in 6,000 put two calls at a tool with a limit of one. A new keeper heard first from a node that still believed that it led the other shard, took every shard for covered,
+and gave away the place that the real leader was using. The keeper's own node had already been told the newer term by a worker, but used that only to drop its own seats.
+Now it counts against every node's.
+
 ## Rare tokens stay with the keeper
 
 Five ways to lose a token of `max_rate` were found by reading, and closed. On two cores, `aWholeBurstNeedsNoWait` still failed in one of two runs of `bin/test` at

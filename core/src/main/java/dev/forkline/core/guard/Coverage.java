@@ -2,6 +2,7 @@ package dev.forkline.core.guard;
 
 import dev.forkline.core.guard.Mail.Seat;
 import java.util.Collection;
+import java.util.function.IntToLongFunction;
 
 /**
  * Works out whether a ledger hears of every call to its tool.
@@ -11,11 +12,15 @@ import java.util.Collection;
  */
 final class Coverage {
   private final long[] terms;
+  private final IntToLongFunction knownTerm;
 
-  /** A ledger knows its own term at once, or a deposed leader could stand in for its own node. */
-  Coverage(int shards, int ownShard, long ownTerm) {
+  /**
+   * {@code knownTerm} is what the ledger's own node knows of each shard. Without it, a deposed
+   * leader that reports first would stand in for its successor.
+   */
+  Coverage(int shards, IntToLongFunction knownTerm) {
     terms = new long[shards];
-    terms[ownShard] = ownTerm;
+    this.knownTerm = knownTerm;
   }
 
   void heard(Mail.Sender sender) {
@@ -39,6 +44,6 @@ final class Coverage {
   }
 
   private boolean isNewest(Seat seat) {
-    return seat.term() == terms[seat.shard()];
+    return seat.term() == Math.max(terms[seat.shard()], knownTerm.applyAsLong(seat.shard()));
   }
 }

@@ -158,7 +158,10 @@ public final class Exchange {
                 known != null && known.term == seat.term()
                     ? known
                     : new Ledger(
-                        gate, cluster.shards(), () -> new Serial(seat.term(), ++serials), now));
+                        gate,
+                        new Coverage(cluster.shards(), guard.seats::newestTerm),
+                        () -> new Serial(seat.term(), ++serials),
+                        now));
       }
     }
     ledgers.remove(gate.id);

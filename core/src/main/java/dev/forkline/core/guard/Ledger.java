@@ -38,12 +38,12 @@ final class Ledger {
   private boolean closed;
 
   /** {@code serials} gives ever later ones of this term. */
-  Ledger(ToolGate local, int shards, Supplier<Serial> serials, long now) {
+  Ledger(ToolGate local, Coverage coverage, Supplier<Serial> serials, long now) {
     this.local = local;
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
-    roll = new Roll(first, local.id.shard(shards), shards, local.takeClosing(term), now);
+    roll = new Roll(first, coverage, local.takeClosing(term), now);
     buckets = new Buckets(local.fullAt(), local.quota(), now);
   }
 

@@ -32,11 +32,11 @@ final class Roll {
   private long brought;
 
   /** {@code followsClosed} says that the ledger before it had this term, and took all back. */
-  Roll(Serial first, int shard, int shards, boolean followsClosed, long now) {
+  Roll(Serial first, Coverage coverage, boolean followsClosed, long now) {
     unsure = !followsClosed;
     this.first = first;
     openedAt = now;
-    coverage = new Coverage(shards, shard, first.term());
+    this.coverage = coverage;
   }
 
   /** Returns false for a report that is late, or whose gate may still obey an earlier keeper. */

@@ -14,6 +14,7 @@ final class Seats {
   /** For each seat, the revision that first had it. */
   private final Map<Integer, Long> firstRevisions = new TreeMap<>();
 
+  private final Map<Integer, Long> newestTerms = new TreeMap<>();
   private volatile long oldestRevision = Long.MAX_VALUE;
   private volatile Sender sender;
   private long reports;
@@ -24,6 +25,7 @@ final class Seats {
   }
 
   synchronized void seated(int shard, long term) {
+    newestTerms.merge(shard, term, Math::max);
     seats.put(shard, new Seat(shard, term, false));
     firstRevisions.put(shard, revision() + 1);
     publish();
@@ -42,6 +44,7 @@ final class Seats {
 
   /** A deposed leader's seat would hide its successor's calls, and keep a ledger that has moved. */
   synchronized boolean dropIfBefore(int shard, long term) {
+    newestTerms.merge(shard, term, Math::max);
     Seat seat = seats.get(shard);
     boolean deposed = seat != null && seat.term() < term;
     if (deposed) {
@@ -64,6 +67,11 @@ final class Seats {
   synchronized long term(int shard) {
     Seat seat = seats.get(shard);
     return seat == null ? 0 : seat.term();
+  }
+
+  /** The latest term in which any node is known to have led the shard, or 0. */
+  synchronized long newestTerm(int shard) {
+    return newestTerms.getOrDefault(shard, 0L);
   }
 
   Sender sender() {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class CoverageTest {
   @Test
-  void deposedLeaderOfTheLedgersOwnShardCoversNothing() {
+  void leaderThatIsKnownToBeDeposedCoversNothing() {
     var seats = new Seats(1);
     seats.seated(0, 3);
     seats.tookOver(0);
@@ -19,10 +19,10 @@ class CoverageTest {
             seats.sender(),
             new ToolGate(tool, quota, seats, () -> {}).report(null, true, 2, 0),
             0);
-    for (long ownTerm : List.of(3L, 8L)) {
-      var coverage = new Coverage(1, 0, ownTerm);
+    for (long knownTerm : List.of(3L, 8L)) {
+      var coverage = new Coverage(1, _ -> knownTerm);
       coverage.heard(seats.sender());
-      assertThat(coverage.isComplete(List.of(deposed))).isEqualTo(ownTerm == 3);
+      assertThat(coverage.isComplete(List.of(deposed))).isEqualTo(knownTerm == 3);
     }
   }
 }
