@@ -21,7 +21,7 @@ final class WorkerLink {
   final WorkerId id;
   final LargeOrders largeOrders;
   private final OrderPacker packer = new OrderPacker();
-  final Ration ration = new Ration();
+  final CallsPerBeat callsPerBeat = new CallsPerBeat();
   private final AtomicInteger silentPulses = new AtomicInteger();
 
   /** The calls that it last reported open for all coordinators, plus those given to it since. */

@@ -38,7 +38,7 @@ final class WorkerOrder {
     var roomy = new WorkerLink[SPREAD];
     int count = 0;
     for (int i = 0; i < workers.size() && count < SPREAD; i++) {
-      if (workers.get(i).ration.hasRoom()) {
+      if (workers.get(i).callsPerBeat.hasRoom()) {
         roomy[count++] = workers.get(i);
       }
     }
@@ -47,7 +47,7 @@ final class WorkerOrder {
     WorkerLink other = count > 0 ? roomy[random.nextInt(count)] : any(random);
     WorkerLink picked = other.load.get() < one.load.get() ? other : one;
     picked.load.incrementAndGet();
-    picked.ration.take();
+    picked.callsPerBeat.take();
     return picked;
   }
 

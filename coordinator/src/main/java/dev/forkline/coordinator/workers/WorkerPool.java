@@ -230,7 +230,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     worker.heartbeat = heartbeat;
     worker.largeOrders.reportDelays();
-    worker.ration.renew(heartbeat.strain());
+    worker.callsPerBeat.renew(heartbeat.strain());
     worker.load.set(heartbeat.openCalls());
     if (changed) {
       up(worker);

@@ -27,7 +27,7 @@ class WorkerOrderTest {
 
   @Test
   void aSuddenPeakIsSpreadWidelyAndThenPackedOntoTheWorkersThatItNeeds() {
-    assertThat(beat(4_000, _ -> 500).values()).allMatch(calls -> calls <= Ration.FIRST);
+    assertThat(beat(4_000, _ -> 500).values()).allMatch(calls -> calls <= CallsPerBeat.FIRST);
 
     IntStream.range(0, 10).forEach(_ -> beat(4_000, _ -> 500));
 
@@ -65,7 +65,8 @@ class WorkerOrderTest {
     IntStream.range(0, calls).forEach(_ -> given.merge(order.pick(), 1, Integer::sum));
     for (WorkerLink worker : workers) {
       worker.load.set(0);
-      worker.ration.renew((float) given.getOrDefault(worker, 0) / strength.applyAsInt(worker));
+      worker.callsPerBeat.renew(
+          (float) given.getOrDefault(worker, 0) / strength.applyAsInt(worker));
     }
     return given;
   }

@@ -4,7 +4,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** How many calls a worker is given between two heartbeats, while other workers have room. */
-final class Ration {
+final class CallsPerBeat {
   /** What even a worker that has just started can take. */
   static final int FIRST = 32;
 
@@ -22,7 +22,8 @@ final class Ration {
   }
 
   /**
-   * Aims at a strain of 1. A worker of the first format reports none, and keeps its first ration.
+   * Aims at a strain of 1. A worker of the first format reports none, and keeps its first
+   * callsPerBeat.
    */
   void renew(@Nullable Float strain) {
     int last = given.getAndSet(0);
