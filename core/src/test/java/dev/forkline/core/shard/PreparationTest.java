@@ -315,7 +315,8 @@ class PreparationTest {
       Story story = afterBothReads(pending(0));
       Handover handover = claim(story, LABELS, "a");
       story.pass(delay);
-      submit(story, Story.submission("a", INPUT).withHandover(handover));
+      Submission submission = submit(story, Story.submission("a", INPUT).withHandover(handover));
+      assertThat(submission.preparedAt() != null).isEqualTo(delay < 60_000);
       assertThat(story.get("a").steps()).hasSize(delay < 60_000 ? 1 : 0);
     }
   }
