@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.FirstReads;
 import dev.forkline.core.speculation.Planner;
-import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
@@ -49,7 +48,6 @@ final class Preparation extends EarlyReader {
   private List<Version> lastMissing = List.of();
   private long changedAt;
   private long endsAt;
-  private Planner.@Nullable Lookahead lookahead;
   private @Nullable String claimant;
 
   /**
@@ -100,30 +98,6 @@ final class Preparation extends EarlyReader {
         reads.start(new Planner.Want(version, false, bid));
       }
     }
-    if (!missing.isEmpty() && submission().mode() == Mode.SPECULATIVE) {
-      guess();
-    }
-  }
-
-  private void guess() {
-    if (lookahead == null) {
-      lookahead = new RationedLookahead(context, prefix, reads);
-    }
-    int end = Ordering.preparableSteps(prefix::tool, prefix.runbook()).size();
-    Planner.Plan guesses = lookahead.plan(context.now());
-    for (Planner.Want want : guesses.wants()) {
-      Gate.Bid worth = want.bid();
-      if (worth != null && !want.sure() && !worth.hedge() && want.version().step() < end) {
-        reads.start(new Planner.Want(want.version(), false, bid));
-      }
-    }
-    wakeAt(Math.max(guesses.againAt(), context.now() + 1));
-  }
-
-  private void stopGuessing() {
-    if (lookahead != null) {
-      lookahead.close(context.now());
-    }
   }
 
   private double heldShare() {
@@ -162,7 +136,6 @@ final class Preparation extends EarlyReader {
 
   /** Ends it, and gives up its calls. A refusal that came before the submission fails no step. */
   Reads release() {
-    stopGuessing();
     stop();
     reads.errands().forget(Integer.MAX_VALUE);
     reads.retire(Call::hasFailed, List.of());
@@ -205,7 +178,6 @@ final class Preparation extends EarlyReader {
 
   /** Lets its calls go. Those that a workflow has taken were no waste. */
   void drop() {
-    stopGuessing();
     end(call -> claimant != null && call.output() != null);
   }
 

@@ -63,15 +63,7 @@ final class Preparations {
     }
     drop(name, Fate.UNUSED);
     if (request.mode() != Mode.SERIAL) {
-      var own =
-          Submission.unlogged(
-              request.key(),
-              context.nextName(),
-              request.runbook(),
-              program,
-              request.input(),
-              request.mode(),
-              context.now());
+      var own = unlogged(request.key(), request.runbook(), program, request.input(), context.now());
       long dueAt = context.now() + request.dueInMillis();
       var preparation =
           new Preparation(services, own, program, dueAt, turnout.odds(own), it -> review(name, it));
