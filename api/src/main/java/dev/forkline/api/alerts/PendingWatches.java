@@ -1,14 +1,13 @@
 package dev.forkline.api.alerts;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.coordinator.Coordinator;
-import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.process.Threads;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -25,6 +24,8 @@ public final class PendingWatches implements AutoCloseable {
   private final Coordinator coordinator;
   private final ScheduledExecutorService thread = Threads.pool("pending-alerts", 1);
   private Map<Source, PendingWatch> watches = Map.of();
+  private List<Source> sources = List.of();
+  private long revision = -1;
 
   public PendingWatches(Coordinator coordinator) {
     this.coordinator = coordinator;
@@ -33,18 +34,15 @@ public final class PendingWatches implements AutoCloseable {
 
   private void tick() {
     try {
+      CatalogState catalog = coordinator.catalog().state();
       var running = new HashMap<Source, PendingWatch>();
-      for (Map.Entry<String, Namespace> in :
-          coordinator.catalog().state().namespaces().entrySet()) {
-        List<AlertRoute> routes = in.getValue().alertRoutes();
-        for (Source source : sources(in.getKey(), routes)) {
-          PendingWatch watch = watches.get(source);
-          if (watch == null) {
-            watch = new PendingWatch(coordinator, source.namespace(), source.tool());
-          }
-          running.put(source, watch);
-          watch.tick(routes);
+      for (Source source : sources(catalog).stream().filter(this::isOurs).toList()) {
+        PendingWatch watch = watches.get(source);
+        if (watch == null) {
+          watch = new PendingWatch(coordinator, source.namespace(), source.tool());
         }
+        running.put(source, watch);
+        watch.tick(requireNonNull(catalog.namespaces().get(source.namespace())).alertRoutes());
       }
       watches = running;
     } catch (RuntimeException e) { // It would end the schedule, unseen.
@@ -52,14 +50,18 @@ public final class PendingWatches implements AutoCloseable {
     }
   }
 
-  private Set<Source> sources(String namespace, List<AlertRoute> routes) {
-    var sources = new LinkedHashSet<Source>();
-    for (AlertRoute route : routes) {
-      if (route.prepare() != null) {
-        sources.add(new Source(namespace, route.prepare().tool()));
-      }
+  /** It reads no namespace, since an idle one is only on the disk. */
+  private List<Source> sources(CatalogState catalog) {
+    if (catalog.revision() != revision) {
+      revision = catalog.revision();
+      sources =
+          catalog.namespaces().keySet().stream()
+              .flatMap(
+                  namespace ->
+                      catalog.volumes().sizeOf(namespace).watched().stream()
+                          .map(tool -> new Source(namespace, tool)))
+              .toList();
     }
-    sources.removeIf(source -> !isOurs(source));
     return sources;
   }
 

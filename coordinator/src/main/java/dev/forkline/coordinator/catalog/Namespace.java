@@ -30,9 +30,10 @@ public record Namespace(
    * What is known of a namespace without reading it.
    *
    * @param bytes of its sources, with the older versions that are kept
+   * @param watched the tools that its routes ask for pending alerts
    */
   @Since(Formats.SECOND)
-  public record Size(int tools, int runbooks, long bytes) {}
+  public record Size(int tools, int runbooks, long bytes, List<String> watched) {}
 
   /** A tool's current definition. */
   public record ToolEntry(Definition current, ToolEffect effect) {}
@@ -93,7 +94,13 @@ public record Namespace(
   }
 
   Size size() {
-    return new Size(tools.size(), runbooks.size(), bytes());
+    List<String> watched =
+        alertRoutes.stream()
+            .flatMap(route -> Stream.ofNullable(route.prepare()))
+            .map(PendingSource::tool)
+            .distinct()
+            .toList();
+    return new Size(tools.size(), runbooks.size(), bytes(), watched);
   }
 
   private long bytes() {

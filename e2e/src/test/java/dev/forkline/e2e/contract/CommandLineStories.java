@@ -69,6 +69,21 @@ abstract class CommandLineStories extends Story {
   }
 
   @Test
+  void runWithPreparePrintsAnIdAndStartsNoWorkflow() {
+    Tool tool = write();
+    String runbook = runbook("prepare: true, steps: [{id: 'a', tool: '%s'}]", tool);
+
+    String id =
+        Command.forkline("run", runbook, "--prepare", "--dir", cluster.directory())
+            .exits(0)
+            .strip();
+
+    assertThat(id).startsWith(runbook);
+    api.get("/workflows/" + id).is(404);
+    assertThat(tool.calls()).isEmpty();
+  }
+
+  @Test
   void aPersonAppliesRunsResolvesAndCancels() throws IOException {
     Tool tool = tools.tool(fresh("tool")).answers(ok("{incident: 4711}"), Reply.status(500));
     String runbook = fresh("runbook");
