@@ -1,5 +1,7 @@
 package dev.forkline.sim.cluster;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -34,6 +36,7 @@ final class Worker extends Host {
   private final boolean witnessed;
 
   private final Set<CallId> cancelled = new HashSet<>();
+  private final Map<CallId, FollowedJob> jobs = new HashMap<>();
   private long wakeAt = NEVER;
 
   Worker(Cluster cluster, WorkerId id) {
@@ -112,7 +115,8 @@ final class Worker extends Host {
           cluster.coordinators.forEach(node -> tell(node, report));
       case DeskEffect.MakeRead(var call, long deadline) -> makeRead(call, deadline);
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
-      case DeskEffect.Connect _, DeskEffect.Discard _, DeskEffect.StopJob _ -> {}
+      case DeskEffect.StopJob(var call, var outcome) -> stopJob(call, outcome);
+      case DeskEffect.Connect _, DeskEffect.Discard _ -> {}
     }
   }
 
@@ -156,6 +160,13 @@ final class Worker extends Host {
     }
   }
 
+  private void stopJob(CallId call, Outcome outcome) {
+    FollowedJob job = jobs.get(call);
+    if (job != null) {
+      job.stop(outcome);
+    }
+  }
+
   private void sendWrite(ToolCall call, long deadline) {
     if (isInTime(call, deadline)) {
       cluster.nemesis.atLastCheck(this);
@@ -191,6 +202,12 @@ final class Worker extends Host {
     void send(boolean overdue) {
       Exchange exchange = cluster.oracle.sent(call, id, overdue);
       world.tell(Worker.this, () -> "sends " + Narrator.of(call.id()) + " as " + exchange);
+      if (exchange.tool().endpoint().job() != null) {
+        var job = new FollowedJob(Worker.this, cluster.tools, exchange, end -> onReply(exchange, end));
+        jobs.put(call.id(), job);
+        job.start();
+        return;
+      }
       cluster.tools.serve(exchange, outcome -> run(() -> onReply(exchange, outcome)));
       after(exchange.tool().timeoutMillis(), () -> onTimeOut(exchange));
     }

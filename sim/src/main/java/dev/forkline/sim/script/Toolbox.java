@@ -48,6 +48,9 @@ public final class Toolbox {
       if (shared && !live && dice.chance(0.85)) {
         tool.put("share_for", dice.oneOf("0s", "500ms", "10s"));
       }
+      if (name.equals(LOGS) && dice.chance(0.4)) {
+        describeJob(tool, dice);
+      }
     } else {
       describeWrite(tool.put("effect", "write"), name, dice);
     }
@@ -57,6 +60,21 @@ public final class Toolbox {
       tool.put("max_rate", 4);
     }
     return Tool.of(Json.of(tool));
+  }
+
+  private static void describeJob(ObjectNode tool, Dice dice) {
+    ObjectNode job = tool.putObject("job").put("id", "body.id").put("done", "body.done");
+    for (String request : List.of("poll", "fetch", "cancel")) {
+      if (request.equals("poll") || dice.chance(0.75)) {
+        job.putObject(request).put("path", "/${{ job_id }}/" + request);
+      }
+    }
+    if (dice.chance(0.5)) {
+      job.put("every", "50ms");
+    }
+    if (dice.chance(0.4)) {
+      tool.putObject("query").put("key", "${{ idempotency_key }}");
+    }
   }
 
   private static void describeWrite(ObjectNode tool, String name, Dice dice) {

@@ -34,6 +34,7 @@ public enum Race {
   STEP_WAITS_FOR_ROOM("a step in its turn waits for room"),
   READ_WAITS_AT_WORKER("a read or its result waits for room at its worker"),
   STEP_IS_PACED("a step's calls wait for the pace of bulk work"),
+  JOB_CANCELLED("a job that nobody wants is cancelled while it runs"),
   KEY_SHARED("a workflow commits another's write"),
   READ_SHARED("a workflow commits the reply to another's read"),
   GUESS_SHARED("a workflow commits the reply to another's guessed read"),
