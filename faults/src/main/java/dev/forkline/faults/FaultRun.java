@@ -177,7 +177,7 @@ final class FaultRun {
       var injecting = CompletableFuture.runAsync(faults, background);
       var admin = new Admin(api, namespace, recorder);
       try (var beside = Executors.newVirtualThreadPerTaskExecutor()) {
-        admin.start(plan.duration(), beside);
+        admin.start(tools.url(), plan.duration(), beside);
         neighbour.start(plan.rate(), plan.duration(), beside);
         beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));
         load.run(plan.rate(), plan.duration(), canary);

@@ -4,6 +4,7 @@ import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Entry;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
+import dev.forkline.faults.record.JobEnd;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Recorder;
@@ -60,6 +61,7 @@ public final class Checker {
       }
     }
     new RateRule(Cohort.only(Metered.class, clusterEntries).toList(), faults, verdict).check();
+    new JobRule(Cohort.only(JobEnd.class, clusterEntries).toList(), faults, verdict).check();
     new StallRule(Cohort.only(Wait.class, clusterEntries).toList(), faults, verdict).check();
   }
 

@@ -43,11 +43,12 @@ record ReadRules(History history, SerialRun run, List<Fault> faults) {
             call);
       }
       // A starved tool still serves calls that have timed out, and those no longer count.
-      if (call.tool().equals(Tool.NARROW.id())
+      int limit = Tool.named(call.tool()).maxConcurrency();
+      if (limit > 0
           && faults.stream()
               .noneMatch(
                   fault -> fault.slowsTools() && fault.overlaps(call.arrived(), call.arrived()))) {
-        history.check(Rule.CONCURRENCY_LIMIT, call.open() <= Tool.NARROW_CONCURRENCY, call);
+        history.check(Rule.CONCURRENCY_LIMIT, call.open() <= limit, call);
       }
     }
   }

@@ -25,11 +25,13 @@ public record Admin(Api api, String namespace, Recorder recorder) {
   private static final long EDITION_MILLIS = 2000;
   private static final int FLOODERS = 8;
 
-  public void start(Duration duration, Executor threads) {
+  public void start(String toolServer, Duration duration, Executor threads) {
     long end = Clock.now() + Clock.micros(duration);
     threads.execute(() -> recorder.expectAnswers(() -> hold(end)));
     threads.execute(() -> recorder.expectAnswers(() -> revise(end)));
-    threads.execute(() -> optIn(end));
+    threads.execute(
+        () -> optIn("runbooks/" + Runbook.FORESEE.name(), Runbook.FORESEE.optedIn(), end));
+    threads.execute(() -> optIn("tools/" + Tool.SEARCH.id(), Tool.SEARCH.asJob(toolServer), end));
     IntStream.range(0, FLOODERS)
         .forEach(
             flooder -> threads.execute(() -> recorder.expectAnswers(() -> flood(flooder, end))));
@@ -69,10 +71,11 @@ public record Admin(Api api, String namespace, Recorder recorder) {
     }
   }
 
-  private void optIn(long end) {
-    String path = "/v1/namespaces/%s/runbooks/%s".formatted(namespace, Runbook.FORESEE.name());
+  /** Applies a definition as soon as the cluster's format allows it. */
+  private void optIn(String name, JsonNode document, long end) {
+    String path = "/v1/namespaces/%s/%s".formatted(namespace, name);
     while (Clock.now() < end
-        && api.send(api.anyNode(), "PUT", path, Runbook.FORESEE.optedIn()).status() / 100 != 2) {
+        && api.send(api.anyNode(), "PUT", path, document).status() / 100 != 2) {
       Clock.sleep(EDITION_MILLIS);
     }
   }

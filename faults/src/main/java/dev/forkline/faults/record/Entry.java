@@ -11,10 +11,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(Exchange.class),
   @JsonSubTypes.Type(Fault.class),
   @JsonSubTypes.Type(Hold.class),
+  @JsonSubTypes.Type(JobEnd.class),
   @JsonSubTypes.Type(Metered.class),
   @JsonSubTypes.Type(Probe.class),
   @JsonSubTypes.Type(Retention.class),
   @JsonSubTypes.Type(Wait.class)
 })
 public sealed interface Entry
-    permits Call, Edition, Exchange, Fault, Hold, Metered, Probe, Retention, Wait {}
+    permits Call, Edition, Exchange, Fault, Hold, JobEnd, Metered, Probe, Retention, Wait {}

@@ -43,7 +43,8 @@ public final class Recorder implements AutoCloseable {
         switch (entry) {
           case Call call -> fileOf(call.workflow());
           case Exchange exchange -> fileOf(exchange.workflow());
-          case Edition _, Fault _, Hold _, Metered _, Probe _, Retention _, Wait _ -> CLUSTER_FILE;
+          case Edition _, Fault _, Hold _, JobEnd _, Metered _, Probe _, Retention _, Wait _ ->
+              CLUSTER_FILE;
         };
     try {
       buffer(file, Json.MAPPER.writeValueAsBytes(entry));

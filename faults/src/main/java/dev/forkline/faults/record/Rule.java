@@ -58,6 +58,7 @@ public enum Rule {
   ALL_FINISH("5", "Every workflow ends once the faults stop"),
   NOTHING_LEFT("5", "Live workflows, open calls and watchers return to zero"),
   CONCURRENCY_LIMIT("5", "A tool never has more than max_concurrency calls open"),
+  JOB_IS_FOLLOWED("5", "A job is polled to its end or cancelled, unless its worker is lost"),
   RATE_LIMIT("5", "A tool's calls never get far ahead of max_rate"),
   NOTICE_IS_SENT("-", "A failed workflow sends its notice"),
   DOUBT_NOTICE_IS_SENT("-", "A write in doubt sends its notice"),

@@ -30,6 +30,7 @@ public final class ToolServer implements AutoCloseable {
   private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
   private final Map<Tool, Integer> open = new EnumMap<>(Tool.class);
   private final Behaviour behaviour;
+  private final SearchJobs jobs;
   private final Recorder recorder;
   private final Consumer<Arrival> onWrite;
   private final String url;
@@ -43,6 +44,7 @@ public final class ToolServer implements AutoCloseable {
       Recorder recorder,
       Consumer<Arrival> onWrite) {
     this.behaviour = new Behaviour(draws, world);
+    this.jobs = new SearchJobs(vertx, recorder);
     this.recorder = recorder;
     this.onWrite = onWrite;
     var server =
@@ -84,6 +86,16 @@ public final class ToolServer implements AutoCloseable {
       }
       var reply = new Reply(200, Neighbour.reply(workflow, step), NEIGHBOUR_MILLIS, false);
       vertx.setTimer(reply.delayMillis(), _ -> send(request, reply));
+      return;
+    }
+    if (path.equals(SearchJobs.PATH)) {
+      var submission = new SearchJobs.Submission(workflow, step, body, speculative, arrived);
+      Reply result = behaviour.to(Tool.SEARCH, workflow, step, key, Json.parse(body));
+      send(request, jobs.submit(submission, result));
+      return;
+    }
+    if (path.startsWith(SearchJobs.PATH)) {
+      send(request, jobs.answer(request.method(), path.substring(SearchJobs.PATH.length() + 1)));
       return;
     }
     Tool tool = Tool.named(path);

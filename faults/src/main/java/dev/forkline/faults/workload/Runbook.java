@@ -13,6 +13,7 @@ import static dev.forkline.faults.workload.Tool.PAGE;
 import static dev.forkline.faults.workload.Tool.PICKY;
 import static dev.forkline.faults.workload.Tool.RESTART;
 import static dev.forkline.faults.workload.Tool.ROLLOUT;
+import static dev.forkline.faults.workload.Tool.SEARCH;
 import static dev.forkline.faults.workload.Tool.SLOW;
 import static dev.forkline.faults.workload.Tool.TICKET;
 import static dev.forkline.faults.workload.Tool.WARY;
@@ -49,7 +50,7 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   static final List<Runbook> COMMON = List.of(triage(), mitigate(), escalate(), rollout());
 
   public static final List<Runbook> ALL =
-      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE)).toList();
+      Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, investigate())).toList();
 
   private Runbook(String name, List<Step> steps) {
     this(name, steps, Duration.ZERO, false);
@@ -139,6 +140,18 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             call("unaffected", LOOKUP, "errors"),
             call("bounce", RESTART, "metrics"),
             call("after", LEDGER, "errors")));
+  }
+
+  private static Runbook investigate() {
+    return new Runbook(
+        "investigate",
+        List.of(
+            call("errors", LOOKUP, ""),
+            call("hosts", SEARCH, "errors"),
+            call("causes", SEARCH, "hosts"),
+            call("bounce", RESTART, "causes"),
+            call("after", SEARCH, "hosts", CONDITIONAL),
+            call("file", TICKET, "causes")));
   }
 
   private static Runbook confide() {

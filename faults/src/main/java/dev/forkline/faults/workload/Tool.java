@@ -29,6 +29,11 @@ public enum Tool {
   WARY("read", 60),
   /** Declares that its output's value is never guessed. */
   DISCREET("read", 200),
+  /**
+   * Has a {@code max_concurrency}, and runs its calls as jobs once the cluster has taken {@link
+   * #asJob}.
+   */
+  SEARCH("read", 150),
   HEALTH("live-read", 30),
   /** Deduplicates. */
   TICKET("write", 60),
@@ -41,6 +46,7 @@ public enum Tool {
 
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
   public static final int NARROW_CONCURRENCY = 5;
+  private static final int SEARCH_CONCURRENCY = 10;
 
   /** Starts every value that can be guessed, and nothing else, so that a leak can be found. */
   public static final String GUESSABLE = "gv~";
@@ -77,6 +83,20 @@ public enum Tool {
     return writes() && (this != NOTE || read == LEDGER);
   }
 
+  /** 0 if it declares none. */
+  public int maxConcurrency() {
+    return this == NARROW ? NARROW_CONCURRENCY : this == SEARCH ? SEARCH_CONCURRENCY : 0;
+  }
+
+  /** Its document with a {@code job}, which a cluster refuses until it is upgraded. */
+  public ObjectNode asJob(String server) {
+    var document = document(server).put("path", "/jobs").put("output", "body.result");
+    var job = document.putObject("job").put("id", "body.id").put("done", "body.done");
+    job.put("every", "50ms").putObject("poll").put("path", "/jobs/${{ job_id }}");
+    job.putObject("cancel").put("method", "DELETE").put("path", "/jobs/${{ job_id }}");
+    return document;
+  }
+
   public Duration freshFor() {
     return this == BRIEF ? Duration.ofMillis(200) : Duration.ofMinutes(1);
   }
@@ -86,7 +106,7 @@ public enum Tool {
     document.put("timeout", TIMEOUT.toMillis() + "ms");
     switch (this) {
       case BRIEF -> document.put("fresh_for", freshFor().toMillis() + "ms");
-      case NARROW -> document.put("max_concurrency", NARROW_CONCURRENCY);
+      case NARROW, SEARCH -> document.put("max_concurrency", maxConcurrency());
       case TICKET, NOTICE -> document.put("deduplicates", "5m");
       case NOTE -> document.putArray("affects").add(LEDGER.id());
       case WARY -> document.putObject("never_guess").putArray("args").add("of");

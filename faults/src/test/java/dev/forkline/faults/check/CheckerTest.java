@@ -7,6 +7,7 @@ import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Edition;
 import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Hold;
+import dev.forkline.faults.record.JobEnd;
 import dev.forkline.faults.record.Metered;
 import dev.forkline.faults.record.Probe;
 import dev.forkline.faults.record.Retention;
@@ -28,6 +29,8 @@ class CheckerTest {
       new Fault("KILL_COORDINATOR", "c0", 0, Long.MAX_VALUE, false, true);
 
   private static final String UNSUBMITTED = WorkflowIds.of(999_999);
+
+  private static final JobEnd ABANDONED = new JobEnd("w", "hosts", -9, -1, JobEnd.How.ABANDONED);
 
   private final Doctored record = new Doctored();
 
@@ -54,6 +57,13 @@ class CheckerTest {
     hideWhyWritesWereInDoubt();
     record.add(new Fault("KILL_WORKER", "w0", 0, Long.MAX_VALUE, true, false));
     assertThat(record.verdict().violations(Rule.DOUBT_HAS_CAUSE)).isZero();
+  }
+
+  @Test
+  void aLostWorkerExcusesAnAbandonedJob() {
+    record.add(ABANDONED);
+    record.add(new Fault("KILL_WORKER", "w0", -8, -7, true, false));
+    assertThat(record.verdict().violations(Rule.JOB_IS_FOLLOWED)).isZero();
   }
 
   @Test
@@ -268,6 +278,7 @@ class CheckerTest {
       case NOTICE_IS_REAL ->
           () -> record.copy(record.notices(), call -> call.put("key", "another"));
       case NOTICE_IS_SENT -> () -> record.remove(record.notices());
+      case JOB_IS_FOLLOWED -> () -> record.add(ABANDONED);
       case RATE_LIMIT -> () -> floodForAMinute(Flood.RATE * 1.2);
       case NO_STALL -> () -> record.add(new Wait("tick", 0, 6_000_000));
       case RESOLVE_IS_FENCED ->
