@@ -1406,6 +1406,7 @@ components:
               sent_at_ms: {type: integer}
               replied_at_ms: {type: integer, description: Absent if the call was still open.}
               prepared: {type: boolean}
+              refuted_by: {type: string, description: The first step whose result differed from a guess under the call.}
     WorkflowPage:
       type: object
       required: [workflows]

@@ -12,6 +12,8 @@ const KINDS = {
   tool: "Tool call",
   repeated: "Calls, with waits between",
   guessed: "Call on a right guess",
+  shared: "Another workflow’s call",
+  prepared: "Call made before the submission",
   discarded: "Discarded call",
   queue: "Queued or waiting",
   commit: "Commit",
@@ -28,7 +30,9 @@ export function timelineCard(timeline) {
   const tick = TICKS_MS.find((ms) => span / ms <= 6) ?? span / 5;
   const rows = [
     steps.map((step) => stepRow(step, calls.get(step.id) ?? [], wait_ms)),
-    [...calls].map(([id, wasted]) => !reached.has(id) && row(id, "never reached", discardedLanes(wasted, wait_ms), [])),
+    [...calls]
+      .filter(([id]) => !reached.has(id))
+      .map(([id, wasted]) => row(id, `never reached, ${waste(wasted)}`, discardedLanes(wasted, wait_ms), [])),
   ];
   const columns = ["Waiting", "Tool", "Commit"].map((title) => h("th", { scope: "col", className: "number" }, title));
   return card(
@@ -80,7 +84,7 @@ function ticks(span, tick) {
 
 /** @param {TimedStep} step @param {DiscardedCall[]} discarded @param {number} end */
 function stepRow(step, discarded, end) {
-  const called = step.attempts > 0;
+  const called = step.attempts > 0 || step.shared;
   const real = called
     ? [
         span("queue", step.turn_at_ms, step.sent_at_ms),
@@ -96,16 +100,32 @@ function stepRow(step, discarded, end) {
   const remarks = [
     step.status !== "completed" && step.status.replace("_", " "),
     step.guessed && "on a guess",
+    step.shared && "shared",
+    step.prepared && `prepared ${duration(-step.sent_at_ms)} ahead`,
     step.items !== undefined && plural(step.items, "item"),
     step.attempts > 1 && step.attempts !== step.items && plural(step.attempts, "call"),
-    discarded.length > 0 && `${discarded.length} discarded`,
+    discarded.length > 0 && waste(discarded),
   ];
   const times = [step.idle_ms, called ? step.tool_ms : undefined, step.commit_ms];
   return row(step.id, remarks.filter(Boolean).join(", "), lanes, times);
 }
 
+/** @param {DiscardedCall[]} calls */
+function waste(calls) {
+  const causes = Map.groupBy(calls, cause);
+  return [...causes].map(([why, some]) => `${some.length} discarded${why}`).join(", ");
+}
+
+/** @param {DiscardedCall} call */
+function cause({ refuted_by, prepared }) {
+  if (refuted_by !== undefined) return ` (refuted by ${refuted_by})`;
+  return prepared ? " (prepared)" : "";
+}
+
 /** @param {TimedStep} step */
-function callKind({ guessed, tool_ms, sent_at_ms, replied_at_ms }) {
+function callKind({ guessed, shared, prepared, tool_ms, sent_at_ms, replied_at_ms }) {
+  if (prepared) return "prepared";
+  if (shared) return "shared";
   if (tool_ms < replied_at_ms - sent_at_ms) return "repeated";
   return guessed ? "guessed" : "tool";
 }
@@ -130,14 +150,24 @@ function discardedLanes(calls, end) {
     h(
       "div",
       "lane thin",
-      lane.map((call) => span("discarded", call.sent_at_ms, Math.min(end, call.replied_at_ms ?? end))),
+      lane.map((call) => span("discarded", call.sent_at_ms, Math.min(end, call.replied_at_ms ?? end), cause(call))),
     ),
   );
 }
 
-/** @param {keyof typeof KINDS} kind @param {number} from @param {number} to */
-function span(kind, from, to) {
-  if (to <= from) return null;
-  const title = `${KINDS[kind]}: ${duration(to - from)}, from ${duration(from)} to ${duration(to)}`;
-  return h("i", { className: `span ${kind}`, role: "img", title, style: `--from: ${from}; --to: ${to}` });
+/**
+ * The chart begins at the submission, so a bar that is older shows as a stub at its edge.
+ * @param {keyof typeof KINDS} kind @param {number} from @param {number} to
+ */
+function span(kind, from, to, remark = "") {
+  // A shared reply that was there already took no time.
+  if (to <= from && kind !== "shared") return null;
+  const title = `${KINDS[kind]}${remark}: ${duration(to - from)}, from ${moment(from)} to ${moment(to)}`;
+  const style = `--from: ${Math.max(0, from)}; --to: ${Math.max(0, to)}`;
+  return h("i", { className: `span ${kind}${from < 0 ? " early" : ""}`, role: "img", title, style });
+}
+
+/** @param {number} ms */
+function moment(ms) {
+  return ms < 0 ? `−${duration(-ms)}` : duration(ms);
 }

@@ -112,6 +112,8 @@ interface TimedStep {
   attempts: number;
   items?: number;
   guessed: boolean;
+  shared: boolean;
+  prepared: boolean;
   guessed_calls: number;
   turn_at_ms: number;
   sent_at_ms: number;
@@ -128,6 +130,8 @@ interface DiscardedCall {
   step?: string;
   sent_at_ms: number;
   replied_at_ms?: number;
+  prepared: boolean;
+  refuted_by?: string;
 }
 
 interface Level {

@@ -54,7 +54,8 @@ record Timeline(
       @Nullable String step,
       long sentAtMs,
       @Nullable Long repliedAtMs,
-      boolean prepared) {}
+      boolean prepared,
+      @Nullable String refutedBy) {}
 
   /** {@code load} gives the text of a stand-in. */
   static Timeline of(Reply.Found found, UnaryOperator<Json> load) {
@@ -137,9 +138,14 @@ record Timeline(
     long start = workflow.startedAt();
     return new Waste(
         call.step(),
-        call.step() < steps.size() ? steps.get(call.step()).id() : null,
+        idOf(call.step(), steps),
         call.sentAt() - start,
         call.repliedAt() == 0 ? null : call.repliedAt() - start,
-        workflow.isPrepared(call.sentAt()));
+        workflow.isPrepared(call.sentAt()),
+        idOf(call.refutedBy(), steps));
+  }
+
+  private static @Nullable String idOf(@Nullable Integer step, List<StepRecord> reached) {
+    return step != null && step < reached.size() ? reached.get(step).id() : null;
   }
 }

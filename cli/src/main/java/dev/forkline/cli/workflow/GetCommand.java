@@ -47,6 +47,16 @@ public final class GetCommand extends WorkflowCommand {
                       times.path("wait_ms"),
                       times.path("serial_ms"),
                       times.path("discarded").size()));
+          if (!times.path("discarded").isEmpty()) {
+            terminal.table(
+                times.path("discarded"),
+                "index",
+                "step",
+                "sent_at_ms",
+                "replied_at_ms",
+                "prepared",
+                "refuted_by");
+          }
         });
   }
 }

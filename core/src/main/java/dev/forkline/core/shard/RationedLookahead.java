@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
@@ -7,6 +8,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Ration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a planner to a ration. A workflow whose guesses cost more than that goes without them. */
 final class RationedLookahead implements Planner.Lookahead {
@@ -32,6 +34,11 @@ final class RationedLookahead implements Planner.Lookahead {
           planner.confirmed(step, record, calls, now);
           return step;
         });
+  }
+
+  @Override
+  public @Nullable Integer refuterOf(Version version) {
+    return planner.refuterOf(version);
   }
 
   @Override

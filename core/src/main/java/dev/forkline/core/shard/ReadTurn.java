@@ -55,6 +55,7 @@ final class ReadTurn implements Turn {
     this.step = entry.step();
     this.demand = demand;
     roundAt = entry.turnAt();
+    run.reads().dropRefutedJobs(step, demand.items());
     items = new ItemCalls(run.reads(), demand.items().size(), i -> call(demand.items().get(i)));
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static dev.forkline.core.Invariants.invariant;
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
@@ -17,6 +18,7 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,8 +260,13 @@ final class Reads {
           spent.add(attempt);
           boolean wasted = !needed.contains(call) || !call.isWinner(attempt);
           if (wasted && discarded.size() < MAX_DISCARDS_KEPT) {
+            boolean refuted = attempt.guessed && !needed.contains(call);
             discarded.add(
-                new Phase.Discarded(call.version().step(), attempt.sentAt, attempt.repliedAt));
+                new Phase.Discarded(
+                    call.version().step(),
+                    attempt.sentAt,
+                    attempt.repliedAt,
+                    refuted ? refuterOf(call) : null));
           }
         }
       }
@@ -267,6 +275,28 @@ final class Reads {
       // Until the step is committed, a new leader may need these results again.
       context.journal.eventually(
           prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
+    }
+  }
+
+  private @Nullable Integer refuterOf(Call call) {
+    return context.node.catalog().format() < Formats.SECOND
+        ? null
+        : owner.refuterOf(call.version());
+  }
+
+  /**
+   * The step's turn has come, and shows which arguments are real. An open job with any others is
+   * dropped now, since it would have run to its end before the step is confirmed.
+   */
+  void dropRefutedJobs(Step step, List<Invocation> real) {
+    if (prefix.tool(step).endpoint().job() != null) {
+      var wanted = real.stream().map(Invocation::args).collect(Collectors.toSet());
+      retire(
+          call ->
+              call.version().step() == step.index()
+                  && call.output() == null
+                  && !wanted.contains(call.version().args()),
+          List.of());
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.protocol.Version;
+import org.jspecify.annotations.Nullable;
+
 /** Whoever a set of {@link Reads} works for. */
 interface ReadsOwner {
   /** Has the owner look at its calls again before this event is over. */
@@ -12,4 +15,9 @@ interface ReadsOwner {
 
   /** Whether the step is committed. If not, the owner is woken once it is. */
   boolean awaitCommit(int step);
+
+  /** The step whose result refuted a guess under this call, if any has. */
+  default @Nullable Integer refuterOf(Version version) {
+    return null;
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
@@ -130,6 +131,11 @@ final class Run implements ReadsOwner {
     return logbook.awaitCommit(step);
   }
 
+  @Override
+  public @Nullable Integer refuterOf(Version version) {
+    return lookahead == null ? null : lookahead.refuterOf(version);
+  }
+
   private void advance() {
     advancedAt = context.now();
     alarm.clear();
@@ -171,9 +177,9 @@ final class Run implements ReadsOwner {
   private void dropPlans() {
     if (lookahead != null) {
       lookahead.close(context.now());
-      lookahead = null;
     }
-    reads.retire(Integer.MAX_VALUE, List.of());
+    reads.retire(Integer.MAX_VALUE, List.of()); // It asks the planner what refuted each call.
+    lookahead = null;
   }
 
   /** What an earlier leader logged of a wait or an approval spares reading the outputs under it. */

@@ -120,7 +120,9 @@ final class Evaluations {
   int retire(Outlook outlook, List<Outlook.Call> used) {
     int refuted = 0;
     for (Prospect prospect : prospects) {
-      for (Outlook.Call call : prospect.calls(outlook)) {
+      List<Outlook.Call> made = prospect.calls(outlook);
+      refuted += made.isEmpty() ? prospect.callsWhenRefuted : 0;
+      for (Outlook.Call call : made) {
         refuted += used.contains(call) || call.isFree() ? 0 : 1;
       }
     }

@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.port.Admission.Luxury;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Plan;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
@@ -26,6 +27,7 @@ final class GuessingLookahead implements Planner.Lookahead {
   private final Quotes quotes;
   private final Account account;
   private final LateHedger lateHedger;
+  private final Refutations refutations = new Refutations();
 
   /** Whether it asks and teaches the predictor. If not, it only hedges late calls. */
   private final boolean guesses;
@@ -64,6 +66,7 @@ final class GuessingLookahead implements Planner.Lookahead {
     var draft = new Draft(real.advance(), now);
     Luxury luxury = outlook.luxury();
     List<Candidate> running = learns() && luxury == Luxury.GUESSES ? guess(draft) : List.of();
+    refutations.watch(running);
     if (quotes.hedges() && luxury != Luxury.NONE) {
       lateHedger.hedge(draft, running, now - turnAt);
     }
@@ -122,9 +125,15 @@ final class GuessingLookahead implements Planner.Lookahead {
     }
     if (!outlook.isTooDear()) {
       guesser.teachRefuted(step, calls);
+      refutations.confirmed(step.index(), outlook, guesser);
     }
     account.confirmed(step, result, calls, parallel == null ? 0 : parallel.confirmed(step, result));
     retire(step, calls);
+  }
+
+  @Override
+  public @Nullable Integer refuterOf(Version version) {
+    return refutations.refuterOf(version);
   }
 
   private void retire(Step step, List<Outlook.Call> used) {

@@ -23,6 +23,11 @@ public interface Planner {
     /** A step is confirmed, and the outlook has moved past it. {@code calls} gave its output. */
     void confirmed(Step step, StepRecord record, List<Outlook.Call> calls, long now);
 
+    /** For the timeline: the first step whose result differed from a guess under this call. */
+    default @Nullable Integer refuterOf(Version version) {
+      return null;
+    }
+
     /** The workflow has ended, or its leader has. */
     void close(long now);
   }

@@ -25,6 +25,9 @@ final class Prospect {
   /** Null stands for any arguments that no fork has foreseen. */
   final Demand.@Nullable Calls demand;
 
+  /** A refuted job is dropped before its step is confirmed, and is waste all the same. */
+  int callsWhenRefuted;
+
   private @Nullable JsonNode view;
 
   /** One for each facet, so seldom more than one. A map would be most of a workflow's memory. */

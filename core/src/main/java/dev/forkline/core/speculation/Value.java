@@ -24,6 +24,11 @@ final class Value {
     this.view = view;
   }
 
+  /** For two values of one facet, which different evaluations may have made. */
+  boolean meansTheSameAs(Value other) {
+    return view.isNull() == other.view.isNull() && meaning.equals(other.meaning);
+  }
+
   Relation relationTo(Value other) {
     if (facet.step != other.facet.step) {
       return Relation.UNRELATED;

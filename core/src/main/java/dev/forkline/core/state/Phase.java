@@ -46,6 +46,12 @@ public sealed interface Phase {
     }
   }
 
-  /** A wasted call, without its guessed arguments. {@code repliedAt} is 0 if it was still open. */
-  record Discarded(int step, long sentAt, long repliedAt) {}
+  /**
+   * A wasted call, without its guessed arguments.
+   *
+   * @param repliedAt 0 if it was still open
+   * @param refutedBy the first step whose result differed from a guess under it
+   */
+  record Discarded(
+      int step, long sentAt, long repliedAt, @Since(Formats.SECOND) @Nullable Integer refutedBy) {}
 }

@@ -82,6 +82,12 @@ abstract class Stage {
 
   /** Defines a tool, whose behaviour is given the arguments as text. */
   void tool(String name, String effect, Function<String, Reply> behaviour) throws Exception {
+    tool(name, effect, "", behaviour);
+  }
+
+  /** The same, with more fields, each after a comma. */
+  void tool(String name, String effect, String fields, Function<String, Reply> behaviour)
+      throws Exception {
     tools.createContext(
         "/" + name,
         exchange -> {
@@ -93,7 +99,9 @@ abstract class Stage {
           }
         });
     String url = "http://127.0.0.1:%d/%s".formatted(tools.getAddress().getPort(), name);
-    send(at("tools", name).put(json("{'effect': '%s', 'url': '%s'}".formatted(effect, url))));
+    send(
+        at("tools", name)
+            .put(json("{'effect': '%s', 'url': '%s'%s}".formatted(effect, url, fields))));
   }
 
   void runbook(String name, String... steps) throws Exception {

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** How users' values are shown: as text, exactly, and only once they are committed. */
@@ -169,12 +170,49 @@ class ValuesTest extends Stage {
     assertThat((String) browser.evaluate("document.body.outerHTML")).doesNotContain("alice");
     owner.get().complete("bob");
 
-    sees("1 call discarded", "bob");
+    sees("1 call discarded", "1 discarded (refuted by who)", "bob");
+    browser.shoot("refuted");
     browser.find(".lane .discarded");
     browser.click("number");
     sees("Arguments");
     assertThat((String) browser.evaluate("document.body.outerHTML")).doesNotContain("alice");
     visit("tools");
     Browser.soon().until(() -> browser.find("[data-key=phone]").getText().contains("1 discarded"));
+  }
+
+  @Test
+  void theTimelineMarksSharedAndPreparedCalls() throws Exception {
+    var asked = new CopyOnWriteArrayList<String>();
+    Function<String, Reply> slowEcho =
+        args -> {
+          LockSupport.parkNanos(Duration.ofMillis(300).toNanos());
+          asked.add(args);
+          return new Reply(200, args);
+        };
+    tool("own", "read", slowEcho);
+    tool("common", "read", ", 'share_for': '1m'", slowEcho);
+    tool("page", "write", slowEcho);
+    String steps =
+        """
+        {'id': 'early', 'tool': 'own', 'args': {'of': '${{ input.of }}'}},
+        {'id': 'wake', 'tool': 'page'}""";
+    send(at("runbooks", "warned").put(json("{'prepare': true, 'steps': [" + steps + "]}")));
+    runbook("same", "{'id': 'load', 'tool': 'common'}", "{'id': 'wake', 'tool': 'page'}");
+
+    send(
+        at("workflows", "w", "preparation")
+            .put(json("{'runbook': 'warned', 'input': {'of': 'cart'}}")));
+    Browser.soon().until(() -> asked.toString().contains("cart"));
+    run("w", "warned", "{\"of\": \"cart\"}");
+    visit("workflows/w");
+    browser.find(".lane .prepared.early");
+    sees(" ahead");
+    browser.shoot("prepared");
+
+    run("first", "same", "{}");
+    run("second", "same", "{}");
+    visit("workflows/second");
+    browser.find(".lane .shared");
+    browser.shoot("shared");
   }
 }

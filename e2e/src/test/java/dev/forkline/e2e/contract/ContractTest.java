@@ -32,6 +32,10 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Jobs extends JobStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Credentials extends CredentialStories {}
 
   @Nested

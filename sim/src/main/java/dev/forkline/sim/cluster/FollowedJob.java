@@ -63,7 +63,8 @@ final class FollowedJob implements JobMachine.Shell {
           }
         };
     var timedOut = new Outcome.Unknown(exchange.name() + " " + request + " timed out", 0);
-    worker.after(Math.max(0, endsBy - worker.clock()), () -> end.accept(new JobNews.Trouble(timedOut)));
+    worker.after(
+        Math.max(0, endsBy - worker.clock()), () -> end.accept(new JobNews.Trouble(timedOut)));
     if (worker.clock() <= sendBy) {
       world.after(
           world.dice().millis(1, 100),

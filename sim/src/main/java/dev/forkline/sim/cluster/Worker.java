@@ -1,7 +1,5 @@
 package dev.forkline.sim.cluster;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -15,7 +13,9 @@ import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.sim.oracle.Exchange;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +203,8 @@ final class Worker extends Host {
       Exchange exchange = cluster.oracle.sent(call, id, overdue);
       world.tell(Worker.this, () -> "sends " + Narrator.of(call.id()) + " as " + exchange);
       if (exchange.tool().endpoint().job() != null) {
-        var job = new FollowedJob(Worker.this, cluster.tools, exchange, end -> onReply(exchange, end));
+        var job =
+            new FollowedJob(Worker.this, cluster.tools, exchange, end -> onReply(exchange, end));
         jobs.put(call.id(), job);
         job.start();
         return;
