@@ -1,5 +1,7 @@
 package dev.forkline.faults.tools;
 
+import static java.util.stream.Collectors.joining;
+import java.util.SplittableRandom;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.faults.record.Json;
@@ -9,7 +11,10 @@ import java.util.Optional;
 
 /** Decides each call's reply, and applies writes. It runs on the tool server's one thread. */
 final class Behaviour {
-  private final Draws draws;
+  /** Every answer that shows a large reply is recorded whole, so they must be rare. */
+ private static final int LARGE_ONE_IN = 1_000;
+
+ private final Draws draws;
   private final World world;
   private long serial;
 
@@ -30,7 +35,10 @@ final class Behaviour {
       return write(tool, workflow, step, key, roll, delay);
     }
     var facts = draws.facts(workflow, step).put("serial", ++serial);
-    var fine = new Reply(200, facts, delay, false);
+    if (serial % LARGE_ONE_IN == 0) {
+ facts.put("log", largeText(random));
+ }
+ var fine = new Reply(200, facts, delay, false);
     return switch (tool) {
       case PICKY ->
           isReal(workflow, args)
@@ -50,7 +58,12 @@ final class Behaviour {
     };
   }
 
-  private static Reply flaky(Reply fine, int roll) {
+  /** Long enough to be stored and streamed in one or two pieces, of which no two are alike. */
+ private static String largeText(SplittableRandom random) {
+ return random.longs(random.nextInt(2_500, 10_000)).mapToObj(Long::toHexString).collect(joining());
+ }
+
+ private static Reply flaky(Reply fine, int roll) {
     return switch (roll) {
       case 0 -> Reply.error(429, 1);
       case 1, 2, 3 -> Reply.error(503, fine.delayMillis());
