@@ -1,5 +1,7 @@
 package dev.forkline.runbook.expression;
 
+import dev.forkline.runbook.json.TreeSize;
+import java.lang.ref.SoftReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import dev.cel.common.ast.CelExpr;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One compiled CEL expression. Immutable, and safe to share between threads. */
 public final class Expression {
   private static final int MAX_QUOTED_CHARS = 200;
+ private static final int MAX_PINNED_SIZE = 64 << 10;
 
   private final String source;
   private final List<Access> accesses;
@@ -145,12 +148,15 @@ public final class Expression {
       if (slot < 0) {
         return Optional.empty();
       }
-      if (slots[slot] == null) {
+      Object value = slots[slot] instanceof SoftReference<?> large ? large.get() : slots[slot];
+ if (value == null) {
         JsonNode end = bindings.budget().read(accesses.get(slot).follow(bindings));
         hasMasks |= Masks.find(end) != null;
-        slots[slot] = operand(accesses.get(slot), end);
+        value = operand(accesses.get(slot), end);
+ // One expression may read, one after another, more outputs than the heap holds as trees.
+ slots[slot] = TreeSize.isWithin(end, MAX_PINNED_SIZE) ? value : new SoftReference<>(value);
       }
-      return Optional.of(slots[slot]);
+      return Optional.of(value);
     }
 
     @Override
