@@ -40,6 +40,8 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
   /** What the expression wants to know about the end of the path. */
   public enum Purpose {
     VALUE,
+    /** Its size. */
+    SIZE,
     /** Whether it is null. */
     NULLNESS,
     /** Whether it is there. */
@@ -61,7 +63,12 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
 
   /** What this reads of its variable. */
   public Usage usage() {
-    Usage usage = purpose == Purpose.VALUE ? Usage.whole() : Usage.kind();
+    Usage usage =
+        switch (purpose) {
+          case VALUE -> Usage.whole();
+          case SIZE -> Usage.size();
+          case NULLNESS, PRESENCE -> Usage.kind();
+        };
     for (Hop hop : hops.reversed()) {
       usage = usage.under(hop.key());
     }

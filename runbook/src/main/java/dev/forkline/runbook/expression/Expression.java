@@ -1,7 +1,5 @@
 package dev.forkline.runbook.expression;
 
-import dev.forkline.runbook.json.TreeSize;
-import java.lang.ref.SoftReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import dev.cel.common.ast.CelExpr;
@@ -9,6 +7,9 @@ import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelEvaluationListener;
 import dev.cel.runtime.CelRuntime;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.json.TreeSize;
+import java.lang.ref.SoftReference;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One compiled CEL expression. Immutable, and safe to share between threads. */
 public final class Expression {
   private static final int MAX_QUOTED_CHARS = 200;
- private static final int MAX_PINNED_SIZE = 64 << 10;
+  private static final int MAX_PINNED_SIZE = 64 << 10;
 
   private final String source;
   private final List<Access> accesses;
@@ -149,12 +150,12 @@ public final class Expression {
         return Optional.empty();
       }
       Object value = slots[slot] instanceof SoftReference<?> large ? large.get() : slots[slot];
- if (value == null) {
+      if (value == null) {
         JsonNode end = bindings.budget().read(accesses.get(slot).follow(bindings));
         hasMasks |= Masks.find(end) != null;
         value = operand(accesses.get(slot), end);
- // One expression may read, one after another, more outputs than the heap holds as trees.
- slots[slot] = TreeSize.isWithin(end, MAX_PINNED_SIZE) ? value : new SoftReference<>(value);
+        // One expression may read, one after another, more outputs than the heap holds as trees.
+        slots[slot] = TreeSize.isWithin(end, MAX_PINNED_SIZE) ? value : new SoftReference<>(value);
       }
       return Optional.of(value);
     }
@@ -176,7 +177,11 @@ public final class Expression {
       return Optional.empty();
     }
     boolean anyValueWillDo = access.purpose() == Access.Purpose.NULLNESS && !end.isNull();
-    Object value = anyValueWillDo ? true : Values.toCel(end);
+    boolean anyItemsWillDo = access.purpose() == Access.Purpose.SIZE && end.isArray();
+    Object value =
+        anyValueWillDo
+            ? true
+            : anyItemsWillDo ? Collections.nCopies(end.size(), true) : Values.toCel(end);
     return access.isOptional() ? Optional.of(value) : value;
   }
 

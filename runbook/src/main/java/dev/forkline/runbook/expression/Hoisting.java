@@ -102,8 +102,9 @@ final class Hoisting {
         equality
             && call.args().stream()
                 .anyMatch(arg -> is(withoutDyn(arg), CelConstant.Kind.NULL_VALUE));
-    call.target().ifPresent(target -> visit(target, locals, Purpose.VALUE));
-    call.args().forEach(arg -> visit(arg, locals, nullTest ? Purpose.NULLNESS : Purpose.VALUE));
+    Purpose purpose = call.function().equals("size") ? Purpose.SIZE : Purpose.VALUE;
+    call.target().ifPresent(target -> visit(target, locals, purpose));
+    call.args().forEach(arg -> visit(arg, locals, nullTest ? Purpose.NULLNESS : purpose));
   }
 
   private void visitLoop(CelMutableComprehension loop, Set<String> locals) {

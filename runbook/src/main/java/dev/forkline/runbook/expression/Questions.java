@@ -45,7 +45,12 @@ public final class Questions {
       node.children()
           .forEach(child -> visit(child, inLoop || node.getKind() == Kind.COMPREHENSION));
     } else if (path.variable() == Variable.STEPS) {
-      found.add(new Expression(path));
+      // The same text must be the same question.
+      found.add(
+          new Expression(
+              path.purpose() == Access.Purpose.SIZE
+                  ? path.forPurpose(Access.Purpose.VALUE)
+                  : path));
     }
   }
 

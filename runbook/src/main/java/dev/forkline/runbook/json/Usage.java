@@ -24,19 +24,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parts of a JSON value that some expressions read: a tree of keys and constant indexes.
  *
- * <p>A leaf is read whole, or only for its kind (as by {@code has(x)} and {@code x != null}).
+ * <p>A leaf is read whole, for its size, or only for its kind (as by {@code has(x)} and {@code x !=
+ * null}).
  */
 public final class Usage {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
-  private static final Usage WHOLE = new Usage(true, Map.of());
-  private static final Usage KIND = new Usage(false, Map.of());
+  private static final Usage WHOLE = new Usage(true, false, Map.of());
+  private static final Usage KIND = new Usage(false, false, Map.of());
+  private static final Usage SIZE = new Usage(false, true, Map.of());
 
   private final boolean whole;
+
+  /** Whether its size is read. Only of a list does that spare the contents. */
+  private final boolean sized;
 
   /** By key, or by an index's digits. Which of the two is meant depends on the value met. */
   private final Map<String, Usage> parts;
 
-  private Usage(boolean whole, Map<String, Usage> parts) {
+  private Usage(boolean whole, boolean sized, Map<String, Usage> parts) {
+    this.sized = sized;
     this.whole = whole;
     this.parts = parts;
   }
@@ -51,8 +57,13 @@ public final class Usage {
     return KIND;
   }
 
+  public static Usage size() {
+    return SIZE;
+  }
+
+  /** Whether all of an object or a text is read. */
   public boolean isWhole() {
-    return whole;
+    return whole || sized;
   }
 
   /** The parts that are read, in order of their keys. Empty if the value is read whole. */
@@ -60,14 +71,14 @@ public final class Usage {
     return parts;
   }
 
-  /** What is read of one part, or null if nothing is. */
+  /** What may be read of one part, or null if nothing is. */
   public @Nullable Usage part(String key) {
-    return whole ? WHOLE : parts.get(key);
+    return isWhole() ? WHOLE : parts.get(key);
   }
 
   /** The usage of a value that holds this one under {@code key}. */
   public Usage under(String key) {
-    return new Usage(false, Map.of(key, this));
+    return new Usage(false, false, Map.of(key, this));
   }
 
   /** What either usage reads. */
@@ -77,7 +88,8 @@ public final class Usage {
     }
     var merged = new TreeMap<>(parts);
     other.parts.forEach((key, part) -> merged.merge(key, part, Usage::and));
-    return new Usage(false, Collections.unmodifiableMap(new LinkedHashMap<>(merged)));
+    return new Usage(
+        false, sized || other.sized, Collections.unmodifiableMap(new LinkedHashMap<>(merged)));
   }
 
   /** Where the leaves are, in order. */
@@ -125,6 +137,9 @@ public final class Usage {
   }
 
   private JsonNode value(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
+    if (sized && !parser.hasToken(JsonToken.START_ARRAY)) {
+      return WHOLE.value(parser, text, left);
+    }
     boolean isText = whole && parser.hasToken(JsonToken.VALUE_STRING);
     left.size -= TreeSize.NODE + (isText ? parser.getTextLength() : 0);
     // A scalar that is read only for its kind gives way to a blank one, so that replies which
@@ -178,13 +193,17 @@ public final class Usage {
     return masked == null ? object : new Masks.Keyed(object, masked);
   }
 
-  /** Unused items become nulls that hold the used ones' places, and those after the last one go. */
+  /** Unused items become nulls that hold the used ones' places, and its size if that is read. */
   private JsonNode array(JsonParser parser, byte[] text, SizeLeft left) throws IOException {
     ArrayNode array = NODES.arrayNode();
     for (int i = 0; !left.isSpent() && parser.nextToken() != JsonToken.END_ARRAY; i++) {
       Usage part = whole ? WHOLE : parts.get(Integer.toString(i));
       if (part == null) {
         parser.skipChildren();
+        if (sized) {
+          array.addNull();
+          left.size -= TreeSize.NODE;
+        }
         continue;
       }
       while (array.size() < i) {
