@@ -32,6 +32,9 @@ final class Journal {
   /** A larger draft takes turns with the other namespaces' large ones. */
   private static final int SMALL_DRAFT_BYTES = 128 << 10;
 
+  /** A draft with such a fact is bulk, and waits until the node has time for that. */
+  private static final int BULK_FACT_BYTES = 256 << 10;
+
   private static final int FACT_OVERHEAD_BYTES = 200;
 
   /** Facts that commit together. A later fact about the same subject replaces the earlier one. */
@@ -40,6 +43,7 @@ final class Journal {
     final long number;
     final Map<Object, Fact> facts = new LinkedHashMap<>();
     long bytes;
+    boolean bulk;
     boolean sealed;
     boolean committed;
 
@@ -72,6 +76,7 @@ final class Journal {
     open.facts.remove(subject);
     open.facts.put(subject, fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
+    open.bulk |= payloadBytes >= BULK_FACT_BYTES && !namespace.equals(SHARD);
     if (open.bytes >= DRAFT_TARGET_BYTES && !namespace.equals(SHARD)) {
       full.add(open);
     }
@@ -102,15 +107,29 @@ final class Journal {
     full.clear();
   }
 
-  Urgency urgency() {
-    if (inFlight != null || queues.isEmpty()) {
+  /** Whether a batch could be cut now that has bulk. */
+  boolean hasBulk() {
+    return inFlight == null && anyFirstDraft(true);
+  }
+
+  private boolean anyFirstDraft(boolean bulk) {
+    for (Deque<Draft> queue : queues.values()) {
+      if (queue.getFirst().bulk == bulk) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Urgency urgency(boolean withBulk) {
+    if (inFlight != null || queues.isEmpty() || !(withBulk || anyFirstDraft(false))) {
       return Urgency.NONE;
     }
     return urgent ? Urgency.URGENT : Urgency.LAZY;
   }
 
   /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
-  Batch cut() {
+  Batch cut(boolean withBulk) {
     invariant(inFlight == null, "one batch is in flight at a time", "cut");
     var taken = new ArrayList<Draft>();
     var facts = new ArrayList<Fact>();
@@ -118,7 +137,9 @@ final class Journal {
     long largeBytes = 0;
     for (Deque<Draft> queue : List.copyOf(queues.values())) {
       Draft first = queue.getFirst();
-      if (first.namespace.equals(SHARD)
+      if (first.bulk && !withBulk) {
+        continue;
+      } else if (first.namespace.equals(SHARD)
           || (first.bytes <= SMALL_DRAFT_BYTES && smallBytes < DRAFT_TARGET_BYTES)) {
         smallBytes += first.bytes;
       } else if (largeBytes == 0 || largeBytes + first.bytes <= DRAFT_TARGET_BYTES) {

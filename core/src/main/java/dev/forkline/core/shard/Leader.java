@@ -185,12 +185,27 @@ public final class Leader {
 
   /** How soon to call {@link #cut}. */
   public Urgency urgency() {
-    return context.journal.urgency();
+    return urgency(true);
+  }
+
+  /** The same, for a node that may have no time for large values now. */
+  public Urgency urgency(boolean withBulk) {
+    return context.journal.urgency(withBulk);
+  }
+
+  /** Whether large values wait to be cut. */
+  public boolean hasBulk() {
+    return context.journal.hasBulk();
   }
 
   /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
   public Batch cut() {
-    return context.journal.cut();
+    return cut(true);
+  }
+
+  /** Without bulk, it leaves out each namespace whose next facts have large values. */
+  public Batch cut(boolean withBulk) {
+    return context.journal.cut(withBulk);
   }
 
   /** Gives back all that this leader holds of its node. It takes no event afterwards. */

@@ -26,7 +26,22 @@ class JournalTest {
     assertThat(commit()).containsExactly("h2");
     assertThat(commit()).containsExactly("h3");
     assertThat(done).containsExactly("h1", "q1", "h2", "h3");
-    assertThat(journal.urgency()).isEqualTo(Urgency.NONE);
+    assertThat(journal.urgency(true)).isEqualTo(Urgency.NONE);
+  }
+
+  @Test
+  void bulkThatMustWaitKeepsOnlyItsOwnNamespaceWaiting() {
+    decide("heavy", "h1", LARGE);
+    decide("heavy", "h2", 0);
+    assertThat(journal.urgency(false)).isEqualTo(Urgency.NONE);
+    decide("quiet", "q1", 0);
+
+    assertThat(journal.cut(false).facts()).hasSize(1);
+    journal.committed();
+
+    assertThat(done).containsExactly("q1");
+    assertThat(journal.hasBulk()).isTrue();
+    assertThat(commit()).containsExactly("h1");
   }
 
   @Test
@@ -35,7 +50,7 @@ class JournalTest {
     List.of("b1", "b2").forEach(name -> decide("b", name, LARGE));
 
     for (String next : List.of("a1", "b1", "a2", "b2", "a3")) {
-      assertThat(journal.urgency()).isEqualTo(Urgency.URGENT);
+      assertThat(journal.urgency(true)).isEqualTo(Urgency.URGENT);
       assertThat(commit()).containsExactly(next);
     }
   }
@@ -56,7 +71,7 @@ class JournalTest {
   @Test
   void anActionNeedsABatchThatIsCutAfterIt() {
     decide("quiet", "q1", 0);
-    journal.cut();
+    journal.cut(true);
     journal.then("quiet", () -> done.add("late"));
     journal.committed();
     assertThat(done).containsExactly("q1");
@@ -72,7 +87,7 @@ class JournalTest {
   }
 
   private List<String> commit() {
-    List<Fact> facts = journal.cut().facts();
+    List<Fact> facts = journal.cut(true).facts();
     journal.committed();
     return facts.stream().map(fact -> ((Fact.KeyFreed) fact).id().digest()).toList();
   }
