@@ -91,6 +91,9 @@ final class Engine implements AutoCloseable {
       case OPEN -> {}
       case INDEX -> {
         table.setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
+        // Most of it is a day of ids and digests, which are hex. LZ4 cannot shorten that.
+        tuned.setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+        table.setBlockSize(16 << 10);
         // Each submission looks for an id that is not there.
         tuned.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
         storeLargeValuesOnce(tuned.setBlobGarbageCollectionAgeCutoff(0.25));
