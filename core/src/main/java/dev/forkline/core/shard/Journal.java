@@ -27,10 +27,8 @@ final class Journal {
   /** Stands for the facts that belong to no namespace. They are small, and go with every batch. */
   static final String SHARD = "";
 
-  private static final int DRAFT_TARGET_BYTES = 4 << 20;
-
-  /** A larger draft takes turns with the other namespaces' large ones. */
-  private static final int SMALL_DRAFT_BYTES = 128 << 10;
+  /** A draft that is larger than this share of the target takes turns with other large ones. */
+  private static final int SMALL_DRAFTS_PER_TARGET = 32;
 
   /** A draft with such a fact is bulk, and waits until the node has time for that. */
   private static final int BULK_FACT_BYTES = 256 << 10;
@@ -62,8 +60,13 @@ final class Journal {
   private final List<Draft> full = new ArrayList<>();
   private List<Action> actions = new ArrayList<>();
   private @Nullable List<Draft> inFlight;
+  private long targetBytes = 4 << 20;
   private long drafts;
   private boolean urgent;
+
+  void aimFor(long bytes) {
+    targetBytes = bytes;
+  }
 
   /** Adds a fact that nothing replaces. {@code payloadBytes} is the size of its JSON values. */
   void record(String namespace, Fact fact, long payloadBytes) {
@@ -77,7 +80,7 @@ final class Journal {
     open.facts.put(subject, fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
     open.bulk |= payloadBytes >= BULK_FACT_BYTES && !namespace.equals(SHARD);
-    if (open.bytes >= DRAFT_TARGET_BYTES && !namespace.equals(SHARD)) {
+    if (open.bytes >= targetBytes && !namespace.equals(SHARD)) {
       full.add(open);
     }
   }
@@ -140,9 +143,9 @@ final class Journal {
       if (first.bulk && !withBulk) {
         continue;
       } else if (first.namespace.equals(SHARD)
-          || (first.bytes <= SMALL_DRAFT_BYTES && smallBytes < DRAFT_TARGET_BYTES)) {
+          || (first.bytes <= targetBytes / SMALL_DRAFTS_PER_TARGET && smallBytes < targetBytes)) {
         smallBytes += first.bytes;
-      } else if (largeBytes == 0 || largeBytes + first.bytes <= DRAFT_TARGET_BYTES) {
+      } else if (largeBytes == 0 || largeBytes + first.bytes <= targetBytes) {
         largeBytes += first.bytes;
       } else {
         continue;

@@ -198,6 +198,11 @@ public final class Leader {
     return context.journal.hasBulk();
   }
 
+  /** Sets the size at which it ends a batch. A simulation makes it small, to have backlogs. */
+  public void aimForBatchesOf(long bytes) {
+    context.journal.aimFor(bytes);
+  }
+
   /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
   public Batch cut() {
     return cut(true);

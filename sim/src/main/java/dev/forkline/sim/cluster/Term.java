@@ -72,6 +72,9 @@ final class Term {
             this::post);
     leader =
         new Leader(seat, store, surroundings.sharingThrough(node.courier.commons), node.clock());
+    if (world.dice().chance(0.3)) {
+      leader.aimForBatchesOf(world.dice().oneOf(1, 1_000, 10_000));
+    }
     keepTime();
   }
 
