@@ -33,11 +33,37 @@ Every waiter claimed its key once a second, and each claim and answer asked for 
 | --- | --- |
 | Each waiter backs off | The cost still grows with the waiters, and a lost push costs the whole pause. |
 | Log the waiters at the key's shard, and only push | It brings back the tombstones that the lock avoided, and a push can still be lost. |
-| In each shard, one waiter asks and tells the others | Chosen. The cost depends on the shards alone: two messages a shard every 2 s. No message is new, so it works during an upgrade. |
+| In each shard, one waiter asks and tells the others | Chosen at first. The cost depends on the shards alone: two messages a shard every 2 s. No message is new, so it works during an upgrade. |
 
 A waiter joins its shard's queue only after an answer of its own. Otherwise a step with `on_doubt: continue` could carry on from a doubt that
 was settled before it came. For the same reason, a reply is handed only to those who waited before the write was applied. In `SharedKeyTest`,
 201 waiters cost exactly the rounds of one.
+
+## Nobody asks twice
+
+That still polled. Each key in doubt cost two messages every 2 s for each shard with a waiter, and three a second between the key's shard and its holder.
+Each asked for a round. So a storm with a key for each of 1,000 services cost thousands of messages a second until a person came.
+
+Polling had one job: to make up for a lost message, and for a leader that has lost its memory of who waits.
+
+| Option | Why not, or why |
+| --- | --- |
+| Poll ever more slowly, up to a minute | The least code. But a page could then wait a minute after each failover, and the cost still grows with the keys. |
+| Log the waiters at the key | A round for each claim. The news of a settled key can still be lost, so it needs receipts as well. |
+| Have the node tell its leaders when a link or a leader changes | A full mailbox or a wrong belief about the leader also loses messages, and the node does not see those. |
+| Number the messages between two leaders, repeat them until a receipt comes, and let each new leader greet every shard | Chosen (`13d617a`). In `SharedKeyTest`, 200 waiters cost no round in an hour. The rules about who may hold a key did not change. |
+
+Three things that the repetition had been doing without our noticing had to be made explicit:
+
+- A waiter that was cancelled or held just fell silent. Now it withdraws, and if it had been granted the key, the key's shard asks its holder once more.
+- A claim that came between the end of a window and the end of the clocks' possible error was dropped. Now the key's shard keeps it until then.
+- When a key passed from a holder in doubt to the next, nobody told the waiters that the doubt was over. Their next poll did.
+
+Our first design gave a receipt at once. Reasoning showed a hole: two deposed leaders can each swallow the greeting of the other's successor, and the two
+successors then never hear of each other. So a receipt waits for a round of the log, which a deposed leader cannot commit. A planted bug that leaves out
+the greeting makes the simulator find a workflow that waits for ever.
+
+Until a cluster has the second format, its leaders poll as the first release did.
 
 ## A backup must be a cut
 

@@ -95,3 +95,18 @@ The first version purged through the follower's last entry. A request names the 
 - A dropped file stays on disk until the next snapshot, which also links it. A restart before then brings expired data back until the next round.
 - The budget is split evenly between shards, and does not count the Raft log.
 - Files are checked by size at a start, and by checksum when read. Damage in history that nobody reads is not found.
+
+## A day of ids
+
+An id stays taken for a day after its history has gone. At peak that is 147 million ids, and with three coordinators each holds them all. `IdBenchmark` ends
+1.5 million workflows in one shard, with random UUIDs and no two requests alike, and expires their history as it goes. Each row is one run.
+
+| The index's last level | Bytes an id | A day at peak | CPU of the run |
+| --- | --- | --- | --- |
+| LZ4, blocks of 4 KB | 175 | 25.7 GB | 134 s |
+| Zstandard, 4 KB | 123 | 18.1 GB | 150 s |
+| **Zstandard, 16 KB** | 108 | 15.9 GB | 137 s |
+
+The default budget is 21.5 GB. Most of what is kept is hex, which LZ4 cannot shorten, since it only finds repeats. We had planned a new record with a binary digest
+and a queue in chunks, which might reach 60 bytes. It would need a new format and a migration, and two settings were enough. Keeping only a hash of each id
+would be smaller still, but a collision would refuse a workflow that was never submitted.
