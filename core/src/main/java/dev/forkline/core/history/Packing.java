@@ -57,23 +57,23 @@ public final class Packing {
         Json output = put(key, ValueId.output(index), step.output(), inlineBytes);
         yield new Fact.StepEncoded(key, index, Codec.encode(step.withValues(args, output)));
       }
-      case Fact.ItemsChanged(var key, int kept, var added) ->
-          new Fact.ItemsChanged(key, kept, items(key, kept, added));
+      case Fact.ItemsChanged(var key, int step, int kept, var added) ->
+          new Fact.ItemsChanged(key, step, kept, items(key, step, kept, added));
       case Fact.Advanced(var key, var runbook, long startedAt, var progress) ->
           new Fact.Advanced(key, runbook, startedAt, progress.withPhase(phase(key, progress)));
       default -> fact;
     };
   }
 
-  private List<StepRecord> items(WorkflowKey key, int first, List<StepRecord> added) {
+  private List<StepRecord> items(WorkflowKey key, int step, int first, List<StepRecord> added) {
     int limit = inlineBytes / ITEMS_PER_VALUE;
     var packed = new ArrayList<StepRecord>(added.size());
     for (StepRecord item : added) {
       int at = first + packed.size();
       packed.add(
           item.withValues(
-              put(key, new ValueId(ValueId.Kind.ITEM_ARGS, 0, at), item.args(), limit),
-              put(key, new ValueId(ValueId.Kind.ITEM_OUTPUT, 0, at), item.output(), limit)));
+              put(key, new ValueId(ValueId.Kind.ITEM_ARGS, step, at), item.args(), limit),
+              put(key, new ValueId(ValueId.Kind.ITEM_OUTPUT, step, at), item.output(), limit)));
     }
     return packed;
   }

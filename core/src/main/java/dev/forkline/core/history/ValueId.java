@@ -19,7 +19,7 @@ public record ValueId(Kind kind, int step, int item) {
     OUTPUT,
     /** The arguments of a write in doubt. */
     DOUBT,
-    /** Only one step has items at a time, so these name no step, and a later one's replace them. */
+    /** Of a finished write of a {@code for_each} step. */
     ITEM_ARGS,
     ITEM_OUTPUT
   }

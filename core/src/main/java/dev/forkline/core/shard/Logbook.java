@@ -169,7 +169,7 @@ final class Logbook {
     List<StepRecord> added = List.copyOf(items.subList(itemsLogged, items.size()));
     context.journal.record(
         namespace(),
-        new Fact.ItemsChanged(submission.key(), itemsLogged, added),
+        new Fact.ItemsChanged(submission.key(), progress.committed(), itemsLogged, added),
         added.stream().mapToLong(StepRecord::bytes).sum());
     itemsLogged = items.size();
     return true;

@@ -20,7 +20,7 @@ public record Batch(List<Fact> facts) {
   public Batch withItems(Function<WorkflowKey, @Nullable Progress> stored) {
     Map<WorkflowKey, List<StepRecord>> items = new HashMap<>();
     for (Fact fact : facts) {
-      if (fact instanceof Fact.ItemsChanged(var key, int kept, var added)) {
+      if (fact instanceof Fact.ItemsChanged(var key, _, int kept, var added)) {
         var next = new ArrayList<StepRecord>();
         if (kept > 0) {
           List<StepRecord> before =

@@ -33,7 +33,8 @@ public sealed interface Fact {
    * holds its progress, without any. {@link Batch#withItems} puts the two together.
    */
   @Since(Formats.SECOND)
-  record ItemsChanged(WorkflowKey key, int kept, List<StepRecord> added) implements Fact {}
+  record ItemsChanged(WorkflowKey key, int step, int kept, List<StepRecord> added)
+      implements Fact {}
 
   /** A write's new state. */
   record WriteChanged(Write write) implements Fact {}
