@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.history.AnswerPlan;
-import dev.forkline.core.history.Packing;
+import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Batch;
@@ -76,7 +76,7 @@ class PiecesTest extends StoreFixture {
     store.apply(facts.start());
     for (int index = 0; index < outputs.size(); index++) {
       Batch step = facts.step(index, outputs.get(index));
-      store.apply(packed ? Packing.pack(step, Packing.INLINE_BYTES) : step);
+      store.apply(packed ? BatchPacker.pack(step, BatchPacker.INLINE_BYTES) : step);
     }
     store.apply(facts.end(outputs.size(), Status.COMPLETED, HOUR));
   }

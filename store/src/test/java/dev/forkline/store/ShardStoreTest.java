@@ -87,7 +87,7 @@ class ShardStoreTest extends StoreFixture {
               false,
               timing);
       var facts = new ArrayList<>(change.facts());
-      facts.addFirst(new Fact.ItemsChanged(workflow.key(), 0,  items.size(), List.of(item)));
+      facts.addFirst(new Fact.ItemsChanged(workflow.key(), 0, items.size(), List.of(item)));
       items.add(item);
       store.apply(new Batch(facts));
       store.restore(snapshot("s" + items.size()));

@@ -11,7 +11,7 @@ import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
-import dev.forkline.core.history.Packing;
+import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.shard.Census;
@@ -293,7 +293,7 @@ final class Term {
   }
 
   private void append(Batch decided, @Nullable BulkTurn turn) {
-    Batch batch = hasStandIns() ? Packing.pack(decided, Packing.INLINE_BYTES) : decided;
+    Batch batch = hasStandIns() ? BatchPacker.pack(decided, BatchPacker.INLINE_BYTES) : decided;
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
     invariant(
         entry.length == 0 || Codec.formatOf(entry) <= node.format().get(),

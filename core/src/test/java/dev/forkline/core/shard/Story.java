@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
-import dev.forkline.core.history.Packing;
+import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
@@ -339,7 +339,8 @@ final class Story {
 
   private void apply(Batch batch) {
     boolean packs = stage.format >= Formats.SECOND;
-    store.apply(packs ? wire(Packing.pack(batch, Packing.INLINE_BYTES), Batch.class) : batch);
+    store.apply(
+        packs ? wire(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES), Batch.class) : batch);
   }
 
   private void take(ToWorker message) {

@@ -3,7 +3,7 @@ package dev.forkline.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.history.Packing;
+import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
@@ -49,7 +49,7 @@ final class ShardLog {
     world = cluster.world;
     dice = world.dice();
     roundMillis = dice.millis(2, 60);
-    inlineBytes = dice.oneOf(0, 60, Packing.INLINE_BYTES);
+    inlineBytes = dice.oneOf(0, 60, BatchPacker.INLINE_BYTES);
   }
 
   Store committed() {
@@ -96,7 +96,7 @@ final class ShardLog {
 
   private void commit(Term term, Batch batch) {
     tail = null;
-    Batch packed = Packing.pack(batch, inlineBytes);
+    Batch packed = BatchPacker.pack(batch, inlineBytes);
     entries.add(
         cluster.setting.throughCodec() ? Codec.decode(Codec.encode(packed), Batch.class) : packed);
     Batch stored = whole(batch);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Turns a leader's batch into the one that is logged, from the second format on. Large values leave
  * their records, and steps are encoded as every replica will store them.
  */
-public final class Packing {
+public final class BatchPacker {
   /** The largest value that stays in its record. */
   public static final int INLINE_BYTES = 32 << 10;
 
@@ -31,18 +31,18 @@ public final class Packing {
   /** They follow the records, since a store takes values only of a workflow that has started. */
   private final List<Fact> values = new ArrayList<>();
 
-  private Packing(int inlineBytes) {
+  private BatchPacker(int inlineBytes) {
     this.inlineBytes = inlineBytes;
   }
 
   public static Batch pack(Batch batch, int inlineBytes) {
-    var packing = new Packing(inlineBytes);
+    var packer = new BatchPacker(inlineBytes);
     for (Fact fact : batch.facts()) {
-      packing.facts.add(packing.pack(fact));
-      packing.facts.addAll(packing.values);
-      packing.values.clear();
+      packer.facts.add(packer.pack(fact));
+      packer.facts.addAll(packer.values);
+      packer.values.clear();
     }
-    return new Batch(packing.facts);
+    return new Batch(packer.facts);
   }
 
   private Fact pack(Fact fact) {
