@@ -62,8 +62,6 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private final SideThreads side;
   private final StoreReaders readers = new StoreReaders();
-  private final BulkTurns bulkTurns =
-      new BulkTurns(Runtime.getRuntime().availableProcessors(), threads);
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
   private volatile long meanDelayMillis;
@@ -253,8 +251,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         leaders::get,
         new TermTime(node.admission(), side),
         threads,
-        readers,
-        bulkTurns);
+        readers);
   }
 
   /** An entry can tell of a new format before the metadata does, and this node may lead next. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Halt;
-import dev.forkline.coordinator.shard.BulkTurns.BulkTurn;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
@@ -54,7 +53,6 @@ final class Term {
   private final Mishap mishap;
   private final ScheduledExecutorService threads;
   private final StoreReaders readers;
-  private final BulkTurns bulkTurns;
   private final IntSupplier leadersHere;
   private final TermTime time;
   private final Loop loop;
@@ -66,7 +64,6 @@ final class Term {
   private final Set<Runnable> awaitingCommit = new HashSet<>();
 
   private @Nullable Leader leader;
-  private @Nullable BulkTurn bulkTurn;
   private long now;
   private long batches;
   private long batchBytes;
@@ -84,10 +81,8 @@ final class Term {
       IntSupplier leadersHere,
       TermTime time,
       ScheduledExecutorService threads,
-      StoreReaders readers,
-      BulkTurns bulkTurns) {
+      StoreReaders readers) {
     this.readers = readers;
-    this.bulkTurns = bulkTurns;
     this.seat = seat;
     this.log = log;
     this.store = store;
@@ -206,9 +201,6 @@ final class Term {
   synchronized void end() {
     over = true;
     loop.cancelAlarm();
-    if (bulkTurn != null) {
-      bulkTurn.end();
-    }
     if (leader != null) {
       Leader resigning = leader;
       leader = null;
@@ -273,26 +265,15 @@ final class Term {
     if (running.nextWakeAt() <= tick()) {
       handle(new Event.TimePassed());
     }
-    if (bulkTurn == null && running.hasBulk() && pace.dueAt(running.urgency(), now) <= now) {
-      bulkTurn = bulkTurns.request(() -> loop.execute(() -> {}));
-    }
-    // Until it is due, bulk needs no turn to set the alarm.
-    boolean withBulk = bulkTurn == null || bulkTurn.isGranted();
-    long cutAt = pace.dueAt(running.urgency(withBulk), now);
+    long cutAt = pace.dueAt(running.urgency(), now);
     if (cutAt <= now) {
-      append(running.cut(withBulk), withBulk ? takeBulkTurn() : null);
+      append(running.cut());
       cutAt = Pace.NEVER;
     }
     loop.wakeBy(Math.min(cutAt, running.nextWakeAt()), now);
   }
 
-  private @Nullable BulkTurn takeBulkTurn() {
-    BulkTurn taken = bulkTurn;
-    bulkTurn = null;
-    return taken;
-  }
-
-  private void append(Batch decided, @Nullable BulkTurn turn) {
+  private void append(Batch decided) {
     Batch batch = hasStandIns() ? BatchPacker.pack(decided, BatchPacker.INLINE_BYTES) : decided;
     byte[] entry = batch.facts().isEmpty() ? new byte[0] : Codec.encode(batch);
     invariant(
@@ -305,12 +286,8 @@ final class Term {
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);
     commitTime.began(ClusterClock.monotonicMillis());
-    CompletableFuture<Long> committed = log.append(seat.term(), entry);
-    committed.whenComplete((_, failure) -> loop.execute(() -> appended(failure)));
-    if (turn != null) {
-      turn.keep(entry.length);
-      committed.whenComplete((_, _) -> turn.end());
-    }
+    log.append(seat.term(), entry)
+        .whenComplete((_, failure) -> loop.execute(() -> appended(failure)));
   }
 
   private void appended(@Nullable Throwable failure) {

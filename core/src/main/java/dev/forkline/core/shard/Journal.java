@@ -30,9 +30,6 @@ final class Journal {
   /** A draft that is larger than this share of the target takes turns with other large ones. */
   private static final int SMALL_DRAFTS_PER_TARGET = 32;
 
-  /** A draft with such a fact is bulk, and waits until the node has time for that. */
-  private static final int BULK_FACT_BYTES = 256 << 10;
-
   private static final int FACT_OVERHEAD_BYTES = 200;
 
   /** Facts that commit together. A later fact about the same subject replaces the earlier one. */
@@ -41,7 +38,6 @@ final class Journal {
     final long number;
     final Map<Object, Fact> facts = new LinkedHashMap<>();
     long bytes;
-    boolean bulk;
     boolean sealed;
     boolean committed;
 
@@ -79,7 +75,6 @@ final class Journal {
     open.facts.remove(subject);
     open.facts.put(subject, fact);
     open.bytes += FACT_OVERHEAD_BYTES + payloadBytes;
-    open.bulk |= payloadBytes >= BULK_FACT_BYTES && !namespace.equals(SHARD);
     if (open.bytes >= targetBytes && !namespace.equals(SHARD)) {
       full.add(open);
     }
@@ -110,29 +105,15 @@ final class Journal {
     full.clear();
   }
 
-  /** Whether a batch could be cut now that has bulk. */
-  boolean hasBulk() {
-    return inFlight == null && anyFirstDraft(true);
-  }
-
-  private boolean anyFirstDraft(boolean bulk) {
-    for (Deque<Draft> queue : queues.values()) {
-      if (queue.getFirst().bulk == bulk) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  Urgency urgency(boolean withBulk) {
-    if (inFlight != null || queues.isEmpty() || !(withBulk || anyFirstDraft(false))) {
+  Urgency urgency() {
+    if (inFlight != null || queues.isEmpty()) {
       return Urgency.NONE;
     }
     return urgent ? Urgency.URGENT : Urgency.LAZY;
   }
 
   /** Takes each namespace's first draft, but of the large ones only as many as fit a target. */
-  Batch cut(boolean withBulk) {
+  Batch cut() {
     invariant(inFlight == null, "one batch is in flight at a time", "cut");
     var taken = new ArrayList<Draft>();
     var facts = new ArrayList<Fact>();
@@ -140,9 +121,7 @@ final class Journal {
     long largeBytes = 0;
     for (Deque<Draft> queue : List.copyOf(queues.values())) {
       Draft first = queue.getFirst();
-      if (first.bulk && !withBulk) {
-        continue;
-      } else if (first.namespace.equals(SHARD)
+      if (first.namespace.equals(SHARD)
           || (first.bytes <= targetBytes / SMALL_DRAFTS_PER_TARGET && smallBytes < targetBytes)) {
         smallBytes += first.bytes;
       } else if (largeBytes == 0 || largeBytes + first.bytes <= targetBytes) {

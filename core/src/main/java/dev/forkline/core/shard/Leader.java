@@ -185,17 +185,7 @@ public final class Leader {
 
   /** How soon to call {@link #cut}. */
   public Urgency urgency() {
-    return urgency(true);
-  }
-
-  /** The same, for a node that may have no time for large values now. */
-  public Urgency urgency(boolean withBulk) {
-    return context.journal.urgency(withBulk);
-  }
-
-  /** Whether large values wait to be cut. */
-  public boolean hasBulk() {
-    return context.journal.hasBulk();
+    return context.journal.urgency();
   }
 
   /** Sets the size at which it ends a batch. A simulation makes it small, to have backlogs. */
@@ -205,12 +195,7 @@ public final class Leader {
 
   /** The next log entry. Answer with {@link Event.Committed}, or {@link #resign} on any failure. */
   public Batch cut() {
-    return cut(true);
-  }
-
-  /** Without bulk, it leaves out each namespace whose next facts have large values. */
-  public Batch cut(boolean withBulk) {
-    return context.journal.cut(withBulk);
+    return context.journal.cut();
   }
 
   /** Gives back all that this leader holds of its node. It takes no event afterwards. */

@@ -26,22 +26,7 @@ class JournalTest {
     assertThat(commit()).containsExactly("h2");
     assertThat(commit()).containsExactly("h3");
     assertThat(done).containsExactly("h1", "q1", "h2", "h3");
-    assertThat(journal.urgency(true)).isEqualTo(Urgency.NONE);
-  }
-
-  @Test
-  void bulkThatMustWaitKeepsOnlyItsOwnNamespaceWaiting() {
-    decide("heavy", "h1", LARGE);
-    decide("heavy", "h2", 0);
-    assertThat(journal.urgency(false)).isEqualTo(Urgency.NONE);
-    decide("quiet", "q1", 0);
-
-    assertThat(journal.cut(false).facts()).hasSize(1);
-    journal.committed();
-
-    assertThat(done).containsExactly("q1");
-    assertThat(journal.hasBulk()).isTrue();
-    assertThat(commit()).containsExactly("h1");
+    assertThat(journal.urgency()).isEqualTo(Urgency.NONE);
   }
 
   @Test
@@ -50,7 +35,7 @@ class JournalTest {
     List.of("b1", "b2").forEach(name -> decide("b", name, LARGE));
 
     for (String next : List.of("a1", "b1", "a2", "b2", "a3")) {
-      assertThat(journal.urgency(true)).isEqualTo(Urgency.URGENT);
+      assertThat(journal.urgency()).isEqualTo(Urgency.URGENT);
       assertThat(commit()).containsExactly(next);
     }
   }
@@ -71,7 +56,7 @@ class JournalTest {
   @Test
   void anActionNeedsABatchThatIsCutAfterIt() {
     decide("quiet", "q1", 0);
-    journal.cut(true);
+    journal.cut();
     journal.then("quiet", () -> done.add("late"));
     journal.committed();
     assertThat(done).containsExactly("q1");
@@ -87,7 +72,7 @@ class JournalTest {
   }
 
   private List<String> commit() {
-    List<Fact> facts = journal.cut(true).facts();
+    List<Fact> facts = journal.cut().facts();
     journal.committed();
     return facts.stream().map(fact -> ((Fact.KeyFreed) fact).id().digest()).toList();
   }
