@@ -53,7 +53,7 @@ record ScopeBindings(
       case STEPS -> {
         ObjectNode steps = JsonNodeFactory.instance.objectNode();
         for (int step = 0; step < position; step++) {
-          steps.set(outline.ids().get(step), view(step));
+          steps.set(outline.ids().get(step), budget.hold(view(step)));
         }
         yield steps;
       }

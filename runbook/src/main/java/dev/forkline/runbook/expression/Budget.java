@@ -2,6 +2,7 @@ package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.TreeSize;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Budget {
   private long left = Limits.MAX_EXPRESSION_COST;
+  private int treesLeft = (int) Limits.MAX_EXPRESSION_COST;
   private final @Nullable Ration ration = Ration.current();
 
   void spend(long cost) {
@@ -35,6 +37,19 @@ public final class Budget {
       ration.spendOn(value);
     }
     return value;
+  }
+
+  /**
+   * Notes a tree that stays in memory until the evaluation ends. So many would pass the budget or a
+   * limit of size anyway, but only after they had filled the heap.
+   */
+  public JsonNode hold(JsonNode tree) {
+    treesLeft = TreeSize.roomAfter(tree, treesLeft);
+    if (treesLeft < 0) {
+      left = -1;
+      checkSolvent();
+    }
+    return tree;
   }
 
   public boolean isSpent() {

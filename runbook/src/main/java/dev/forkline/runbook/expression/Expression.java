@@ -87,7 +87,7 @@ public final class Expression {
   private JsonNode evaluate(Bindings bindings, Function<Object, JsonNode> toJson) {
     try {
       return program == null
-          ? bindings.budget().read(accesses.getFirst().follow(bindings))
+          ? bindings.budget().hold(bindings.budget().read(accesses.getFirst().follow(bindings)))
           : toJson.apply(run(program, bindings));
     } catch (Ration.RanOut e) {
       throw Ration.ranOut();

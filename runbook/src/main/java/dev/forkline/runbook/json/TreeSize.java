@@ -13,7 +13,8 @@ public final class TreeSize {
     return roomAfter(tree, size) >= 0;
   }
 
-  private static int roomAfter(JsonNode tree, int room) {
+  /** What is left of {@code room} after the tree; negative if it does not fit. */
+  public static int roomAfter(JsonNode tree, int room) {
     int left = room - NODE - (tree.isTextual() ? tree.textValue().length() : 0);
     for (var names = tree.fieldNames(); left >= 0 && names.hasNext(); ) {
       left -= names.next().length();
