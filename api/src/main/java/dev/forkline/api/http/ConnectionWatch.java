@@ -1,6 +1,7 @@
 package dev.forkline.api.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.util.AttributeKey;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.impl.HttpServerConnection;
@@ -14,6 +15,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class ConnectionWatch {
   private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf("forkline.watch");
+
+  private static final int STREAMING_SEND_BUFFER_BYTES = 192 << 10;
 
   private final Channel channel;
   private final long idleNanos;
@@ -57,6 +60,11 @@ final class ConnectionWatch {
   void end() {
     open--;
     deadline = System.nanoTime() + idleNanos;
+  }
+
+  /** The kernel would otherwise take megabytes for each slow reader of a large answer. */
+  void limitSendBuffer() {
+    channel.config().setOption(ChannelOption.SO_SNDBUF, STREAMING_SEND_BUFFER_BYTES);
   }
 
   /** Closes from the pipeline's head, because the protocols would wait for the client to read. */

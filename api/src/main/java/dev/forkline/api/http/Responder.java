@@ -78,6 +78,14 @@ final class Responder {
   /** Adds a text, with its gaps filled, to an answer of unknown length. */
   CompletableFuture<Answer> stream(
       int status, String type, Deque<AnswerText.Stretch> text, PieceSource source) {
+    if (text.size() > 1) {
+      context.runOnContext(
+          _ -> {
+            if (!gone) {
+              watch.limitSendBuffer();
+            }
+          });
+    }
     midway = true;
     return AnswerPump.send(text, source, part -> stream(status, type, part))
         .thenApply(
