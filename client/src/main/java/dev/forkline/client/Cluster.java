@@ -299,7 +299,9 @@ public final class Cluster implements AutoCloseable {
 
   private static JsonNode parse(byte[] body) {
     try {
-      return body.length < LargeAnswer.MIN_BYTES ? JSON.readTree(body) : new LargeAnswer(JSON, body).tree();
+      return body.length < LargeAnswer.MIN_BYTES
+          ? JSON.readTree(body)
+          : new LargeAnswer(JSON, body).tree();
     } catch (IOException e) {
       return MissingNode.getInstance(); // Such as a proxy's error page.
     }

@@ -1,20 +1,21 @@
 package dev.forkline.faults.tools;
 
 import static java.util.stream.Collectors.joining;
-import java.util.SplittableRandom;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.faults.record.Json;
 import dev.forkline.faults.workload.Draws;
 import dev.forkline.faults.workload.Tool;
 import java.util.Optional;
+import java.util.SplittableRandom;
 
 /** Decides each call's reply, and applies writes. It runs on the tool server's one thread. */
 final class Behaviour {
   /** Every answer that shows a large reply is recorded whole, so they must be rare. */
- private static final int LARGE_ONE_IN = 1_000;
+  private static final int LARGE_ONE_IN = 1_000;
 
- private final Draws draws;
+  private final Draws draws;
   private final World world;
   private long serial;
 
@@ -36,9 +37,9 @@ final class Behaviour {
     }
     var facts = draws.facts(workflow, step).put("serial", ++serial);
     if (serial % LARGE_ONE_IN == 0) {
- facts.put("log", largeText(random));
- }
- var fine = new Reply(200, facts, delay, false);
+      facts.put("log", largeText(random));
+    }
+    var fine = new Reply(200, facts, delay, false);
     return switch (tool) {
       case PICKY ->
           isReal(workflow, args)
@@ -59,11 +60,14 @@ final class Behaviour {
   }
 
   /** Long enough to be stored and streamed in one or two pieces, of which no two are alike. */
- private static String largeText(SplittableRandom random) {
- return random.longs(random.nextInt(2_500, 10_000)).mapToObj(Long::toHexString).collect(joining());
- }
+  private static String largeText(SplittableRandom random) {
+    return random
+        .longs(random.nextInt(2_500, 10_000))
+        .mapToObj(Long::toHexString)
+        .collect(joining());
+  }
 
- private static Reply flaky(Reply fine, int roll) {
+  private static Reply flaky(Reply fine, int roll) {
     return switch (roll) {
       case 0 -> Reply.error(429, 1);
       case 1, 2, 3 -> Reply.error(503, fine.delayMillis());
