@@ -22,7 +22,7 @@ public final class Runbook extends Definition {
           "output",
           "on_failure",
           "on_doubt");
-  private static final SourceCache<Runbook> CACHE = new SourceCache<>(Runbook::compile);
+  private static final SourceCache<Runbook> CACHE = new SourceCache<>(1_024, Runbook::compile);
 
   private final Inputs inputs;
   private final long deadlineMillis;

@@ -5,30 +5,41 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** Compiled definitions by their source, since every workflow and call names one of a few. */
+/**
+ * Compiled definitions by their source, since most workflows and calls name one of a few. When the
+ * newer half is full, the older goes. So what is in use stays, however many others come by.
+ */
 final class SourceCache<T> {
-  private static final long MAX_SOURCE_BYTES = 16L << 20;
+  private static final long MAX_SOURCE_BYTES_IN_HALF = 8L << 20;
 
-  private final Map<Json, T> compiled = new ConcurrentHashMap<>();
+  private final int maxInHalf;
   private final Function<Json, T> compiler;
+  private volatile Map<Json, T> newer = new ConcurrentHashMap<>();
+  private volatile Map<Json, T> older = Map.of();
   private long sourceBytes;
 
-  SourceCache(Function<Json, T> compiler) {
+  /** A short source can compile to thirty times its size, so their number has a bound too. */
+  SourceCache(int maxInHalf, Function<Json, T> compiler) {
+    this.maxInHalf = maxInHalf;
     this.compiler = compiler;
   }
 
   T get(Json source) {
-    T known = compiled.get(source);
-    return known != null ? known : keep(source, compiler.apply(source));
+    T known = newer.get(source);
+    if (known != null) {
+      return known;
+    }
+    T aging = older.get(source);
+    return keep(source, aging != null ? aging : compiler.apply(source));
   }
 
-  /** When full it starts afresh: what is still in use comes back for one more compilation. */
   private synchronized T keep(Json source, T value) {
-    sourceBytes += source.size();
-    if (sourceBytes > MAX_SOURCE_BYTES) {
-      compiled.clear();
-      sourceBytes = source.size();
+    if (sourceBytes >= MAX_SOURCE_BYTES_IN_HALF || newer.size() >= maxInHalf) {
+      older = newer;
+      newer = new ConcurrentHashMap<>();
+      sourceBytes = 0;
     }
-    return Objects.requireNonNullElse(compiled.putIfAbsent(source, value), value);
+    sourceBytes += source.size();
+    return Objects.requireNonNullElse(newer.putIfAbsent(source, value), value);
   }
 }

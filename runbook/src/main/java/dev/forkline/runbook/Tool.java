@@ -49,7 +49,7 @@ public final class Tool extends Definition {
           "mcp");
   private static final int MAX_COUNT = 1_000_000_000;
   private static final long UNSHARED = -1;
-  private static final SourceCache<Tool> CACHE = new SourceCache<>(Tool::compile);
+  private static final SourceCache<Tool> CACHE = new SourceCache<>(8_192, Tool::compile);
 
   /** Names of secrets that hold PEM text: the CA to trust, and the client's certificate and key. */
   public record Tls(@Nullable String ca, @Nullable String cert, @Nullable String key) {}

@@ -27,7 +27,7 @@ import dev.cel.runtime.CelRuntimeBuilder;
 import dev.cel.runtime.CelRuntimeFactory;
 import dev.cel.runtime.CelRuntimeLibrary;
 import dev.forkline.runbook.Limits;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -53,11 +53,7 @@ final class Language {
   private static final CelCompiler COMPILER;
   private static final CelRuntime RUNTIME;
 
-  /**
-   * Knows no functions. CEL declares all of them afresh for each check, and most expressions are
-   * plain paths, which need none.
-   */
-  private static final CelCompiler PATHS;
+  private static final Checkers CHECKERS;
 
   static {
     CelCompilerBuilder compiler =
@@ -65,12 +61,7 @@ final class Language {
             .setOptions(OPTIONS)
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS);
     CelRuntimeBuilder runtime = CelRuntimeFactory.plannerRuntimeBuilder().setOptions(OPTIONS);
-    CelCompilerBuilder paths =
-        CelCompilerFactory.standardCelCompilerBuilder()
-            .setOptions(OPTIONS)
-            .setStandardEnvironmentEnabled(false);
     for (Variable variable : Variable.values()) {
-      paths.addVar(variable.word(), SimpleType.DYN);
       compiler.addVar(variable.word(), SimpleType.DYN);
     }
     for (CelCompilerLibrary library : libraries()) {
@@ -79,16 +70,16 @@ final class Language {
         runtime.addLibraries(functions);
       }
     }
-    compiler.addFunctionDeclarations(ExtractAll.declaration());
+    var own = new ArrayList<>(List.of(ExtractAll.declaration()));
     runtime.addFunctionBindings(ExtractAll.bindings());
-    compiler.addFunctionDeclarations(Functions.declarations());
+    own.addAll(Functions.declarations());
     runtime.addFunctionBindings(Functions.bindings());
-    mixArithmetic(compiler, runtime, "_+_", (a, b) -> a + b);
-    mixArithmetic(compiler, runtime, "_-_", (a, b) -> a - b);
-    mixArithmetic(compiler, runtime, "_*_", (a, b) -> a * b);
-    mixArithmetic(compiler, runtime, "_/_", (a, b) -> a / b);
-    COMPILER = compiler.build();
-    PATHS = paths.build();
+    mixArithmetic(own, runtime, "_+_", (a, b) -> a + b);
+    mixArithmetic(own, runtime, "_-_", (a, b) -> a - b);
+    mixArithmetic(own, runtime, "_*_", (a, b) -> a * b);
+    mixArithmetic(own, runtime, "_/_", (a, b) -> a / b);
+    COMPILER = compiler.addFunctionDeclarations(own).build();
+    CHECKERS = new Checkers(OPTIONS, libraries(), own);
     RUNTIME = runtime.build();
   }
 
@@ -111,13 +102,13 @@ final class Language {
    * just the day when the ratio is whole.
    */
   private static void mixArithmetic(
-      CelCompilerBuilder compiler,
+      List<CelFunctionDecl> declarations,
       CelRuntimeBuilder runtime,
       String operator,
       CelFunctionOverload.Binary<Double, Double> apply) {
     String intFirst = operator + "int_double";
     String intSecond = operator + "double_int";
-    compiler.addFunctionDeclarations(
+    declarations.add(
         CelFunctionDecl.newFunctionDeclaration(
             operator,
             CelOverloadDecl.newGlobalOverload(
@@ -136,22 +127,13 @@ final class Language {
   static CelAbstractSyntaxTree check(String source) {
     try {
       CelAbstractSyntaxTree parsed = COMPILER.parse(source).getAst();
-      CelValidationResult checked = (isPath(parsed.getExpr()) ? PATHS : COMPILER).check(parsed);
+      CelValidationResult checked = CHECKERS.forCallsOf(parsed).check(parsed);
       return (checked.hasError() ? COMPILER.check(loosened(parsed)) : checked).getAst();
     } catch (CelValidationException e) {
       String cause = e.getErrors().getFirst().getMessage();
       throw new ExpressionException(
           cause.replace(" (in container '')", "").replaceAll(" \\(candidates: .*", ""));
     }
-  }
-
-  private static boolean isPath(CelExpr expr) {
-    return switch (expr.getKind()) {
-      case SELECT -> isPath(expr.select().operand());
-      case IDENT ->
-          Arrays.stream(Variable.values()).anyMatch(v -> v.word().equals(expr.ident().name()));
-      default -> false;
-    };
   }
 
   /**

@@ -29,6 +29,9 @@ public final class Questions {
 
   /** Each reads {@code steps}, and beside it at most {@code input}. */
   public static List<Expression> in(Expression expression) {
+    if (expression.accesses().stream().noneMatch(it -> it.variable() == Variable.STEPS)) {
+      return List.of();
+    }
     var questions = new Questions(expression);
     questions.visit(CelNavigableAst.fromAst(questions.ast).getRoot(), false);
     return questions.found;
