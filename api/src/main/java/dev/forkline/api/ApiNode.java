@@ -9,11 +9,13 @@ import dev.forkline.api.http.Server;
 import dev.forkline.api.observe.Advice;
 import dev.forkline.api.observe.Metrics;
 import dev.forkline.api.observe.Observers;
+import dev.forkline.api.observe.RepeatedSteps;
 import dev.forkline.api.observe.Statistics;
 import dev.forkline.api.observe.Tallies;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.api.workflows.Workflows;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.config.NodeConfig;
@@ -50,16 +52,20 @@ public final class ApiNode implements AutoCloseable {
           "The config of " + config.id() + " is not a coordinator's.");
     }
     this.tracing = tracing;
-    var tallies = new Tallies();
-    var metrics = new Metrics(tallies);
+    var tallies = new Tallies(Tallies.NAMES_IN_STATISTICS, ClusterClock::monotonicMillis);
+    var exposed = new Tallies(Tallies.NAMES_IN_METRICS, ClusterClock::monotonicMillis);
+    var repeated = new RepeatedSteps();
+    var metrics = new Metrics(exposed);
     coordinator =
-        starter.start(config, new Observers(List.of(tallies, metrics, tracing, new Advice())));
+        starter.start(
+            config,
+            new Observers(List.of(tallies, exposed, repeated, metrics, tracing, new Advice())));
     metrics.watch(coordinator);
     routes =
         new Routes(
                 new Workflows(tracing),
                 new Webhook(tracing),
-                new Statistics(coordinator, tallies),
+                new Statistics(coordinator, tallies, repeated),
                 metrics)
             .all();
     try {

@@ -120,7 +120,7 @@ public final class Metrics implements Observer, Server.Listener {
   public void watch(Coordinator coordinator) {
     registry.register(new NodeGauges(coordinator));
     DoubtGauge.register(coordinator, registry);
-    new GuardMetrics(coordinator, registry).register();
+    new GuardMetrics(coordinator, tallies, registry).register();
   }
 
   @Override
@@ -164,8 +164,8 @@ public final class Metrics implements Observer, Server.Listener {
         .labelNames("namespace", Wire.word(kind))
         .callback(
             series ->
-                tallies.read().stream()
-                    .filter(tally -> tally.level().kind() == kind)
+                tallies
+                    .read(level -> level.kind() == kind)
                     .forEach(
                         tally ->
                             series.call(

@@ -1,7 +1,9 @@
 package dev.forkline.api.observe;
 
+import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.core.shard.Effect;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import java.util.List;
@@ -9,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** How long each poll and each {@code for_each} takes, of which one call's time says little. */
-final class RepeatedSteps {
+public final class RepeatedSteps implements Observer {
   /** Later steps are not counted, which bounds the heap. */
   private static final int MAX_STEPS = 10_000;
 
@@ -25,7 +27,14 @@ final class RepeatedSteps {
 
   private final Map<Name, Total> totals = new ConcurrentHashMap<>();
 
-  void count(Submission workflow, StepRecord step) {
+  @Override
+  public void observe(Submission workflow, Effect.Observation what) {
+    if (what instanceof Effect.Observation.StepCommitted(var step, var tool) && tool != null) {
+      count(workflow, step);
+    }
+  }
+
+  private void count(Submission workflow, StepRecord step) {
     StepRecord.Timing timing = step.timing();
     if (timing.sums() == null) {
       return;

@@ -80,7 +80,7 @@ public final class Statistics {
   private final Coordinator coordinator;
 
   /** From now on, the node answers the others' questions. */
-  public Statistics(Coordinator coordinator, Tallies tallies) {
+  public Statistics(Coordinator coordinator, Tallies tallies, RepeatedSteps repeated) {
     this.coordinator = coordinator;
     coordinator
         .peers()
@@ -88,15 +88,14 @@ public final class Statistics {
             QUESTION,
             scope ->
                 CompletableFuture.supplyAsync(
-                    () -> report(scope.namespace(), tallies), Thread::startVirtualThread));
+                    () -> report(scope.namespace(), tallies, repeated),
+                    Thread::startVirtualThread));
   }
 
-  private Report report(String namespace, Tallies tallies) {
-    List<RepeatedSteps.Total> repeated = tallies.repeatedSteps().in(namespace);
+  private Report report(String namespace, Tallies tallies, RepeatedSteps steps) {
+    List<RepeatedSteps.Total> repeated = steps.in(namespace);
     return new Report(
-        tallies.read().stream()
-            .filter(tally -> tally.level().namespace().equals(namespace))
-            .toList(),
+        tallies.read(level -> level.namespace().equals(namespace)),
         coordinator.toolStatistics().stream()
             .filter(tool -> tool.tool().namespace().equals(namespace))
             .toList(),

@@ -12,20 +12,44 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
-/** Counts what this node's leaders have committed since it started, by runbook and by tool. */
+/**
+ * Counts what this node's leaders have committed, by runbook and by tool. When all places are
+ * taken, a name that has long been idle gives up its own, and otherwise the newcomer counts as
+ * {@link #OTHER}.
+ */
 public final class Tallies implements Observer {
-  /** Later names are counted together, which bounds the heap and Prometheus's series. */
-  private static final int MAX_NAMES = 2_000;
+  /** Each name costs Prometheus ten series or more, on each node. */
+  public static final int NAMES_IN_METRICS = 500;
 
-  private static final String OTHER = "(other)";
+  /** At about 300 bytes each. */
+  public static final int NAMES_IN_STATISTICS = 20_000;
+
+  static final String OTHER = "(other)";
+  static final long IDLE_MILLIS = 10 * 60_000;
+
   private static final int COUNTS = Count.values().length;
 
   private final Map<Level, AtomicLongArray> tallies = new ConcurrentHashMap<>();
 
-  private final RepeatedSteps repeatedSteps = new RepeatedSteps();
+  private final int maxNames;
+  private final LongSupplier clock;
+
+  /** The names that have been counted since {@link #sweptAt}. */
+  private final Set<Level> used = ConcurrentHashMap.newKeySet();
+
+  private volatile long sweptAt;
+
+  public Tallies(int maxNames, LongSupplier clock) {
+    this.maxNames = maxNames;
+    this.clock = clock;
+    sweptAt = clock.getAsLong();
+  }
 
   /** The counts of one runbook or tool. */
   record Tally(Level level, Map<Count, Long> counts) {
@@ -51,7 +75,6 @@ public final class Tallies implements Observer {
         if (tool != null) {
           count(runbook, step);
           count(of(Level.tool(namespace, tool)), step);
-          repeatedSteps.count(workflow, step);
         }
       }
       case Effect.Observation.Entered(Phase.Ended ended) -> {
@@ -67,14 +90,17 @@ public final class Tallies implements Observer {
     }
   }
 
-  RepeatedSteps repeatedSteps() {
-    return repeatedSteps;
+  boolean names(Level level) {
+    return tallies.containsKey(level);
   }
 
-  List<Tally> read() {
+  List<Tally> read(Predicate<Level> wanted) {
     var all = new ArrayList<Tally>();
     tallies.forEach(
         (level, values) -> {
+          if (!wanted.test(level)) {
+            return;
+          }
           var counts = new EnumMap<Count, Long>(Count.class);
           for (Count count : Count.values()) {
             counts.put(count, values.get(slot(count)));
@@ -107,12 +133,25 @@ public final class Tallies implements Observer {
     return count.ordinal();
   }
 
-  private AtomicLongArray of(Level level) {
+  AtomicLongArray of(Level level) {
     AtomicLongArray known = tallies.get(level);
     if (known != null) {
+      used.add(level);
       return known;
     }
-    Level name = tallies.size() < MAX_NAMES ? level : new Level(level.kind(), OTHER, OTHER);
+    if (tallies.size() >= maxNames && clock.getAsLong() - sweptAt >= IDLE_MILLIS) {
+      dropIdle();
+    }
+    Level name = tallies.size() < maxNames ? level : new Level(level.kind(), OTHER, OTHER);
+    used.add(name);
     return tallies.computeIfAbsent(name, _ -> new AtomicLongArray(COUNTS));
+  }
+
+  private synchronized void dropIdle() {
+    if (clock.getAsLong() - sweptAt >= IDLE_MILLIS) {
+      tallies.keySet().retainAll(used);
+      used.clear();
+      sweptAt = clock.getAsLong();
+    }
   }
 }

@@ -16,11 +16,7 @@ final class Draft {
   }
 
   void lookAgainIn(double millis) {
-    lookAgainAt(now + 1 + (long) millis);
-  }
-
-  void lookAgainAt(long time) {
-    againAt = Math.min(againAt, time);
+    againAt = Math.min(againAt, now + 1 + (long) millis);
   }
 
   /** Whether nothing would bring another plan within so long. */
