@@ -1,4 +1,5 @@
 package dev.forkline.faults;
+import dev.forkline.faults.clients.BulkLoad;
 
 import dev.forkline.faults.check.Checker;
 import dev.forkline.faults.clients.Admin;
@@ -150,6 +151,7 @@ final class FaultRun {
     var load = new Load(client, draws, world);
     var inspector = new Inspector(api, recorder);
     var neighbour = new NeighbourLoad(api, namespace, draws, recorder);
+    var bulk = new BulkLoad(api, namespace, recorder);
     var pledges = new Pledges(api, namespace, recorder);
     try (var tools =
             new ToolServer(
@@ -168,6 +170,7 @@ final class FaultRun {
       background.scheduleWithFixedDelay(canary::sing, 0, 100, TimeUnit.MILLISECONDS);
       client.define(tools.url());
       neighbour.define(tools.url());
+      bulk.define(tools.url());
       log.accept(
           "Load starts, in namespace %s. Times count from %s."
               .formatted(namespace, Clock.started()));
@@ -180,6 +183,7 @@ final class FaultRun {
         admin.start(tools.url(), plan.duration(), beside);
         neighbour.start(plan.rate(), plan.duration(), beside);
         beside.execute(() -> recorder.expectAnswers(() -> pledges.make(plan.duration())));
+        beside.execute(() -> recorder.expectAnswers(() -> bulk.run(plan.duration())));
         load.run(plan.rate(), plan.duration(), canary);
       }
       injecting.join();

@@ -60,6 +60,10 @@ public final class ToolServer implements AutoCloseable {
   }
 
   private void serve(HttpServerRequest request, String body) {
+    if (BulkReplies.PATH.equals(request.path())) {
+      request.response().putHeader("Content-Type", "application/json").end(BulkReplies.to(body));
+      return;
+    }
     if (Canary.PATH.equals(request.path())) {
       request.response().end();
       return;
