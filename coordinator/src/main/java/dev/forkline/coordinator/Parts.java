@@ -307,7 +307,7 @@ final class Parts {
 
   private void paceBulkWork() {
     WorkerPool workers = shards.workers();
-    long delayMillis = shards.meanDelayMillis() + workers.lateMillis();
+    long delayMillis = shards.tailDelayMillis() + workers.lateMillis();
     workers.intake().advance(Pulse.MILLIS, delayMillis);
   }
 

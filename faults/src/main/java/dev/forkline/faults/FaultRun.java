@@ -1,9 +1,9 @@
 package dev.forkline.faults;
-import dev.forkline.faults.clients.BulkLoad;
 
 import dev.forkline.faults.check.Checker;
 import dev.forkline.faults.clients.Admin;
 import dev.forkline.faults.clients.Api;
+import dev.forkline.faults.clients.BulkLoad;
 import dev.forkline.faults.clients.Client;
 import dev.forkline.faults.clients.Inspector;
 import dev.forkline.faults.clients.Load;

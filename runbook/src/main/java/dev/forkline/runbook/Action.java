@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,8 @@ sealed interface Action {
     }
 
     private Demand each(JsonNode items, ScopeBindings bindings) {
+      // Writing out an item's arguments takes far longer than its expressions' own cost says.
+      Ration.spendHere(items.size() * Ration.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
       var roster = new ArrayList<Roster.Item>();
       long bytes = 0;

@@ -64,7 +64,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final StoreReaders readers = new StoreReaders();
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
-  private volatile long meanDelayMillis;
+  private volatile long tailDelayMillis;
 
   /** The services are made from the pool of workers, which reports to these shards. */
   public Shards(Stores stores, Peers peers, Function<WorkerPool, Services> services) {
@@ -93,7 +93,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     long[] commitDelays = sorted(Term::takeCommitDelayMillis);
     lagMillis = median(lags);
     commitDelayMillis = median(commitDelays);
-    meanDelayMillis = mean(lags) + mean(commitDelays);
+    tailDelayMillis = rootMeanSquare(lags) + rootMeanSquare(commitDelays);
     if (canLead()) {
       replicas.values().stream()
           .filter(ShardReplica::awaitsNode)
@@ -111,9 +111,12 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return commitDelayMillis;
   }
 
-  /** Both of those together, as a mean: what a few large commits cost the workflows beside them. */
-  public long meanDelayMillis() {
-    return meanDelayMillis;
+  /**
+   * Both of those, with the worst leaders weighing most: what a few large commits cost the
+   * workflows beside them.
+   */
+  public long tailDelayMillis() {
+    return tailDelayMillis;
   }
 
   /** In all the shards that this node leads, at the last survey. */
@@ -306,8 +309,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     return terms().mapToLong(measure).sorted().toArray();
   }
 
-  private static long mean(long[] all) {
-    return Math.round(Arrays.stream(all).average().orElse(0));
+  private static long rootMeanSquare(long[] all) {
+    return Math.round(Math.sqrt(Arrays.stream(all).map(each -> each * each).average().orElse(0)));
   }
 
   private static long median(long[] all) {

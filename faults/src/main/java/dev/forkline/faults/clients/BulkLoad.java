@@ -58,7 +58,8 @@ public record BulkLoad(Api api, String home, Recorder recorder) {
     JsonNode first = BulkReplies.to(id, LARGE_BYTES);
     JsonNode second = BulkReplies.to(first.asText(), LARGE_BYTES);
     var wide = Json.array();
-    IntStream.range(0, ITEMS).forEach(item -> wide.add(BulkReplies.to(id + "/" + item, ITEM_BYTES)));
+    IntStream.range(0, ITEMS)
+        .forEach(item -> wide.add(BulkReplies.to(id + "/" + item, ITEM_BYTES)));
     return steps.at("/0/output").equals(first)
         && steps.at("/1/output").equals(second)
         && steps.at("/2/output").equals(wide)

@@ -19,6 +19,9 @@ public final class Ration {
     }
   }
 
+  /** What one item of a {@code for_each} costs beside its expressions: some ten microseconds. */
+  public static final long ITEM = 4_096;
+
   private static final ScopedValue<Ration> CURRENT = ScopedValue.newInstance();
 
   private final long size;
