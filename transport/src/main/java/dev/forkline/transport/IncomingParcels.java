@@ -14,10 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class IncomingParcels {
   private static final class Arrival {
     final Room.Portion portion;
+    final Runnable go;
+    volatile boolean accepted;
     @Nullable ByteBuf message;
 
-    Arrival(Room.Portion portion) {
+    Arrival(Room.Portion portion, Runnable go) {
       this.portion = portion;
+      this.go = go;
+    }
+
+    synchronized void accept() {
+      if (!accepted) {
+        accepted = true;
+        go.run();
+      }
     }
   }
 
@@ -35,10 +45,10 @@ final class IncomingParcels {
 
   void offered(Signal.Offer offer) {
     Room.Portion portion = handler.room(link).portion(offer.line());
-    arrivals.put(offer.id(), new Arrival(portion));
-    Runnable go = () -> signals.accept(new Signal.Go(offer.id()));
-    if (portion.growTo(offer.bytes(), go)) {
-      go.run();
+    var arrival = new Arrival(portion, () -> signals.accept(new Signal.Go(offer.id())));
+    arrivals.put(offer.id(), arrival);
+    if (portion.growTo(offer.bytes(), arrival::accept)) {
+      arrival.accept();
     }
   }
 
@@ -55,6 +65,17 @@ final class IncomingParcels {
       // It stays listed until then, so that a handler which throws leaves no room taken.
       handler.received(link, arrival.message.array(), arrival.portion);
       arrivals.remove(piece.id());
+    }
+  }
+
+  /**
+   * The sender has fallen silent. If it keeps others out of the room, its parcels stop counting,
+   * and may all come when it wakes. It never offers more than a few at a time.
+   */
+  void letOthersIn() {
+    if (arrivals.values().stream().anyMatch(arrival -> arrival.accepted)) {
+      arrivals.values().forEach(arrival -> arrival.portion.close());
+      arrivals.values().forEach(Arrival::accept);
     }
   }
 

@@ -276,6 +276,9 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   private void check() {
+    if (silentChecks > 0) {
+      incoming.letOthersIn();
+    }
     if (++silentChecks > MAX_SILENT_CHECKS) {
       drop("it has gone silent");
     } else if (!wrote || !backlog.isEmpty()) {

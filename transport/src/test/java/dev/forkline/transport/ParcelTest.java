@@ -76,6 +76,29 @@ class ParcelTest {
   }
 
   @Test
+  void aSenderThatIsPausedKeepsNoOtherOutOfTheRoom() throws Exception {
+    var paused = new Semaphore(0);
+    var resumed = new Semaphore(0);
+    var message = new byte[3 * MIB];
+    linkTo(Formats.NEWEST)
+        .send(
+            new Parcel(
+                new Room.Line("heavy", "logs"),
+                message.length,
+                () -> {
+                  paused.release();
+                  resumed.acquireUninterruptibly();
+                  return message;
+                },
+                gone::release));
+    paused.acquire();
+    linkTo(Formats.NEWEST).send(parcel("heavy", new byte[2 * MIB]));
+    assertThat(next().message()).hasSize(2 * MIB);
+    resumed.release();
+    assertThat(next().message()).as("its link has stayed open").hasSize(3 * MIB);
+  }
+
+  @Test
   void aNodeOfTheFirstFormatGetsEachParcelAsAPlainMessage() throws Exception {
     linkTo(Formats.FIRST).send(parcel("heavy", new byte[3 * MIB]));
     Arrival arrival = next();

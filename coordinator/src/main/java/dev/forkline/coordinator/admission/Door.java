@@ -106,7 +106,7 @@ public final class Door implements Admission {
       return last.shortage();
     }
     if (bulkQueuedMillis.applyAsLong(namespace) > bearableQueueMillis(priority)) {
-      return "This namespace has more large replies and wide steps waiting than the cluster can take.";
+      return "This namespace has more reads waiting than the cluster has room or time for.";
     }
     if (!tab.hasRoomFor(priority)) {
       return "The coordinator is overloaded, and this namespace has had its share.";

@@ -38,7 +38,7 @@ class DoorTest {
   @Test
   void aNamespaceWhoseBulkWorkKeepsQueueingIsRefusedAloneAndByPriority() {
     door.watchBulkWork(namespace -> namespace.equals("bulky") ? 20_000 : 0);
-    assertThat(door.refusal("bulky", LOW)).contains("large replies");
+    assertThat(door.refusal("bulky", LOW)).contains("reads waiting");
     assertThat(door.refusal("bulky", NORMAL)).isNull();
     assertThat(door.refusal("calm", LOW)).isNull();
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,8 @@ public final class Room {
   public enum Need {
     /** It leaves half of its share to others, and passes nobody who waits. */
     SPARE,
-    /** It keeps to its share. */
-    ORDINARY,
+    /** It leaves a quarter, so that what cannot give way always has some. */
+    MODEST,
     /** It may overdraw. */
     PRESSING
   }
@@ -62,7 +63,7 @@ public final class Room {
   /** Leaves out what a namespace has overdrawn, so that the others do not pay for it. */
   private long countedBytes;
 
-  private long portions;
+  private final AtomicLong portions = new AtomicLong();
 
   public Room(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -91,7 +92,7 @@ public final class Room {
     return queuesThatWait.stream().map(it -> it.waiting.getFirst().line.namespace()).toList();
   }
 
-  /** An empty portion. In its line, it comes after those that have asked for room before it. */
+  /** An empty portion. In its line, it comes after those that were made before it. */
   public Portion portion(Line line) {
     return new Portion(line);
   }
@@ -143,7 +144,7 @@ public final class Room {
     private final Line line;
     private @Nullable Queue queue;
     private @Nullable Runnable onGrown;
-    private long number;
+    private final long number = portions.incrementAndGet();
     private long bytes;
     private long wantedBytes;
     private boolean closed;
@@ -207,7 +208,7 @@ public final class Room {
         boolean granted =
             switch (need) {
               case SPARE -> own.waiting.isEmpty() && fits(wanted, 1);
-              case ORDINARY -> fits(wanted, 4);
+              case MODEST -> fits(wanted, 2);
               case PRESSING -> fits(wanted, 4) || hasCredit() || equals(own.overdrawer);
             };
         if (granted) {
@@ -320,7 +321,6 @@ public final class Room {
         Tenant tenant = tenants.computeIfAbsent(line.tenant(), _ -> new Tenant());
         queue = tenant.queues.computeIfAbsent(line.name(), _ -> new Queue(tenant));
         queue.members++;
-        number = number == 0 ? ++portions : number;
       }
       return queue;
     }

@@ -65,7 +65,7 @@ final class StepRoom {
 
   boolean admitsEarly(long cost) {
     boolean admitted =
-        isModest(cost)
+        staysWithinLimit(cost)
             && pace.allowsEarly()
             && portion.tryGrowTo(heldBytes + cost, Room.Need.SPARE);
     if (admitted) {
@@ -78,11 +78,11 @@ final class StepRoom {
   boolean keeps(long moreBytes, boolean inTurn) {
     return inTurn
         ? portion.tryGrowTo(heldBytes + moreBytes, Room.Need.PRESSING)
-        : isModest(moreBytes) && portion.tryGrowTo(heldBytes + moreBytes, Room.Need.ORDINARY);
+        : staysWithinLimit(moreBytes) && portion.tryGrowTo(heldBytes + moreBytes, Room.Need.MODEST);
   }
 
   /** Ahead of its turn nothing fails a step for its size, so nothing else would stop it. */
-  private boolean isModest(long moreBytes) {
+  private boolean staysWithinLimit(long moreBytes) {
     long ofItems = (long) Limits.MAX_FOR_EACH_ITEMS * room.smallBytes();
     return moreBytes <= 0 || heldBytes + moreBytes <= 2L * Limits.MAX_FOR_EACH_BYTES + ofItems;
   }

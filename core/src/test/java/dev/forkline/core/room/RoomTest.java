@@ -60,9 +60,10 @@ class RoomTest {
   void spareRoomRunsOutFirst() {
     ask(HEAVY, 40, 100);
     assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.SPARE)).isFalse();
-    assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.ORDINARY)).isTrue();
-    ask(HEAVY, 40, 100);
-    assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.ORDINARY)).isFalse();
+    assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.MODEST)).isTrue();
+    ask(HEAVY, 5, 100);
+    assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.MODEST)).isFalse();
+    assertThat(ask(HEAVY, 40, 100)).hasSize(15);
     assertThat(room.portion(HEAVY).tryGrowTo(100, Room.Need.PRESSING)).isTrue();
   }
 
