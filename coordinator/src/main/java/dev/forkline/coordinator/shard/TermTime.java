@@ -2,13 +2,16 @@ package dev.forkline.coordinator.shard;
 
 import dev.forkline.coordinator.admission.Door;
 import dev.forkline.core.port.Timeshare;
+import dev.forkline.runbook.expression.Ration;
 import java.util.HashMap;
 import java.util.Map;
 
 /** One leader's use of its node's time, which goes on the namespaces' tabs at the door. */
 final class TermTime implements Timeshare {
-  /** A sixty-fourth of a step's budget, which takes a few milliseconds. */
-  static final long RATION = 1 << 20;
+  /** A sixty-fourth of a step's budget. It bounds the functions that are paid for in advance. */
+  private static final long RATION = 1 << 20;
+
+  private static final long RATION_NANOS = 10_000_000;
 
   /** About what it costs to log a byte, replicate it, store it and show it to a client. */
   private static final long NANOS_PER_BYTE = 10;
@@ -28,8 +31,9 @@ final class TermTime implements Timeshare {
   }
 
   @Override
-  public long ration() {
-    return RATION;
+  public Ration ration() {
+    long until = System.nanoTime() + RATION_NANOS;
+    return new Ration(RATION, () -> System.nanoTime() - until > 0);
   }
 
   @Override

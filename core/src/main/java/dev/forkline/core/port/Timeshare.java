@@ -1,5 +1,7 @@
 package dev.forkline.core.port;
 
+import dev.forkline.runbook.expression.Ration;
+
 /** The node's time, which its leaders spend on namespaces. Nothing here affects a result. */
 public interface Timeshare {
   /** For a node on which work takes no time, so that nothing ever has to wait. */
@@ -11,8 +13,8 @@ public interface Timeshare {
         }
 
         @Override
-        public long ration() {
-          return Long.MAX_VALUE;
+        public Ration ration() {
+          return new Ration(Long.MAX_VALUE);
         }
 
         @Override
@@ -24,8 +26,8 @@ public interface Timeshare {
   /** A stopwatch. */
   long nanos();
 
-  /** How much a workflow may evaluate at a stretch on its leader's turn, in a budget's units. */
-  long ration();
+  /** How much a workflow may evaluate at a stretch on its leader's turn. */
+  Ration ration();
 
   /** Runs a job on another thread, some time. */
   void aside(String namespace, Runnable job);

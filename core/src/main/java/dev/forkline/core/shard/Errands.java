@@ -48,7 +48,7 @@ final class Errands {
       return errand.reported ? type.cast(errand.result) : null;
     }
     if (ration == null || rationAt != context.now()) {
-      ration = new Ration(context.node.timeshare().ration());
+      ration = context.node.timeshare().ration();
       rationAt = context.now();
     }
     if (!ration.hasRunOut()) {

@@ -47,7 +47,7 @@ final class RationedLookahead implements Planner.Lookahead {
   }
 
   private <T> T rationed(Supplier<T> work) {
-    var ration = new Ration(context.node.timeshare().ration());
+    Ration ration = context.node.timeshare().ration();
     T result = ration.feed(work);
     if (ration.hasRunOut()) {
       outlook.markTooDear();

@@ -1,6 +1,7 @@
 package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,20 +25,22 @@ public final class Ration {
 
   private static final ScopedValue<Ration> CURRENT = ScopedValue.newInstance();
 
-  private final long size;
-  private final @Nullable Runnable pause;
-  private long left;
+  /** A unit's time varies a hundredfold, so a ration asks this often whether time is up. */
+  private static final long UNITS_BETWEEN_ASKING = 8 << 10;
 
-  /** Once it has run out, every expression fails. */
-  public Ration(long size) {
-    this(size, null);
+  private final BooleanSupplier timeIsUp;
+  private long left;
+  private long askAt;
+
+  /** Once it has run out, or time is up, every expression fails. */
+  public Ration(long size, BooleanSupplier timeIsUp) {
+    this.timeIsUp = timeIsUp;
+    left = size;
+    askAt = size - UNITS_BETWEEN_ASKING;
   }
 
-  /** With a {@code pause}, it never runs out: it pauses, and is full again. */
-  public Ration(long size, @Nullable Runnable pause) {
-    this.size = size;
-    this.pause = pause;
-    left = size;
+  public Ration(long size) {
+    this(size, () -> false);
   }
 
   /** Has all that {@code work} evaluates draw on this ration. */
@@ -91,9 +94,9 @@ public final class Ration {
 
   private boolean covers(long units) {
     left -= units;
-    if (left < 0 && pause != null) {
-      pause.run();
-      left = size;
+    if (left >= 0 && left < askAt) {
+      askAt = left - UNITS_BETWEEN_ASKING;
+      left = timeIsUp.getAsBoolean() ? -1 : left;
     }
     return left >= 0;
   }

@@ -1,6 +1,7 @@
 package dev.forkline.sim.cluster;
 
 import dev.forkline.core.port.Timeshare;
+import dev.forkline.runbook.expression.Ration;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 
@@ -22,8 +23,9 @@ final class ErraticTime implements Timeshare {
   }
 
   @Override
-  public long ration() {
-    return world.strikes(Fault.DEAR_EVALUATION) ? world.dice().between(0, 100) : Long.MAX_VALUE;
+  public Ration ration() {
+    return new Ration(
+        world.strikes(Fault.DEAR_EVALUATION) ? world.dice().between(0, 100) : Long.MAX_VALUE);
   }
 
   @Override
