@@ -72,7 +72,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     node = services.apply(new WorkerPool(this, peers));
     side =
         new SideThreads(
-            node.admission(), Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+            Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);
     node.mesh().answer(REQUEST, this::answer);
     node.mesh().listen(KEYS, (_, tell) -> keyMail.deliver(tell));
   }

@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.shard;
 
-import dev.forkline.coordinator.admission.Door;
 import dev.forkline.coordinator.process.Halt;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -21,6 +20,11 @@ final class SideThreads implements AutoCloseable {
   /** Each running job can hold much memory, so even the extra threads are bounded. */
   private static final int MOST_OVER_USUAL = 4;
 
+  /** Told of each job that has ended. */
+  interface Meter {
+    void used(String namespace, long nanos, long waitedMillis);
+  }
+
   private record Job(Runnable work, long queuedAt) {}
 
   private static final class Line {
@@ -33,7 +37,7 @@ final class SideThreads implements AutoCloseable {
     }
   }
 
-  private final Door door;
+  private final Meter meter;
   private final int usual;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("side-", 0).daemon().factory());
@@ -44,8 +48,8 @@ final class SideThreads implements AutoCloseable {
 
   private int running;
 
-  SideThreads(Door door, int usual) {
-    this.door = door;
+  SideThreads(int usual, Meter meter) {
+    this.meter = meter;
     this.usual = usual;
   }
 
@@ -87,7 +91,7 @@ final class SideThreads implements AutoCloseable {
   private void work(Line line, Job job) {
     long began = System.nanoTime();
     job.work().run();
-    door.used(
+    meter.used(
         line.namespace,
         System.nanoTime() - began,
         TimeUnit.NANOSECONDS.toMillis(began - job.queuedAt()));

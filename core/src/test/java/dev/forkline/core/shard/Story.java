@@ -81,6 +81,7 @@ final class Story {
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
   final Permits permits = new Permits();
+  final StoryTime time = new StoryTime();
 
   /** The node's, so it outlasts each leader. */
   final Commons commons =
@@ -128,7 +129,7 @@ final class Story {
   }
 
   private Leader newLeader() {
-    var node = new Surroundings(stage, stage, stage, permits, stage, posted::add);
+    var node = new Surroundings(stage, stage, stage, permits, stage, time, posted::add);
     return new Leader(new Seat(0, 1, ++term, skewMillis), store, node.sharingThrough(commons), now);
   }
 
@@ -290,6 +291,18 @@ final class Story {
   /** The gate grants every call that is queued. */
   void admit() {
     permits.grantAll();
+    deliverPosted();
+  }
+
+  /** The side threads run every job that has been put aside so far. */
+  void workAside() {
+    for (int left = time.jobs.size(); left > 0; left--) {
+      time.jobs.remove().run();
+    }
+    deliverPosted();
+  }
+
+  private void deliverPosted() {
     while (!posted.isEmpty()) {
       on(posted.remove());
     }

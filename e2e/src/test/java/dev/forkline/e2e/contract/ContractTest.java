@@ -44,6 +44,10 @@ class ContractTest {
 
   @Nested
   @Execution(ExecutionMode.CONCURRENT)
+  class Quotas extends QuotaStories {}
+
+  @Nested
+  @Execution(ExecutionMode.CONCURRENT)
   class Steps extends StepStories {}
 
   @Nested

@@ -1,0 +1,36 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.port.Timeshare;
+import dev.forkline.runbook.expression.Ration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A node's time as a story sets it. At first, moves take none and every evaluation is cheap. */
+final class StoryTime implements Timeshare {
+  long nanosPerMove;
+  long ration = Long.MAX_VALUE;
+  int live;
+  final Deque<Runnable> jobs = new ArrayDeque<>();
+  private long nanos;
+
+  @Override
+  public long nanos() {
+    nanos += nanosPerMove;
+    return nanos;
+  }
+
+  @Override
+  public Ration ration() {
+    return new Ration(ration);
+  }
+
+  @Override
+  public void aside(String namespace, Runnable job) {
+    jobs.add(job);
+  }
+
+  @Override
+  public void live(String namespace, int change) {
+    live += change;
+  }
+}
