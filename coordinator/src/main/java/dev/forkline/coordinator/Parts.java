@@ -300,7 +300,8 @@ final class Parts {
             requestWaitMillis.getAsLong(),
             shards.commitDelayMillis(),
             shards.workers().lateMillis(),
-            shards.liveWorkflows());
+            shards.liveWorkflows(),
+            health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
     health.take(load);
     door.read(load, health.excusesDelay());
   }

@@ -21,10 +21,16 @@ public final class Door implements Admission {
   /** Guessing saves seconds, so it is worth this delay. Past it, the node is overloaded. */
   static final double BEARABLE_MILLIS = 100;
 
+  /** Longer batches add about this to a step, so they are worth it once the delay does too. */
+  private static final double LINGER_ABOVE_MILLIS = 40;
+
+  /** A strained node's rounds of replication, for each second of CPU that it gets. */
+  private static final double ROUNDS_PER_CORE = 80;
+
   /** With fewer live workflows, a delay comes from the machine, and refusing would not help. */
   static final int FEW_WORKFLOWS = 100;
 
-  /** How fast the share of workflows that guess can fall, in a second. It rises more slowly. */
+  /** How fast the node gives up what it can do without. It resumes more slowly. */
   private static final double SHED_PER_SECOND = 1;
 
   private static final double RESUMED_PER_SECOND = 0.15;
@@ -44,6 +50,7 @@ public final class Door implements Admission {
   private volatile Load load = Load.NONE;
   private volatile ToLongFunction<String> bulkQueuedMillis = _ -> 0;
   private volatile double guessing = 1;
+  private volatile double lingering;
   private volatile boolean overloaded;
   private volatile int fairLive = FEW_WORKFLOWS;
   private volatile @Nullable String unsafe;
@@ -79,14 +86,24 @@ public final class Door implements Admission {
     boolean holding = false;
     for (Map.Entry<String, Tab> each : tabs.entrySet()) {
       Tab tab = each.getValue();
-      holding |= tab.steer(reading, tab.use() / most, few);
+      tab.steer(reading, tab.use() / most, few);
+      holding |= tab.burdensNode();
       quotas.tell(each.getKey(), tab.live(), now);
       tabs.computeIfPresent(each.getKey(), (_, still) -> still.isIdle() ? null : still);
     }
     overloaded = holding;
-    double error = error(delayMillis, BEARABLE_MILLIS);
-    double step = seconds * error * (error < 0 ? SHED_PER_SECOND : RESUMED_PER_SECOND);
-    guessing = holding || next.lacksRoomForTheBiggest() ? 0 : Math.clamp(guessing + step, 0, 1);
+    guessing =
+        holding || next.lacksRoomForTheBiggest()
+            ? 0
+            : ease(guessing, error(delayMillis, BEARABLE_MILLIS), seconds);
+    double lingerAbove = next.isLight() ? BEARABLE_MILLIS : LINGER_ABOVE_MILLIS;
+    lingering = holding ? 1 : 1 - ease(1 - lingering, error(delayMillis, lingerAbove), seconds);
+  }
+
+  /** Moves the share that is allowed of something that the node can do without. */
+  private static double ease(double share, double error, double seconds) {
+    return Math.clamp(
+        share + seconds * error * (error < 0 ? SHED_PER_SECOND : RESUMED_PER_SECOND), 0, 1);
   }
 
   /** From -2 to 2, and positive if there is room. A queue's delay grows by factors. */
@@ -109,6 +126,9 @@ public final class Door implements Admission {
       return "This namespace has more reads waiting than the cluster has room or time for.";
     }
     if (!tab.hasRoomFor(priority)) {
+      if (tab.burdensNode()) {
+        guessing = 0;
+      }
       return "The coordinator is overloaded, and this namespace has had its share.";
     }
     String overQuota = quotas.take(namespace, tab.live(), clock.getAsLong());
@@ -139,7 +159,7 @@ public final class Door implements Admission {
   public Luxury luxury(Submission workflow) {
     Tab tab = tab(workflow.key().namespace());
     double all = guessing;
-    if (all == 0 || tab.isLimited()) {
+    if (all == 0 || tab.isRefusing()) {
       return Luxury.NONE;
     }
     return all == 1 || lot(workflow) < Math.pow(all, tab.share()) ? Luxury.GUESSES : Luxury.HEDGES;
@@ -194,6 +214,11 @@ public final class Door implements Admission {
 
   public @Nullable String closedFor() {
     return unsafe;
+  }
+
+  /** The mean time to leave between the node's rounds of replication; 0 if it is not strained. */
+  public double roundGapMillis() {
+    return lingering * 1000 / (ROUNDS_PER_CORE * Math.max(0.1, load.cores()));
   }
 
   /** Whether the node is short of something, and so saves where it can. */

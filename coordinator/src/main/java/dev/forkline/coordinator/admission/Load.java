@@ -9,6 +9,7 @@ package dev.forkline.coordinator.admission;
  * @param commitMillis how much longer commits take than the disks and the network need
  * @param workerMillis how long work waits on the workers, which is no fault of this node
  * @param liveWorkflows in the shards that the node leads
+ * @param cores that the process uses, which on a full machine is all that it can get
  */
 public record Load(
     double heap,
@@ -17,8 +18,9 @@ public record Load(
     long apiMillis,
     long commitMillis,
     long workerMillis,
-    int liveWorkflows) {
-  public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0, 0, 0);
+    int liveWorkflows,
+    double cores) {
+  public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0, 0, 0, 1);
 
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 

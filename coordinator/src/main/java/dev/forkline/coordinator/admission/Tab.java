@@ -15,8 +15,8 @@ final class Tab {
   /** The delay to which a limit brings the node. A step waits for it a few times. */
   private static final double AIM_MILLIS = 25;
 
-  /** One reading this long is believed, if the count has jumped too. */
-  private static final double SURGE_MILLIS = 2 * Door.BEARABLE_MILLIS;
+  /** One bad reading is believed if the count is this many times what it was when all was calm. */
+  private static final double SURGE = 1.6;
 
   private static final double FADE_MILLIS = 5_000;
   private static final double START_FADE_MILLIS = 15_000;
@@ -25,13 +25,10 @@ final class Tab {
   /** The limit moves by at most this share in a second. */
   private static final double GAIN = 0.018;
 
-  /** How far the count may rise above its calm value before the node's delay is put down to it. */
-  private static final double SLACK = 1.3;
-
   /** Each priority may go this many times as far as the next, which gets only what it leaves. */
   private static final double PRECEDENCE = 1.25;
 
-  private static final double CALM_SECONDS_TO_LIFT = 2;
+  private static final double QUIET_SECONDS_TO_LIFT = 2;
 
   /** Well within the 30 s after which the Java client and the command line give up. */
   private static final long LONGEST_RETRY_SECONDS = 20;
@@ -49,7 +46,9 @@ final class Tab {
   private int few;
   private double delay;
   private double calmCount;
-  private double unneededSeconds;
+  private double quietSeconds;
+  private boolean refusing;
+  private boolean nodesSake;
   private int awaited;
   private double limit = NONE;
   private volatile double share;
@@ -71,9 +70,8 @@ final class Tab {
    *
    * @param share its use, over that of the biggest namespace
    * @param few with fewer live workflows than this, it is not refused
-   * @return whether it is limited for the node's sake, and not for its own queues
    */
-  synchronized boolean steer(Door.Reading node, double share, int few) {
+  synchronized void steer(Door.Reading node, double share, int few) {
     this.share = share;
     this.few = few;
     double blame = share >= BLAMED_SHARE ? share : 0;
@@ -84,32 +82,38 @@ final class Tab {
     double latest = Math.max(own, blame * node.latestMillis());
     double lasting = Math.max(ownLasting, blame * node.lastingMillis());
     delay = latest;
+    double count = Math.max(1, count());
+    quietSeconds += node.seconds();
     if (limit != NONE) {
-      follow(
-          Door.error(Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), AIM_MILLIS),
-          node.seconds());
-    } else if (latest <= Door.BEARABLE_MILLIS || live < few || node.passing()) {
-      calmCount = count();
-    } else if (latest > SURGE_MILLIS && count() > SLACK * calmCount) {
-      limit = Math.max(1, calmCount);
-    } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
-      limit = SLACK * calmCount;
+      follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
+    } else if (live >= few && !node.passing()) {
+      if (latest > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
+        limit = Math.max(1, calmCount);
+      } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
+        limit = count;
+      }
     }
-    return limit != NONE && blame * node.lastingMillis() >= ownLasting / 2;
+    calmCount +=
+        (count - calmCount) * (latest < AIM_MILLIS ? 1 : node.seconds() * 1000 / FADE_MILLIS);
+    refusing &= quietSeconds < QUIET_SECONDS_TO_LIFT;
+    nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
   }
 
   /** Gently near the aim, where the delay is steep in the load, and quickly far from it. */
-  private void follow(double error, double seconds) {
-    double count = Math.max(1, count());
-    double next = limit * Math.exp(GAIN * seconds * (error + error * error * error));
-    next = Math.max(next, live <= few ? count : 1);
-    unneededSeconds = error < 0 ? 0 : unneededSeconds + seconds;
-    limit = unneededSeconds >= CALM_SECONDS_TO_LIFT ? NONE : next;
-    calmCount = count;
+  private void follow(double count, double delayMillis, double seconds) {
+    double error = Door.error(delayMillis, AIM_MILLIS);
+    limit *= Math.exp(GAIN * seconds * (error + error * error * error));
+    if (error > 0 && !refusing) {
+      limit = NONE;
+    } else if (live <= few || error > 1) {
+      limit = Math.max(limit, count);
+    }
   }
 
   synchronized boolean hasRoomFor(Priority priority) {
     if (DESIGN.equals("valve")) {
+      refusing = !(live < few || limit == NONE || delay < AIM_MILLIS) || refusing;
+      quietSeconds = delay < AIM_MILLIS ? quietSeconds : 0;
       return live < few || limit == NONE || delay < AIM_MILLIS;
     }
     double reach =
@@ -119,7 +123,10 @@ final class Tab {
           case LOW -> 1 / PRECEDENCE;
         };
     boolean room = limit == NONE || live < few || count() < limit * reach;
-    unneededSeconds = room ? unneededSeconds : 0;
+    if (!room) {
+      refusing = true;
+      quietSeconds = 0;
+    }
     return room;
   }
 
@@ -177,8 +184,13 @@ final class Tab {
     return share;
   }
 
-  synchronized boolean isLimited() {
-    return limit != NONE;
+  /** Whether it is being refused for the node's sake, and not just for its own queues. */
+  synchronized boolean burdensNode() {
+    return refusing && nodesSake;
+  }
+
+  synchronized boolean isRefusing() {
+    return refusing;
   }
 
   /** Namespaces that have stopped submitting do not shield one that goes on. */

@@ -9,8 +9,7 @@ import dev.forkline.core.shard.Urgency;
  * <p>A shard with few facts has nothing to gather, and lingers in proportion. So a lone client on a
  * calm cluster never waits, however fast it asks.
  *
- * <p>On a node that is strained, every shard lingers in full, which leaves the CPU to reads and
- * clients.
+ * <p>A node that is short of CPU has even such shards linger, which leaves it to reads and clients.
  */
 final class Pace {
   static final long NEVER = Long.MAX_VALUE;
@@ -18,6 +17,7 @@ final class Pace {
 
   private static final double NODE_ROUNDS_PER_SECOND = 100;
   private static final double LONGEST_LINGER_MILLIS = 80;
+  private static final double STRAINED_LINGER_MILLIS = 160;
   private static final double BUSY_FACTS_PER_SECOND = 200;
 
   /** Enough for one workflow's submission, writes and end to follow each other with no linger. */
@@ -38,16 +38,18 @@ final class Pace {
       case URGENT -> urgentAt;
       case LAZY -> {
         lazySince = Math.min(lazySince, now);
-        yield lazySince + LAZY_MILLIS;
+        yield Math.max(lazySince + LAZY_MILLIS, urgentAt);
       }
     };
   }
 
-  void cut(int facts, int leadersHere, boolean strained, long now) {
+  /** {@code gapMillis} is the mean time that the node wants between any two of its rounds. */
+  void cut(int facts, int leadersHere, double gapMillis, long now) {
     factsPerSecond = factsPerSecond * Math.exp((cutAt - now) / 1000.0) + facts;
     double share = Math.min(1000.0 * leadersHere / NODE_ROUNDS_PER_SECOND, LONGEST_LINGER_MILLIS);
-    double busy = strained ? 1 : Math.min(1, factsPerSecond / BUSY_FACTS_PER_SECOND);
-    long interval = (long) (share * busy);
+    double busy = Math.min(1, factsPerSecond / BUSY_FACTS_PER_SECOND);
+    long interval =
+        (long) Math.max(share * busy, Math.min(gapMillis * leadersHere, STRAINED_LINGER_MILLIS));
     paidAt = Math.min(Math.max(paidAt, now) + interval, now + SAVED_ROUNDS * interval);
     urgentAt = paidAt - (SAVED_ROUNDS - 1) * interval;
     cutAt = now;

@@ -281,7 +281,8 @@ final class Term {
         "every replica reads what is logged",
         seat);
 
-    pace.cut(decided.facts().size(), leadersHere.getAsInt(), node.admission().isStrained(), now);
+    pace.cut(
+        decided.facts().size(), leadersHere.getAsInt(), node.admission().roundGapMillis(), now);
     batches++;
     batchBytes += entry.length;
     inFlight = new InFlight(entry, batch);

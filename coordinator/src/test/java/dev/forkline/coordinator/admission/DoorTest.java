@@ -136,7 +136,7 @@ class DoorTest {
 
   @Test
   void aQuietNodeWithAnUnevenDiskGoesOnGuessing() {
-    IntStream.range(0, 10).forEach(_ -> read(new Load(0.1, DISK, 0, 0, 5_000, 0, 50), false));
+    IntStream.range(0, 10).forEach(_ -> read(new Load(0.1, DISK, 0, 0, 5_000, 0, 50, 1), false));
 
     assertThat(luxury("default")).isEqualTo(Luxury.GUESSES);
   }
@@ -178,7 +178,7 @@ class DoorTest {
     List<String> storms = List.of("a", "b", "c", "d");
     storms.forEach(storm -> admitted(storm, 1_000));
     admitted("calm", 100);
-    read(new Load(0.8, DISK, 0, 0, 0, 0, 4_100), false);
+    read(new Load(0.8, DISK, 0, 0, 0, 0, 4_100, 1), false);
 
     storms.forEach(storm -> assertThat(door.refusal(storm, HIGH)).contains("memory"));
     assertThat(door.refusal("calm", NORMAL)).isNull();
@@ -187,7 +187,7 @@ class DoorTest {
 
   @Test
   void aFullDiskRefusesEveryoneUntilThereIsRoom() {
-    read(new Load(0.1, 1 << 20, 0, 0, 0, 0, 0), false);
+    read(new Load(0.1, 1 << 20, 0, 0, 0, 0, 0, 1), false);
     assertThat(door.refusal("calm", HIGH)).contains("disk");
 
     read(delay(0, 0), false);
@@ -218,7 +218,7 @@ class DoorTest {
   }
 
   private static Load delay(long millis, int live) {
-    return new Load(0.1, DISK, millis, 0, 0, 0, live);
+    return new Load(0.1, DISK, millis, 0, 0, 0, live, 1);
   }
 
   private void read(Load load, boolean passing) {

@@ -99,7 +99,8 @@ final class ModelNode {
       flows.forEach(this::submit);
       work();
       if (now % Gauges.EVERY_MILLIS == 0) {
-        door.read(new Load(0.1, Long.MAX_VALUE, (long) delayMillis, 0, 0, 0, live.size()), false);
+        door.read(
+            new Load(0.1, Long.MAX_VALUE, (long) delayMillis, 0, 0, 0, live.size(), 1), false);
       }
     }
   }

@@ -12,7 +12,7 @@ class PaceTest {
   void aLoneReaderNeverWaits() {
     for (long now = 0; now < 1_000; now++) {
       assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
-      pace.cut(0, 8, false, now);
+      pace.cut(0, 8, 0, now);
     }
   }
 
@@ -20,29 +20,30 @@ class PaceTest {
   void oneWorkflowOnACalmShardNeverWaits() {
     for (long now = 0; now < 6; now++) {
       assertThat(pace.dueAt(Urgency.URGENT, now)).isLessThanOrEqualTo(now);
-      pace.cut(5, 8, false, now);
+      pace.cut(5, 8, 0, now);
     }
   }
 
   @Test
   void aBusyShardKeepsToItsShareOfRounds() {
-    assertThat(roundsInTenSeconds(1, false)).isEqualTo(125);
+    assertThat(roundsInTenSeconds(1, 0)).isEqualTo(125);
   }
 
   @Test
-  void aQuietShardLingersInFullOnlyUnderStrain() {
-    assertThat(roundsInTenSeconds(40, false)).isEqualTo(250);
-    assertThat(roundsInTenSeconds(40, true)).isEqualTo(125);
+  void aQuietShardLingersOnlyUnderStrain() {
+    assertThat(roundsInTenSeconds(40, 0)).isEqualTo(250);
+    assertThat(roundsInTenSeconds(40, 10)).isEqualTo(125);
+    assertThat(roundsInTenSeconds(40, 1_000)).isBetween(62, 63);
   }
 
-  private static int roundsInTenSeconds(int millisPerFact, boolean strained) {
+  private static int roundsInTenSeconds(int millisPerFact, double gapMillis) {
     var pace = new Pace();
     int rounds = 0;
     int facts = 0;
     for (long now = 0; now < 20_000; now++) {
       facts += now % millisPerFact == 0 ? 1 : 0;
       if (facts > 0 && pace.dueAt(Urgency.URGENT, now) <= now) {
-        pace.cut(facts, 8, strained, now);
+        pace.cut(facts, 8, gapMillis, now);
         facts = 0;
         rounds += now >= 10_000 ? 1 : 0;
       }

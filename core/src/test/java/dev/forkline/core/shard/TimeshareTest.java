@@ -53,7 +53,7 @@ class TimeshareTest {
     Story story =
         rationed(
             """
-        steps: [{id: look, tool: logs, poll: {until: 'output.n == SUM'}}]
+        steps: [{id: look, tool: logs, until: 'output.n == SUM'}]
         output: '${{ SUM }}'
         """);
     story.ask(Story.submission("a", LONG));
