@@ -22,8 +22,8 @@ final class Tab {
   private static final double START_FADE_MILLIS = 15_000;
   private static final double BLAMED_SHARE = 0.5;
 
-  /** The limit moves by at most this share in a second. */
-  private static final double GAIN = 0.018;
+  /** The limit moves by this share in a second, for each factor of e between delay and aim. */
+  private static final double GAIN = 0.08;
 
   /** Each priority may go this many times as far as the next, which gets only what it leaves. */
   private static final double PRECEDENCE = 1.25;
@@ -88,7 +88,7 @@ final class Tab {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
     } else if (live >= few && !node.passing()) {
       if (latest > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
-        limit = Math.max(1, calmCount);
+        limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
         limit = count;
       }
@@ -99,10 +99,9 @@ final class Tab {
     nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
   }
 
-  /** Gently near the aim, where the delay is steep in the load, and quickly far from it. */
   private void follow(double count, double delayMillis, double seconds) {
     double error = Door.error(delayMillis, AIM_MILLIS);
-    limit *= Math.exp(GAIN * seconds * (error + error * error * error));
+    limit *= Math.exp(GAIN * seconds * error);
     if (error > 0 && !refusing) {
       limit = NONE;
     } else if (live <= few || error > 1) {
