@@ -91,6 +91,7 @@ public final class Door implements Admission {
       quotas.tell(each.getKey(), tab.live(), now);
       tabs.computeIfPresent(each.getKey(), (_, still) -> still.isIdle() ? null : still);
     }
+    quotas.forgetIdle(now);
     overloaded = holding;
     guessing =
         holding || next.lacksRoomForTheBiggest()
@@ -183,6 +184,11 @@ public final class Door implements Admission {
   /** The same, for work that has no queue of its own. */
   public void used(String namespace, long nanos) {
     tab(namespace).used(nanos);
+  }
+
+  /** A namespace's oldest job is still waiting for a side thread, and has for so long. */
+  public void standing(String namespace, long waitedMillis) {
+    tab(namespace).standing(waitedMillis);
   }
 
   /** The node leads more live workflows of a namespace, or fewer. */

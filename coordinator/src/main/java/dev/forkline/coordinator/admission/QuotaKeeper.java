@@ -88,6 +88,10 @@ public final class QuotaKeeper {
     }
   }
 
+  void forgetIdle(long now) {
+    books.values().removeIf(book -> book.isIdle(now));
+  }
+
   private @Nullable Book book(String namespace) {
     NamespaceQuota quota = catalog.apply(namespace);
     if (quota == null) {
@@ -162,6 +166,16 @@ public final class QuotaKeeper {
       }
     }
 
+    synchronized boolean isIdle(long now) {
+      pay(now);
+      forgetSilent(now);
+      return owed == 0 && others.isEmpty() && toldAt < now - STALE_MILLIS;
+    }
+
+    private void forgetSilent(long now) {
+      others.values().removeIf(heard -> heard.at() < now - STALE_MILLIS);
+    }
+
     private void tell(int liveHere, long now) {
       var count = new Count(namespace, liveHere, untoldStarts);
       live = liveHere;
@@ -173,7 +187,7 @@ public final class QuotaKeeper {
 
     private double liveRoom(int liveHere, long now) {
       Integer limit = quota.maxLive();
-      others.values().removeIf(heard -> heard.at() < now - STALE_MILLIS);
+      forgetSilent(now);
       return limit == null
           ? Double.MAX_VALUE
           : limit - liveHere - others.values().stream().mapToInt(Heard::live).sum();

@@ -13,7 +13,7 @@ final class Tab {
   private static final String DESIGN = System.getProperty("forkline.door", "live");
 
   /** The delay to which a limit brings the node. A step waits for it a few times. */
-  private static final double AIM_MILLIS = 25;
+  private static final double AIM_MILLIS = 30;
 
   /** One bad reading is believed if the count is this many times what it was when all was calm. */
   private static final double SURGE = 1.6;
@@ -42,6 +42,7 @@ final class Tab {
   private double turnedAway;
   private long waitedMillis;
   private long moves;
+  private long standingMillis;
   private int live;
   private int few;
   private double delay;
@@ -75,18 +76,20 @@ final class Tab {
     this.share = share;
     this.few = few;
     double blame = share >= BLAMED_SHARE ? share : 0;
-    double own = moves == 0 ? 0 : (double) waitedMillis / moves;
+    double own = Math.max(standingMillis, (double) waitedMillis / Math.max(1, moves));
+    standingMillis = 0;
     waitedMillis = 0;
     moves = 0;
     double ownLasting = ownWait.with(own);
     double latest = Math.max(own, blame * node.latestMillis());
     double lasting = Math.max(ownLasting, blame * node.lastingMillis());
     delay = latest;
+    nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
     double count = Math.max(1, count());
     quietSeconds += node.seconds();
     if (limit != NONE) {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
-    } else if (live >= few && !node.passing()) {
+    } else if (!isSmall() && !node.passing()) {
       if (latest > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
@@ -96,7 +99,11 @@ final class Tab {
     calmCount +=
         (count - calmCount) * (latest < AIM_MILLIS ? 1 : node.seconds() * 1000 / FADE_MILLIS);
     refusing &= quietSeconds < QUIET_SECONDS_TO_LIFT;
-    nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
+  }
+
+  /** Workflows that wait for a person do not burden the node, but those in its own queue count. */
+  private boolean isSmall() {
+    return (nodesSake ? count() : live) < few;
   }
 
   private void follow(double count, double delayMillis, double seconds) {
@@ -104,7 +111,7 @@ final class Tab {
     limit *= Math.exp(GAIN * seconds * error);
     if (error > 0 && !refusing) {
       limit = NONE;
-    } else if (live <= few || error > 1) {
+    } else if (isSmall() || error > 1) {
       limit = Math.max(limit, count);
     }
   }
@@ -121,7 +128,7 @@ final class Tab {
           case NORMAL -> 1;
           case LOW -> 1 / PRECEDENCE;
         };
-    boolean room = limit == NONE || live < few || count() < limit * reach;
+    boolean room = limit == NONE || isSmall() || count() < limit * reach;
     if (!room) {
       refusing = true;
       quietSeconds = 0;
@@ -142,6 +149,10 @@ final class Tab {
 
   synchronized void used(long nanos) {
     usedNanos += nanos;
+  }
+
+  synchronized void standing(long millis) {
+    standingMillis = millis;
   }
 
   synchronized Tab live(int change) {

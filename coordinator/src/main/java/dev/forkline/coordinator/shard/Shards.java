@@ -89,6 +89,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
 
   /** Called a few times a second. */
   public void survey() {
+    side.survey(node.admission()::standing);
     long[] lags = sorted(Term::survey);
     long[] commitDelays = sorted(Term::takeCommitDelayMillis);
     lagMillis = median(lags);

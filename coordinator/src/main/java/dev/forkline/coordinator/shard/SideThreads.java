@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class SideThreads implements AutoCloseable {
   /** Each running job can hold much memory, so even the extra threads are bounded. */
   private static final int MOST_OVER_USUAL = 4;
-
-  /** Told of each job that has ended. */
-  interface Meter {
-    void used(String namespace, long nanos, long waitedMillis);
-  }
 
   private record Job(Runnable work, long queuedAt) {}
 
@@ -37,7 +33,7 @@ final class SideThreads implements AutoCloseable {
     }
   }
 
-  private final Meter meter;
+  private final ObjLongConsumer<String> used;
   private final int usual;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("side-", 0).daemon().factory());
@@ -48,8 +44,9 @@ final class SideThreads implements AutoCloseable {
 
   private int running;
 
-  SideThreads(int usual, Meter meter) {
-    this.meter = meter;
+  /** {@code used} is told the nanoseconds of each job that has ended. */
+  SideThreads(int usual, ObjLongConsumer<String> used) {
+    this.used = used;
     this.usual = usual;
   }
 
@@ -60,6 +57,16 @@ final class SideThreads implements AutoCloseable {
     }
     line.jobs.add(new Job(work, System.nanoTime()));
     startJobs();
+  }
+
+  /** Gives each namespace that has a queue, with the milliseconds that its head has waited. */
+  synchronized void survey(ObjLongConsumer<String> standing) {
+    long now = System.nanoTime();
+    waiting.forEach(
+        line ->
+            standing.accept(
+                line.namespace,
+                TimeUnit.NANOSECONDS.toMillis(now - line.jobs.element().queuedAt())));
   }
 
   private void startJobs() {
@@ -91,10 +98,7 @@ final class SideThreads implements AutoCloseable {
   private void work(Line line, Job job) {
     long began = System.nanoTime();
     job.work().run();
-    meter.used(
-        line.namespace,
-        System.nanoTime() - began,
-        TimeUnit.NANOSECONDS.toMillis(began - job.queuedAt()));
+    used.accept(line.namespace, System.nanoTime() - began);
     ended(line);
   }
 

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -14,13 +15,17 @@ class SideThreadsTest {
 
   @Test
   void aNamespaceDoesNotWaitForAnothersLongJobs() throws InterruptedException {
-    try (var side = new SideThreads(1, (_, _, _) -> {})) {
+    try (var side = new SideThreads(1, (_, _) -> {})) {
       side.run("heavy", () -> hold("h1"));
       side.run("heavy", () -> hold("h2"));
       assertThat(begun.poll(30, SECONDS)).isEqualTo("h1");
 
       side.run("quiet", () -> begun.add("q"));
       assertThat(begun.poll(30, SECONDS)).isEqualTo("q");
+
+      var queued = new ArrayList<String>();
+      side.survey((namespace, _) -> queued.add(namespace));
+      assertThat(queued).containsExactly("heavy");
 
       endings.release(2);
       assertThat(begun.poll(30, SECONDS)).isEqualTo("h2");
@@ -29,7 +34,7 @@ class SideThreadsTest {
 
   @Test
   void withEveryThreadTakenANewNamespaceGoesBeforeABacklog() throws InterruptedException {
-    try (var side = new SideThreads(1, (_, _, _) -> {})) {
+    try (var side = new SideThreads(1, (_, _) -> {})) {
       for (String heavy : new String[] {"a", "b", "c", "d"}) {
         side.run(heavy, () -> hold(heavy));
         assertThat(begun.poll(30, SECONDS)).isEqualTo(heavy);

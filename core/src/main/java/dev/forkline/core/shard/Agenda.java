@@ -116,10 +116,10 @@ final class Agenda {
     private long make(Runnable move, long waitedMillis) {
       long began = time.nanos();
       move.run();
-      long took = Math.min(time.nanos() - began, MAX_DEBT_NANOS);
+      long took = time.nanos() - began;
       debtNanos = Math.min(debtNanos + took, MAX_DEBT_NANOS);
       time.used(namespace, took, waitedMillis);
-      return took;
+      return Math.min(took, MAX_DEBT_NANOS);
     }
 
     /** Counts a live workflow out. */

@@ -21,6 +21,10 @@ final class Requests {
   private static final long SHARED_RESOLVE_WAIT_MILLIS = 3000;
 
   private final Services services;
+
+  /** Checking a larger input is dear, so it waits for its namespace's turn. */
+  private static final int LARGE_INPUT_BYTES = 16 << 10;
+
   private final Context context;
   private final Runs runs;
   private final Writes writes;
@@ -39,6 +43,19 @@ final class Requests {
   }
 
   void handle(long id, Request request) {
+    if (request instanceof Request.Submit submit && submit.input().size() > LARGE_INPUT_BYTES) {
+      Agenda.Claimant claimant = context.agenda.visit(request.key().namespace());
+      claimant.offer(
+          () -> {
+            judge(id, request);
+            claimant.depart();
+          });
+    } else {
+      judge(id, request);
+    }
+  }
+
+  private void judge(long id, Request request) {
     WorkflowKey key = request.key();
     if (request instanceof Request.Get get) {
       watchers.watch(id, get);

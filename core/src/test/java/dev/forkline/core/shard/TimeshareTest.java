@@ -112,6 +112,20 @@ class TimeshareTest {
   }
 
   @Test
+  void largeSubmissionsWaitForTheirNamespacesTurn() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.time.nanosPerMove = 5_000_000;
+    String input = "{'text': '" + "x".repeat(20_000) + "'}";
+    story.send(Story.submission("a", input));
+    long second = story.send(Story.submission("b", input));
+    submit(story, "quiet", "q");
+    assertThat(story.answers).doesNotContainKey(second);
+
+    story.pass(10);
+    assertThat(story.answers.get(second)).isInstanceOf(Reply.Found.class);
+  }
+
+  @Test
   void theNodeIsToldHowManyWorkflowsAreLive() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     List.of("a", "b", "c").forEach(story::submit);
