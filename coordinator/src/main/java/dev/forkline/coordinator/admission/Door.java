@@ -10,8 +10,9 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's one admission controller. It keeps the node's delay short, first by letting fewer
- * workflows guess, and once none does, by limiting the namespaces that use the most of its time.
+ * The node's one admission controller. It keeps the node's delay short, first with larger batches,
+ * then by letting fewer workflows guess, and once none does, by limiting the namespaces that use
+ * the most of its time.
  *
  * <p>Each namespace has a {@link Tab} with a limit of its own, which follows the delay that the
  * namespace is to blame for: the wait in its own queues, or the node's delay in proportion to its

@@ -4,7 +4,7 @@ package dev.forkline.coordinator.admission;
  * One reading of how full the node is.
  *
  * @param heap the share of the heap that collections could not free
- * @param lagMillis how long events wait for leaders
+ * @param lagMillis how long leaders wait for a turn
  * @param apiMillis how long requests wait for the API
  * @param commitMillis how much longer commits take than the disks and the network need
  * @param workerMillis how long work waits on the workers, which is no fault of this node
@@ -37,11 +37,12 @@ public record Load(
     return isLight() ? lagMillis : Math.max(lagMillis, Math.max(apiMillis, commitMillis));
   }
 
-  /** About what queues add to a step. */
+  /** About what queues add to a step. An event that comes during a leader's lag sees half of it. */
   double pressureMillis() {
+    double leader = lagMillis / 2.0;
     return isLight()
-        ? Math.max(lagMillis, workerMillis)
-        : lagMillis + workerMillis + Math.max((double) apiMillis, COMMIT_WEIGHT * commitMillis);
+        ? Math.max(leader, (double) workerMillis)
+        : leader + workerMillis + Math.max((double) apiMillis, COMMIT_WEIGHT * commitMillis);
   }
 
   public boolean lacksRoomForTheBiggest() {

@@ -6,20 +6,25 @@ import java.util.concurrent.ThreadLocalRandom;
 /**
  * What one namespace has had of a node lately, and its limit.
  *
- * <p>The limit is on a count of starts that fades. That follows the workflows which are at work,
- * and unlike the number of live ones, leaves out those that wait for a person or a hung tool.
+ * <p>The limit is on its live workflows, so that each one which ends makes room for the next. Those
+ * that have long waited for a person or a hung tool cost nothing, so the count is never more than
+ * its recent starts.
  */
 final class Tab {
-  private static final String DESIGN = System.getProperty("forkline.door", "live");
-
   /** The delay to which a limit brings the node. A step waits for it a few times. */
-  private static final double AIM_MILLIS = 30;
+  private static final double AIM_MILLIS = 18;
 
-  /** One bad reading is believed if the count is this many times what it was when all was calm. */
+  /**
+   * Two bad readings are believed if the count is this many times what it was when all was calm.
+   */
   private static final double SURGE = 1.6;
 
   private static final double FADE_MILLIS = 5_000;
+
+  /** Longer than most workflows are at work. */
   private static final double START_FADE_MILLIS = 15_000;
+
+  /** A namespace that uses less than this share of what the biggest does is never blamed. */
   private static final double BLAMED_SHARE = 0.5;
 
   /** The limit moves by this share in a second, for each factor of e between delay and aim. */
@@ -45,12 +50,15 @@ final class Tab {
   private long standingMillis;
   private int live;
   private int few;
-  private double delay;
+  private double previous;
   private double calmCount;
   private double quietSeconds;
   private boolean refusing;
   private boolean nodesSake;
+
+  /** Starts that a leader has yet to count as live. */
   private int awaited;
+
   private double limit = NONE;
   private volatile double share;
 
@@ -63,7 +71,7 @@ final class Tab {
   }
 
   private double count() {
-    return DESIGN.equals("starts") ? starts / 3 : Math.min(live, starts);
+    return Math.min(live, starts);
   }
 
   /**
@@ -76,26 +84,26 @@ final class Tab {
     this.share = share;
     this.few = few;
     double blame = share >= BLAMED_SHARE ? share : 0;
-    double own = Math.max(standingMillis, (double) waitedMillis / Math.max(1, moves));
+    double own = Math.max((double) standingMillis, (double) waitedMillis / Math.max(1, moves));
     standingMillis = 0;
     waitedMillis = 0;
     moves = 0;
     double ownLasting = ownWait.with(own);
     double latest = Math.max(own, blame * node.latestMillis());
     double lasting = Math.max(ownLasting, blame * node.lastingMillis());
-    delay = latest;
     nodesSake = blame * node.lastingMillis() >= ownLasting / 2;
     double count = Math.max(1, count());
     quietSeconds += node.seconds();
     if (limit != NONE) {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
     } else if (!isSmall() && !node.passing()) {
-      if (latest > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
+      if (Math.min(latest, previous) > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
         limit = count;
       }
     }
+    previous = latest;
     calmCount +=
         (count - calmCount) * (latest < AIM_MILLIS ? 1 : node.seconds() * 1000 / FADE_MILLIS);
     refusing &= quietSeconds < QUIET_SECONDS_TO_LIFT;
@@ -117,11 +125,6 @@ final class Tab {
   }
 
   synchronized boolean hasRoomFor(Priority priority) {
-    if (DESIGN.equals("valve")) {
-      refusing = !(live < few || limit == NONE || delay < AIM_MILLIS) || refusing;
-      quietSeconds = delay < AIM_MILLIS ? quietSeconds : 0;
-      return live < few || limit == NONE || delay < AIM_MILLIS;
-    }
     double reach =
         switch (priority) {
           case HIGH -> PRECEDENCE;

@@ -21,10 +21,10 @@ final class Lag {
     squares += waited * waited;
   }
 
-  /** The mean wait of a task, in milliseconds. More come during a long wait, and see half of it. */
+  /** In milliseconds. Each wait counts by its length, since more tasks come in a long one. */
   synchronized long take(long now) {
     double open = waiting(now);
-    double lag = (squares + open * open) / Math.max(1, sum + open) / 2;
+    double lag = (squares + open * open) / Math.max(1, sum + open);
     sum = 0;
     squares = 0;
     return Math.round(lag);

@@ -100,7 +100,8 @@ final class ModelNode {
       work();
       if (now % Gauges.EVERY_MILLIS == 0) {
         door.read(
-            new Load(0.1, Long.MAX_VALUE, (long) delayMillis, 0, 0, 0, live.size(), 1), false);
+            new Load(0.1, Long.MAX_VALUE, (long) (2 * delayMillis), 0, 0, 0, live.size(), 1),
+            false);
       }
     }
   }

@@ -30,7 +30,7 @@ abstract class QuotaStories extends Story {
                         json("{name: '%s', role: 'admin'}", fresh("admin"))),
                 answer -> answer.status() == 201);
     Api tenant = api.withToken(token.json().path("token").asText());
-    String body = json("{runbook: 'r'}");
+    var body = json("{runbook: 'r'}");
     tenant.ask("PUT", namespace + "/workflows/first", body).isCreated();
 
     assertThat(
@@ -48,7 +48,7 @@ abstract class QuotaStories extends Story {
                         request ->
                             request
                                 .header("Content-Type", "application/json")
-                                .PUT(BodyPublishers.ofString(body))),
+                                .PUT(BodyPublishers.ofString(body.toString()))),
                 answer -> answer.status() != 503);
     assertThat(refusal.isProblem(429)).contains("quota of 0 live");
     assertThat(refusal.header("Retry-After")).isEqualTo("1");
