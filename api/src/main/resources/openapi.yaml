@@ -316,6 +316,9 @@ paths:
       summary: List the namespaces that the token may read
       tags: [definitions]
       x-role: any
+      parameters:
+        - {name: limit, in: query, description: "Without it, a page has up to 1,000.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
       responses:
         "200":
           description: The namespaces.
@@ -339,6 +342,17 @@ paths:
           description: Made.
           content: {application/json: {schema: {$ref: "#/components/schemas/Namespace"}}}
         "409": {$ref: "#/components/responses/Full"}
+        default: {$ref: "#/components/responses/Refused"}
+    delete:
+      operationId: deleteNamespace
+      summary: Delete a namespace with its definitions and tokens; its name is never used again
+      tags: [definitions]
+      x-role: cluster admin
+      responses:
+        "204": {description: "Deleted, now or earlier."}
+        "409":
+          description: It has an open workflow or an unsettled write, or it is `default`.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         default: {$ref: "#/components/responses/Refused"}
     get:
       operationId: getNamespace
@@ -883,6 +897,9 @@ paths:
       summary: List the tokens
       tags: [access]
       x-role: cluster admin
+      parameters:
+        - {name: limit, in: query, description: "Without it, a page has up to 10,000.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
       responses:
         "200":
           description: The tokens, without their secrets.
@@ -936,6 +953,9 @@ paths:
       summary: List the tokens of a namespace
       tags: [access]
       x-role: admin
+      parameters:
+        - {name: limit, in: query, description: "Without it, a page has up to 10,000.", schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {$ref: "#/components/parameters/cursor"}
       responses:
         "200":
           description: The tokens, without their secrets.
@@ -1493,6 +1513,7 @@ components:
       required: [namespaces]
       properties:
         namespaces: {type: array, items: {$ref: "#/components/schemas/Namespace"}}
+        next: {type: string, description: The cursor of the next page.}
     Document: {type: object, description: One tool or runbook. Its `kind` and `name` may be left out.}
     Definition:
       type: object
@@ -1714,6 +1735,7 @@ components:
       required: [tokens]
       properties:
         tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}
+        next: {type: string, description: The cursor of the next page.}
     Audit:
       type: object
       required: [entries]

@@ -40,12 +40,17 @@ function namespacePicker({ namespace, section, signal: left }) {
   const picker = h("select", { id: "namespace", "aria-label": "Namespace", title: "Namespace" }, option(namespace));
   // The list needs a quorum, and the Cluster page must open without one.
   keepCurrent(left, async (signal) => {
-    /** @type {{namespaces: {name: string}[]}} */
-    const { namespaces } = await get("/v1/namespaces", signal);
+    /** @type {{namespaces: {name: string}[], next?: string}} */
+    const { namespaces, next } = await get("/v1/namespaces", signal);
     picker.replaceChildren(...[...new Set([...namespaces.map(({ name }) => name), namespace])].map(option));
+    if (next) picker.append(h("option", { value: "" }, "Another…"));
     return "ended";
   });
-  picker.onchange = () => location.assign(sectionLink(picker.value, section));
+  picker.onchange = () => {
+    const name = picker.value || prompt("Go to namespace")?.trim();
+    if (name) location.assign(sectionLink(name, section));
+    else picker.value = namespace;
+  };
   return picker;
 }
 

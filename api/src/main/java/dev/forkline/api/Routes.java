@@ -89,6 +89,7 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list)),
         Route.of(GET, NAMESPACE, READ, blocking(Namespaces::get)),
         Route.of(PUT, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::put)),
+        Route.of(DELETE, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::delete)),
         Route.of(GET, NAMESPACE + "/hosts", READ, blocking(Hosts::get)),
         Route.of(PUT, NAMESPACE + "/hosts", CLUSTER_ADMIN, blocking(Hosts::put)),
         Route.of(GET, NAMESPACE + "/quota", READ, blocking(Quotas::get)),

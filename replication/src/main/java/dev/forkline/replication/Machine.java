@@ -33,6 +33,11 @@ public interface Machine {
    */
   void snapshot(Path directory) throws IOException;
 
+  /** Asks for a snapshot sooner than usual, where entries are dear to apply for their size. */
+  default long maxReplayBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** This replica leads in {@code term}, and every earlier entry has been applied. */
   void leading(long term);
 

@@ -1,41 +1,55 @@
 package dev.forkline.api.admin;
 
 import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Catalogs;
 import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
-/** Makes and lists namespaces. */
+/** Makes, lists and deletes namespaces. */
 public final class Namespaces {
   private Namespaces() {}
 
   private record View(String name, int tools, int runbooks) {
-    static View of(String name, Namespace namespace) {
-      return new View(name, namespace.tools().size(), namespace.runbooks().size());
+    static View of(String name, CatalogState catalog) {
+      if (!catalog.namespaces().containsKey(name)) {
+        throw ProblemException.missing("namespace " + name);
+      }
+      Namespace.Size size = catalog.volumes().sizeOf(name);
+      return new View(name, size.tools(), size.runbooks());
     }
   }
 
   public static Answer list(Exchange exchange) {
     String own = exchange.token().namespace();
-    List<View> visible =
-        new TreeMap<>(exchange.catalog().namespaces())
-            .entrySet().stream()
-                .filter(entry -> own == null || own.equals(entry.getKey()))
-                .map(entry -> View.of(entry.getKey(), entry.getValue()))
-                .toList();
-    return Answer.ok(Map.of("namespaces", visible));
+    CatalogState catalog = exchange.catalog();
+    return NamePages.answer(
+        exchange.query(),
+        "namespaces",
+        ApiLimits.MAX_PAGE_ITEMS,
+        after ->
+            catalog.volumes().keySet().tailSet(after, false).stream()
+                .filter(name -> own == null || own.equals(name))
+                .map(name -> View.of(name, catalog)),
+        View::name);
   }
 
   public static Answer get(Exchange exchange) {
-    return Answer.ok(View.of(exchange.namespace(), exchange.definitions()));
+    return Answer.ok(View.of(exchange.namespace(), exchange.catalog()));
   }
 
   public static Answer put(Exchange exchange) {
     exchange.body().only();
     boolean created = exchange.change(new Change.PutNamespace(exchange.namespace()));
-    return Answer.put(created, View.of(exchange.namespace(), exchange.definitions()));
+    return Answer.put(created, View.of(exchange.namespace(), exchange.catalog()));
+  }
+
+  public static Answer delete(Exchange exchange) {
+    String by = exchange.token().name();
+    Catalogs.accepted(exchange.coordinator().deleteNamespace(exchange.namespace(), by).join());
+    return Answer.NO_CONTENT;
   }
 }

@@ -7,18 +7,18 @@ import dev.forkline.api.http.Gatekeeper;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.runbook.Names;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and revokes the tokens of the path's namespace, or of the whole cluster. */
 public final class Tokens {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int SECRET_BYTES = 32;
+  private static final int TOKENS_IN_A_PAGE = 10_000;
 
   private Tokens() {}
 
@@ -48,14 +48,16 @@ public final class Tokens {
 
   public static Answer list(Exchange exchange) {
     String scope = exchange.scope();
-    return Answer.ok(
-        Map.of(
-            "tokens",
-            exchange.catalog().tokens().values().stream()
+    TokenTable all = exchange.catalog().tokenTable();
+    return NamePages.answer(
+        exchange.query(),
+        "tokens",
+        TOKENS_IN_A_PAGE,
+        after ->
+            all.after(after)
                 .filter(token -> scope == null || scope.equals(token.namespace()))
-                .sorted(Comparator.comparing(Token::name))
-                .map(token -> View.of(token, null))
-                .toList()));
+                .map(token -> View.of(token, null)),
+        View::name);
   }
 
   public static Answer create(Exchange exchange) {

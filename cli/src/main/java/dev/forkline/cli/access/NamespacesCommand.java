@@ -13,10 +13,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "namespace",
-    description = "List or create namespaces, or limit one's hosts or workflows.",
+    description = "List, create or delete namespaces, or limit one's hosts or workflows.",
     subcommands = {
       NamespacesCommand.ListAll.class,
       NamespacesCommand.Create.class,
+      NamespacesCommand.Delete.class,
       NamespacesCommand.LimitHosts.class,
       NamespacesCommand.SetQuota.class
     })
@@ -28,7 +29,11 @@ public final class NamespacesCommand {
     @Override
     protected int run(Cluster cluster) throws InterruptedException {
       return showList(
-          cluster.send(Request.to("namespaces")), "namespaces", "name", "tools", "runbooks");
+          cluster.sendForAll(Request.to("namespaces"), "namespaces"),
+          "namespaces",
+          "name",
+          "tools",
+          "runbooks");
     }
   }
 
@@ -85,6 +90,24 @@ public final class NamespacesCommand {
         throw terminal.misuse("Give either limits or --none.");
       }
       return request.put(body);
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = {
+        "Delete a namespace that has no open workflow.",
+        "Its definitions, tokens and history go with it, and its name is never used again."
+      })
+  static final class Delete extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The namespace.")
+    String name;
+
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      cluster.deleteNamespace(name);
+      return show(
+          object().put("deleted", name), () -> terminal.line("Deleted namespace " + name + "."));
     }
   }
 

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** This node's latest catalog, indexed for the leaders, which ask at every step. Thread-safe. */
 public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
+  private final BooleanSupplier isCurrent;
   private volatile BooleanSupplier unsafe = () -> false;
   private volatile Index index = new Index(CatalogState.initial(), null);
 
-  public LocalCatalog(IntSupplier format) {
+  public LocalCatalog(IntSupplier format, BooleanSupplier isCurrent) {
+    this.isCurrent = isCurrent;
     this.format = format;
   }
 
@@ -62,7 +64,7 @@ public final class LocalCatalog implements Catalog {
   /** A copy that is not current may lack a closing, so that is asked first. */
   @Override
   public boolean takesWorkflows(String namespace) {
-    if (pausesWrites()) {
+    if (!isCurrent.getAsBoolean()) {
       return false;
     }
     CatalogState now = state();

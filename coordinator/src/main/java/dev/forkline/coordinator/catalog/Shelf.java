@@ -63,7 +63,7 @@ public final class Shelf {
   }
 
   public Place put(byte[] packed) {
-    String digest = Packing.digest(packed);
+    String digest = PackedNamespaces.digest(packed);
     synchronized (this) {
       return places.computeIfAbsent(
           digest, _ -> new Place(digest, archive.put(digest, packed) ? null : packed));

@@ -34,7 +34,7 @@ final class Volume {
   private synchronized OpenNamespace unpack() {
     OpenNamespace unpacked = open;
     if (unpacked == null) {
-      unpacked = new OpenNamespace(Packing.unpack(requireNonNull(place).read()));
+      unpacked = new OpenNamespace(PackedNamespaces.unpack(requireNonNull(place).read()));
       open = unpacked;
     }
     return unpacked;
@@ -50,7 +50,7 @@ final class Volume {
   }
 
   synchronized byte[] packed() {
-    return place != null ? place.read() : Packing.pack(requireNonNull(open).namespace);
+    return place != null ? place.read() : PackedNamespaces.pack(requireNonNull(open).namespace);
   }
 
   /** Returns its digest. */

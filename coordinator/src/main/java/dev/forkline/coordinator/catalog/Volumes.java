@@ -47,9 +47,9 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Those of an outline, whose contents are all at hand. */
-  public static Volumes of(Outline outline, Function<String, Shelf.@Nullable Place> byDigest) {
+  public static Volumes of(VolumeIndex outline, Function<String, Shelf.@Nullable Place> byDigest) {
     Volumes all = NONE;
-    for (Outline.Entry entry : outline.entries()) {
+    for (VolumeIndex.Entry entry : outline.entries()) {
       var place = requireNonNull(byDigest.apply(entry.digest()));
       all = all.with(entry.name(), new Volume(entry.size(), place));
     }
@@ -65,7 +65,7 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Of all sources, with the older versions that are kept. */
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 
@@ -83,11 +83,12 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Puts them all on the shelf, from which other nodes can then fetch them. */
-  public Outline outline(Shelf shelf) {
-    var entries = new ArrayList<Outline.Entry>();
+  public VolumeIndex outline(Shelf shelf) {
+    var entries = new ArrayList<VolumeIndex.Entry>();
     byName.forEach(
-        (name, volume) -> entries.add(new Outline.Entry(name, volume.shelve(shelf), volume.size)));
-    return new Outline(entries);
+        (name, volume) ->
+            entries.add(new VolumeIndex.Entry(name, volume.shelve(shelf), volume.size)));
+    return new VolumeIndex(entries);
   }
 
   /** Writes the outline, and then each namespace's packed bytes. Each part follows its length. */
@@ -109,7 +110,7 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   public static Volumes readFrom(InputStream stream, Shelf shelf) throws IOException {
     var in = new DataInputStream(stream);
     Volumes all = NONE;
-    for (var entry : Codec.decode(in.readNBytes(in.readInt()), Outline.class).entries()) {
+    for (var entry : Codec.decode(in.readNBytes(in.readInt()), VolumeIndex.class).entries()) {
       Shelf.Place place = shelf.find(entry.digest());
       if (place != null) {
         in.skipNBytes(in.readInt());

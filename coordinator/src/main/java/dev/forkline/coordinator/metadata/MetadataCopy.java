@@ -53,7 +53,7 @@ public final class MetadataCopy implements AutoCloseable {
     this.shelf = shelf;
     this.founding = founding;
     this.onChange = onChange;
-    catalog = new LocalCatalog(format);
+    catalog = new LocalCatalog(format, this::isCurrent);
   }
 
   public void start() {

@@ -2,9 +2,9 @@ package dev.forkline.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.coordinator.catalog.Outline;
 import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.catalog.VolumeIndex;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -219,7 +219,7 @@ final class MetadataLeader {
     String node = question.sync().coordinator();
     long behind = Math.max(0, now.version() - question.sync().version());
     List<Update> updates = recent.last(behind);
-    Outline outline = null;
+    VolumeIndex outline = null;
     if (updates == null && now.format() < Formats.SECOND) {
       updates = List.of(new Update.Whole(now));
     } else if (updates == null) {

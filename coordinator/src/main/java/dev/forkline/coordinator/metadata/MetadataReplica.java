@@ -29,6 +29,8 @@ public final class MetadataReplica implements AutoCloseable {
   static final Question<Proposal, Verdict> PROPOSE =
       new Question<>("propose", Proposal.class, Verdict.class);
 
+  private static final long MIN_REPLAY_BYTES = 2 << 20;
+
   /** Longer than a machine takes to reboot. */
   private static final long REPLACE_AFTER_MILLIS = 5 * 60_000;
 
@@ -117,6 +119,13 @@ public final class MetadataReplica implements AutoCloseable {
     @Override
     public void snapshot(Path directory) throws IOException {
       MetadataSnapshot.write(directory, state, shelf);
+    }
+
+    /** A start then takes about as long to apply the log as to read the snapshot. */
+    @Override
+    public long maxReplayBytes() {
+      CatalogState catalog = catalog();
+      return Math.max(MIN_REPLAY_BYTES, catalog == null ? 0 : catalog.volumes().bytes() / 64);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.metadata;
 
-import dev.forkline.coordinator.catalog.Outline;
+import dev.forkline.coordinator.catalog.VolumeIndex;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
@@ -29,5 +29,7 @@ record Sync(String coordinator, long version, @Nullable Metadata founding) {
    * @param outline the namespaces of an {@link Update.Whole} that has been sent without them
    */
   record Answer(
-      List<Update> updates, long leaseMillis, @Since(Formats.SECOND) @Nullable Outline outline) {}
+      List<Update> updates,
+      long leaseMillis,
+      @Since(Formats.SECOND) @Nullable VolumeIndex outline) {}
 }

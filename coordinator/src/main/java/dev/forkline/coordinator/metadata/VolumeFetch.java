@@ -1,7 +1,7 @@
 package dev.forkline.coordinator.metadata;
 
-import dev.forkline.coordinator.catalog.Outline;
 import dev.forkline.coordinator.catalog.Shelf;
+import dev.forkline.coordinator.catalog.VolumeIndex;
 import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
@@ -53,10 +53,10 @@ final class VolumeFetch {
   }
 
   /** Blocks. What it has fetched before a failure stays on the shelf, for the next try. */
-  static Volumes volumesOf(Outline outline, Peers peers, Shelf shelf) {
+  static Volumes volumesOf(VolumeIndex outline, Peers peers, Shelf shelf) {
     var places = new HashMap<String, Shelf.Place>();
     var lacking = new LinkedHashSet<String>();
-    for (Outline.Entry entry : outline.entries()) {
+    for (VolumeIndex.Entry entry : outline.entries()) {
       Shelf.Place place = shelf.find(entry.digest());
       if (place == null) {
         lacking.add(entry.digest());

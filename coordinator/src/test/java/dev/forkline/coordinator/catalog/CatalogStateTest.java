@@ -177,7 +177,7 @@ class CatalogStateTest {
   }
 
   private LocalCatalog local() {
-    var catalog = new LocalCatalog(() -> Formats.NEWEST);
+    var catalog = new LocalCatalog(() -> Formats.NEWEST, () -> true);
     catalog.update(state);
     return catalog;
   }

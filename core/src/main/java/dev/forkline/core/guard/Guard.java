@@ -247,6 +247,9 @@ public final class Guard implements Gate {
   @Override
   public @Nullable String refusal(
       String namespace, Set<String> tools, Priority priority, long now) {
+    if (!catalog.takesWorkflows(namespace)) {
+      return "The namespace takes no new workflow just now.";
+    }
     for (String name : tools) {
       ToolGate gate = gates.get(new ToolId(namespace, name));
       Backlog backlog = gate == null ? Backlog.NONE : backlog(gate, priority);

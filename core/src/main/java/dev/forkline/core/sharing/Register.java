@@ -154,9 +154,6 @@ final class Register {
     if (now >= clearAgainAt) {
       clearNext(now);
     }
-    if (!node.keeps(query, this)) {
-      return;
-    }
     if (now < clearAgainAt) {
       timer.runBy(clearAgainAt);
     } else if (watches.isEmpty() && open.isEmpty()) {

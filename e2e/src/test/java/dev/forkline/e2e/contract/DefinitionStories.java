@@ -5,6 +5,7 @@ import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.e2e.rig.Api;
+import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.Workflow;
@@ -212,5 +213,21 @@ abstract class DefinitionStories extends Story {
     api.put("/tools/" + tool, yaml).isCreated();
     api.put("/tools/" + tool, yaml).is(200);
     call(tool).ends("completed");
+  }
+
+  @Test
+  void aNamespaceGoesOnceItsLastWorkflowHasEndedAndItsNameStaysTaken() {
+    String name = fresh("leaver");
+    String namespace = "/v1/namespaces/" + name;
+    api.ask("PUT", namespace, "{}").isCreated();
+    api.ask("PUT", namespace + "/runbooks/r", json("{steps: [{id: 'a', wait: '1h'}]}")).isCreated();
+    api.ask("PUT", namespace + "/workflows/w", json("{runbook: 'r'}")).isCreated();
+
+    api.ask("DELETE", namespace, "").isProblem(409);
+    api.ask("POST", namespace + "/workflows/w/cancel", "{}").is(200);
+    Command.forkline("namespace", "delete", name, "--dir", cluster.directory()).exits(0);
+
+    api.ask("PUT", namespace + "/workflows/late", json("{runbook: 'r'}")).isProblem(404);
+    api.ask("PUT", namespace, "{}").isProblem(409);
   }
 }

@@ -72,6 +72,12 @@ final class Driver {
     }
   }
 
+  long maxReplayBytes() {
+    try (var _ = AutoCloseableLock.acquire(calling)) {
+      return machine.get().maxReplayBytes();
+    }
+  }
+
   void look(@Nullable Engine engine) {
     try (var _ = AutoCloseableLock.acquire(calling)) {
       long term = engine == null ? NONE : engine.readyTerm();

@@ -283,6 +283,11 @@ final class Supervisor implements Owner {
   }
 
   @Override
+  public long maxReplayBytes() {
+    return driver.maxReplayBytes();
+  }
+
+  @Override
   public void checkMayLead() {
     Gate now = gate;
     if (now == null ? !alone : !now.trust().votes(now.engine().term(), now.engine().last())) {

@@ -99,7 +99,7 @@ final class Applier extends BaseStateMachine {
 
   private void snapshotIfDue(Position applied, int entryBytes) throws IOException {
     entriesToSnapshot--;
-    bytesToSnapshot -= entryBytes;
+    bytesToSnapshot = Math.min(bytesToSnapshot, owner.maxReplayBytes()) - entryBytes;
     if ((entriesToSnapshot > 0 && bytesToSnapshot > 0) || !publishing.isDone()) {
       return;
     }

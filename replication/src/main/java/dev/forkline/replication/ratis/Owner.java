@@ -13,6 +13,9 @@ public interface Owner {
 
   void snapshot(Path directory) throws IOException;
 
+  /** The machine's own bound on the log that a start must apply. */
+  long maxReplayBytes();
+
   /** Throws if the replica may not lead. Ratis elects a sole member without asking for votes. */
   void checkMayLead();
 

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The namespaces of a catalog, without their contents. */
 @Since(Formats.SECOND)
-public record Outline(List<Entry> entries) {
+public record VolumeIndex(List<Entry> entries) {
   /**
    * One namespace.
    *

@@ -10,11 +10,11 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /** A namespace as the bytes that are shelved, sent and backed up. */
-final class Packing {
+final class PackedNamespaces {
   /** 132 bits. */
   private static final int DIGEST_CHARS = 22;
 
-  private Packing() {}
+  private PackedNamespaces() {}
 
   static byte[] pack(Namespace namespace) {
     var packed = new ByteArrayOutputStream();

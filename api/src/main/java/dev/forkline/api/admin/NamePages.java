@@ -1,0 +1,34 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Fields;
+import dev.forkline.runbook.Names;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Pages through things in the order of their names. */
+final class NamePages {
+  private NamePages() {}
+
+  /**
+   * @param list the answer's field
+   * @param usualSize as many as the first release could have, since its clients do not page
+   * @param after gives those that follow a name
+   */
+  static <T> Answer answer(
+      Fields query,
+      String list,
+      int usualSize,
+      Function<String, Stream<T>> after,
+      Function<T, String> name) {
+    int size = query.has("limit") ? query.pageSize() : usualSize;
+    String cursor = query.has("cursor") ? query.text("cursor", Names.NAME) : "";
+    List<T> found = after.apply(cursor).limit(size + 1L).toList();
+    return Answer.ok(
+        found.size() > size
+            ? Map.of(list, found.subList(0, size), "next", name.apply(found.get(size - 1)))
+            : Map.of(list, found));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.forkline.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+@Timeout(180)
+class ManyNamespacesTest {
+  private static final int NAMESPACES = 1_500;
+
+  @TempDir Path directory;
+
+  @Test
+  void aNodeWithNoReplicaOfTheCatalogFetchesWhatItsDiskLacksAndObeysAClosing() throws IOException {
+    try (var cluster = TestCluster.start(directory, 4, 4)) {
+      String outsider =
+          cluster.nodes().stream()
+              .filter(node -> node.nodeStatus().metadata() == null)
+              .findFirst()
+              .orElseThrow()
+              .id();
+      cluster.stop(outsider);
+      forEach(cluster, i -> new Change.PutNamespace("t" + i));
+      forEach(cluster, i -> new Change.PutRunbook("t" + i, "nap", nap(i), Map.of()));
+      cluster.start(outsider);
+      cluster.awaitReady();
+
+      Node node = cluster.node(outsider);
+      assertThat(node.catalog().state()).isEqualTo(cluster.node("c0").catalog().state());
+      assertThat(node.ask(submission("t1499")).join()).isInstanceOf(Reply.Found.class);
+      assertThat(node.deleteNamespace("t1499", "root").join()).isInstanceOf(Verdict.Refused.class);
+      assertThat(node.deleteNamespace("t7", "root").join()).isInstanceOf(Verdict.Accepted.class);
+
+      // As if the node that was deleting it had stopped here.
+      node.change(Command.of("root", node.now() - 15_000, new Change.CloseNamespace("t8"))).join();
+      assertThat(node.ask(submission("t8")).join()).isInstanceOf(Reply.Refused.class);
+      TestCluster.await(
+          "the closing to be lifted",
+          () -> node.ask(submission("t8")).join() instanceof Reply.Refused still ? still : null);
+    }
+  }
+
+  private static void forEach(TestCluster cluster, IntFunction<Change> change) {
+    Node node = cluster.any();
+    var answers =
+        IntStream.range(0, NAMESPACES)
+            .mapToObj(i -> node.change(Command.of("root", 0, change.apply(i))))
+            .toList();
+    assertThat(answers).allMatch(answer -> answer.join() instanceof Verdict.Accepted);
+  }
+
+  private static Json nap(int hours) {
+    return Json.parse(
+        "{\"kind\": \"runbook\", \"name\": \"nap\", \"steps\": [{\"id\": \"a\", \"wait\": \"%dh\"}]}"
+            .formatted(hours + 1));
+  }
+
+  private static Request.Submit submission(String namespace) {
+    var key = new WorkflowKey(namespace, "w");
+    return new Request.Submit(key, "nap", Json.parse("{}"), Mode.SERIAL, false, "test", null);
+  }
+}
