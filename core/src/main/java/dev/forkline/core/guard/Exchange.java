@@ -85,6 +85,9 @@ public final class Exchange {
     var mail = new TreeMap<String, Mail>();
     guard.takeNews(changed);
     schedule.takeDue(now, changed);
+    if (!changed.isEmpty()) {
+      guard.seats.coordinators = Math.max(1, cluster.live().size());
+    }
     for (ToolId tool : changed) {
       ToolGate gate = guard.find(tool);
       if (gate != null) {

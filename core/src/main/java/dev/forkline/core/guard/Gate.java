@@ -86,6 +86,15 @@ public interface Gate {
       this(odds, savedMillis, hedge, false);
     }
 
+    /** For a needed call that {@linkplain Permit#lostAt seems lost}. It outranks all others. */
+    public static Bid rescue() {
+      return new Bid(1, Double.POSITIVE_INFINITY, true);
+    }
+
+    public boolean isRescue() {
+      return savedMillis == Double.POSITIVE_INFINITY;
+    }
+
     /**
      * Ranks the bids for one tool. A guess that is needed only moves a call earlier, so it is the
      * rest that cost anything. Savings are rough: each supposes that all the other bids win.
@@ -98,6 +107,11 @@ public interface Gate {
   /** One attempt's share of a tool. */
   interface Permit {
     boolean isGranted();
+
+    /** From when to suppose that a server which guesses have crowded has dropped the call. */
+    default long lostAt() {
+      return Long.MAX_VALUE;
+    }
 
     /** A speculative call turned out to be needed, or not. Called once, before or after the end. */
     void settle(boolean needed, long now);

@@ -45,6 +45,11 @@ final class Pass implements Gate.Permit {
   }
 
   @Override
+  public long lostAt() {
+    return visit == null ? Long.MAX_VALUE : visit.lostAt();
+  }
+
+  @Override
   public void settle(boolean needed, long now) {
     gate.settle(this, needed, now);
   }

@@ -8,6 +8,9 @@ import java.util.TreeMap;
 
 /** The shards that this node leads. */
 final class Seats {
+  /** How many this node hears from, itself included. */
+  volatile int coordinators = 1;
+
   private final long life;
   private final Map<Integer, Seat> seats = new TreeMap<>();
 

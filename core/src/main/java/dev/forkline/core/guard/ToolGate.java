@@ -31,7 +31,7 @@ final class ToolGate {
   private final Lanes lanes = new Lanes();
   private final Tenancy tenancy = new Tenancy();
   private final Lingering lingering = new Lingering();
-  private final Purse purse = new Purse();
+  private final Purse purse;
   private final RetryBudget retries = new RetryBudget();
   private final Auction auction = new Auction();
   private final Refusals refusals = new Refusals();
@@ -60,6 +60,7 @@ final class ToolGate {
     this.id = id;
     this.quota = quota;
     this.seats = seats;
+    purse = new Purse(() -> seats.coordinators);
     this.onNews = onNews;
     lanes.setMetered(quota.rate() > 0);
   }
@@ -202,7 +203,7 @@ final class ToolGate {
   private Throttle objectionToPlace(Route route, Bid bid, long now) {
     int places = tenancy.guessSlots(quota);
     int declared = quota.concurrency() > 0 ? quota.concurrency() : route.serverLimit();
-    Room room = route.server().room(route.path(), declared, now);
+    Room room = route.server().room(route.path(), declared, bid.isRescue(), now);
     if (room.places() < places - open()) {
       boolean wins = auction.wins(bid, room.places(), room.window());
       cramped = room.places() <= 0 && room.soon();

@@ -1,6 +1,8 @@
 package dev.forkline.core.guard;
 
 import dev.forkline.core.port.Catalog.Guessing;
+import java.util.function.DoubleSupplier;
+import java.util.function.IntSupplier;
 
 /**
  * The calls that one node may still waste at one tool. A speculative call is paid for when it
@@ -10,6 +12,9 @@ final class WasteBudget {
   /** Lets a runbook that is seldom run, or a burst after a quiet night, guess from the start. */
   private static final double DEFAULT_ADVANCE = 500;
 
+  /** A cluster with more coordinators than this divides their advances among them all. */
+  private static final double ADVANCES = 3;
+
   /** An operator who sets a budget expects to see it kept at once. */
   private static final double OPERATORS_ADVANCE = 16;
 
@@ -17,30 +22,37 @@ final class WasteBudget {
   private static final long SAVINGS_MILLIS = 10_000;
 
   private final double ratio;
-  private final double advance;
+  private final DoubleSupplier advanceCalls;
   private final Fading income = new Fading(SAVINGS_MILLIS);
   private final Auction auction = new Auction();
+
+  /** The most that it may hold, and what it holds, both beyond the advance. */
   private double savings;
+
   private double balance;
 
-  private WasteBudget(double ratio, double advanceCalls) {
+  private WasteBudget(double ratio, DoubleSupplier advanceCalls) {
     this.ratio = ratio;
-    advance = ratio * advanceCalls;
-    savings = advance;
-    balance = advance;
+    this.advanceCalls = advanceCalls;
   }
 
-  static WasteBudget byDefault() {
-    return new WasteBudget(Guessing.DEFAULT_BUDGET, DEFAULT_ADVANCE);
+  static WasteBudget byDefault(IntSupplier coordinators) {
+    return new WasteBudget(
+        Guessing.DEFAULT_BUDGET,
+        () -> DEFAULT_ADVANCE * Math.min(1, ADVANCES / coordinators.getAsInt()));
   }
 
   static WasteBudget of(double ratio) {
-    return new WasteBudget(ratio, OPERATORS_ADVANCE);
+    return new WasteBudget(ratio, () -> OPERATORS_ADVANCE);
   }
 
   /** The last of it goes to the best bids. */
   boolean admits(Gate.Bid bid) {
-    return auction.wins(bid, (int) balance, (int) savings);
+    return auction.wins(bid, (int) (advance() + balance), (int) (advance() + savings));
+  }
+
+  private double advance() {
+    return ratio * advanceCalls.getAsDouble();
   }
 
   void charge() {
@@ -54,7 +66,7 @@ final class WasteBudget {
   /** A call was needed, whether or not it began as a guess. */
   void earn(long now) {
     income.add(ratio, now);
-    savings = Math.max(1, advance + income.get(now));
+    savings = Math.max(1 - advance(), income.get(now));
     balance = Math.min(balance + ratio, savings);
   }
 }

@@ -216,7 +216,7 @@ final class Call implements Outlook.Call {
     boolean useful =
         !isSettled()
             && ticket == null
-            && (bid.hedge() ? open() == 1 && waiting() > 0 : ownOpen() == 0);
+            && (bid.hedge() ? (bid.isRescue() || open() == 1) && waiting() > 0 : ownOpen() == 0);
     if (!useful || failures > 0 || !reads.maySend(version)) {
       return;
     }
@@ -271,6 +271,7 @@ final class Call implements Outlook.Call {
     var attempt =
         new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
     add(attempt);
+    reads.wakeAt(permit.lostAt());
     if (sharer != null) {
       sharer.onSending(
           attempt, attempts.stream().filter(this::isAwaited).findFirst().orElse(attempt));
@@ -534,6 +535,17 @@ final class Call implements Outlook.Call {
       }
     }
     return context.now();
+  }
+
+  @Override
+  public long lostAt() {
+    long at = 0;
+    for (Attempt attempt : attempts) {
+      if (isAwaited(attempt)) {
+        at = Math.max(at, attempt.permit == null ? Long.MAX_VALUE : attempt.permit.lostAt());
+      }
+    }
+    return at == 0 ? Long.MAX_VALUE : at;
   }
 
   /** When this workflow began to wait for the attempt that gave the result. */

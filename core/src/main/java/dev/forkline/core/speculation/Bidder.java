@@ -135,7 +135,7 @@ final class Bidder {
     Step step = candidate.level().step;
     Latency latency = record.timing(step.id()).latency();
     boolean alone = candidate.calls().isEmpty() || candidate.calls().getFirst().open() == 1;
-    if (!alone || step.isForEach() || step.poll() != null || !latency.isKnown()) {
+    if (!alone || step.isForEach() || step.poll() != null || !latency.varies()) {
       return;
     }
     HedgeRecord seen = record.hedges(step, HedgeTime.AT_START);

@@ -12,6 +12,9 @@ final class Calibration {
   /** A score covers about this many guesses. */
   private static final int MEMORY = 200;
 
+  /** What is usual covers up to this many. */
+  private static final int LONG_MEMORY = 10_000;
+
   /** What is assumed before any guess is scored weighs as much as this many sure ones. */
   private static final double PRIOR = 10;
 
@@ -34,6 +37,9 @@ final class Calibration {
   private Score all = Score.NONE;
   private volatile int era;
   private volatile double accuracy = 1;
+  private volatile double progress = 1;
+  private double scored;
+  private double usualAccuracy;
 
   /**
    * Counts the falls so far. A workflow of an earlier era may still be about the world before the
@@ -46,6 +52,14 @@ final class Calibration {
   /** The share of first guesses that have lately come true. */
   double accuracy() {
     return accuracy;
+  }
+
+  /**
+   * How many times better guesses have lately been than in the whole era, and at least 1. It is
+   * high while the predictor is learning.
+   */
+  double progress() {
+    return progress;
   }
 
   /** One runbook's part. */
@@ -71,6 +85,10 @@ final class Calibration {
         ownEra = era;
         all = fallen == null ? all.plus(odds, right) : fallen;
         accuracy = (all.right() + PRIOR) / (all.guesses() + PRIOR);
+        scored = fallen == null ? Math.min(scored + 1, LONG_MEMORY) : all.guesses();
+        usualAccuracy += ((right ? 1 : 0) - usualAccuracy) / scored;
+        usualAccuracy = fallen == null ? usualAccuracy : all.right() / all.guesses();
+        progress = Math.max(1, (all.right() + PRIOR) / (all.guesses() * usualAccuracy + PRIOR));
         era = fallen == null ? workflowEra : workflowEra + 1;
       }
     }

@@ -16,7 +16,11 @@ final class Draft {
   }
 
   void lookAgainIn(double millis) {
-    againAt = Math.min(againAt, now + 1 + (long) millis);
+    lookAgainAt(now + 1 + (long) millis);
+  }
+
+  void lookAgainAt(long time) {
+    againAt = Math.min(againAt, time);
   }
 
   /** Whether nothing would bring another plan within so long. */

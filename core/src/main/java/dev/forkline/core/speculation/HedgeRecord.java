@@ -13,7 +13,7 @@ final class HedgeRecord {
   /** Where hedges are not seen to pay, one is tried for this many needed calls. */
   private static final double CALLS_PER_TRIAL = 400;
 
-  /** Very late calls are rare and cost dearly, so the first few are all tried. */
+  /** The first trials at a tool follow each other at once, so that it is soon known. */
   private static final int FIRST_TRIALS = 5;
 
   /**
@@ -47,6 +47,7 @@ final class HedgeRecord {
   private volatile Payoff payoff = Payoff.NONE;
 
   private double callsSinceLastHedge;
+  private long started;
   private double lateHedges = CALLS_PER_LATE_HEDGE;
 
   HedgeRecord(HedgeTime time) {
@@ -77,8 +78,20 @@ final class HedgeRecord {
   }
 
   synchronized boolean isTrialDue() {
-    return callsSinceLastHedge >= CALLS_PER_TRIAL
-        || (time == HedgeTime.VERY_LATE && payoff.hedges() < FIRST_TRIALS);
+    return callsSinceLastHedge >= CALLS_PER_TRIAL || (payoff.hedges() < FIRST_TRIALS && isNew());
+  }
+
+  /** One hedge at the start shows whether attempts differ at all. Only then do more follow. */
+  private boolean isNew() {
+    return switch (time) {
+      case AT_START ->
+          started < FIRST_TRIALS
+              && (payoff.hedges() == 0
+                  ? started == 0
+                  : payoff.savedMillis() > WastePrice.LOWEST / 4 * payoff.tookMillis());
+      case LATE -> false;
+      case VERY_LATE -> true;
+    };
   }
 
   /** Whether so many more late hedges may start now. */
@@ -87,6 +100,7 @@ final class HedgeRecord {
   }
 
   synchronized void started() {
+    started++;
     callsSinceLastHedge = 0;
     lateHedges = Math.max(0, lateHedges - 1);
   }

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Gives a late read a second attempt, if those before it at its tool were worth their price. */
 final class LateHedger {
+  private static final int MOST_ATTEMPTS = 3;
+
   private final Outlook outlook;
   private final TrackRecord record;
   private final Quotes quotes;
@@ -35,6 +37,9 @@ final class LateHedger {
     for (Outlook.Call call : outlook.calls()) {
       Step step = step(call.version());
       int open = call.output() == null ? call.open() : -1;
+      if (open > 0 && rescue(draft, call, candidates)) {
+        continue;
+      }
       if (open == 0 && call.isInTurn()) {
         lookAgainWhenLate(draft, step, 0, turnMillis);
       } else if (open == 1) {
@@ -45,6 +50,26 @@ final class LateHedger {
         }
       }
     }
+  }
+
+  /**
+   * Sends a needed call again that seems to have been dropped by a crowded server. Guessing may be
+   * to blame for that, so it need not have been seen to pay. Returns whether it seems lost.
+   */
+  private boolean rescue(Draft draft, Outlook.Call call, List<Candidate> candidates) {
+    long lostAt = call.lostAt();
+    if (draft.now < lostAt) {
+      draft.lookAgainAt(lostAt);
+      return false;
+    }
+    if (call.open() < MOST_ATTEMPTS
+        && quotes.allows(step(call.version()))
+        && odds(draft, call, candidates) == 1) {
+      draft.wants.add(new Want(call.version(), true, Bid.rescue()));
+      // There may be no room for it now.
+      draft.lookAgainIn((draft.now - call.sentAt()) / 8.0);
+    }
+    return true;
   }
 
   private void lookAgainWhenLate(Draft draft, Step step, long age, long leastMillis) {

@@ -36,8 +36,13 @@ record Latency(int calls, double logMean, double logVariance) {
     return new Latency(count, mean, logVariance + (gap * (log - mean) - logVariance) / (count + 1));
   }
 
-  /** Whether it has seen enough calls to tell a late one. Until then, none is hedged. */
-  boolean isKnown() {
+  /** Whether its calls differ enough for a second attempt at the start to be worth a trial. */
+  boolean varies() {
+    return calls >= 4 && logVariance > 0.07;
+  }
+
+  /** Whether it has seen enough calls to tell a late one. */
+  private boolean isKnown() {
     return calls >= 24;
   }
 

@@ -78,6 +78,9 @@ public interface Outlook {
     /** When the attempt that gave the result was sent, or else the oldest open one. */
     long sentAt();
 
+    /** From when all its open attempts seem to have been dropped; the end of time if never. */
+    long lostAt();
+
     /** The tool's time for the result. */
     long tookMillis();
 

@@ -7,18 +7,24 @@ package dev.forkline.core.speculation;
  * get a percent faster than in {@code parallel}. The price rises while the waste is more than that
  * allows, and falls while it is less. That takes a workflow's life to show, so the price also
  * follows the accuracy of guesses, which shows at once.
+ *
+ * <p>While the predictor is learning, the gain that is measured is always out of date, and wasted
+ * calls teach it. So guessing is then judged by the accuracy that it is heading for.
  */
 final class WastePrice {
-  static final double LOWEST = 0.07;
+  static final double LOWEST = 0.09;
+
+  /**
+   * Waste that was allowed and not made is credit, up to this factor on the price. So chance does
+   * not move the price, and a new namespace starts with an advance.
+   */
+  private static final double CREDIT = 6;
 
   /** Only guesses that are nearly sure are worth this, and they show when better times come. */
   private static final double HIGHEST = 4;
 
-  /** While first guesses are right less often than this, waste costs more. */
+  /** While first guesses are right less often than this, waste costs more and less is allowed. */
   private static final double FAIR_ACCURACY = 0.7;
-
-  /** And only this share of what the gain would allow is spent, to leave some slack. */
-  private static final double SPENT_IF_POOR = 0.9;
 
   // Whatever the gain, this much of the needed tool time may be wasted, and no more than that much.
   private static final double LEAST_WASTE = 0.015;
@@ -35,7 +41,7 @@ final class WastePrice {
   private final Calibration calibration;
 
   /** The price at a fair accuracy. */
-  private volatile double level = LOWEST;
+  private volatile double level = LOWEST / CREDIT;
 
   private int era;
   private int workflows;
@@ -50,13 +56,18 @@ final class WastePrice {
   }
 
   double get() {
-    return level * surcharge();
+    return Math.max(LOWEST, level) * surcharge();
   }
 
   /** Grows with the wrong guesses that each right one takes. */
   private double surcharge() {
-    double accuracy = calibration.accuracy();
+    double accuracy = comingAccuracy();
     return Math.max(1, (1 - accuracy) / accuracy * FAIR_ACCURACY / (1 - FAIR_ACCURACY));
+  }
+
+  private double comingAccuracy() {
+    double progress = calibration.progress();
+    return calibration.accuracy() * progress * progress;
   }
 
   synchronized void opened() {
@@ -82,8 +93,9 @@ final class WastePrice {
     wastedMillis *= kept;
     savedMillis *= kept;
     double gain = savedMillis / Math.max(1, waitedMillis);
-    double spent = calibration.accuracy() < FAIR_ACCURACY ? SPENT_IF_POOR : 1;
-    move(-needed * Math.clamp(spent * gain, LEAST_WASTE, MOST_WASTE));
+    double progress = calibration.progress();
+    double allowed = gain * progress * comingAccuracy() / FAIR_ACCURACY;
+    move(-needed * Math.clamp(allowed, LEAST_WASTE, MOST_WASTE * progress));
   }
 
   /** Guesses or hedges wasted so much of a tool's time, and saved so much of the wait. */
@@ -98,7 +110,7 @@ final class WastePrice {
     if (neededMillis > 0) {
       double usual = (wastedMillis + LEAST_WASTE * neededMillis) * memory() / steps;
       double highest = Math.max(LOWEST, HIGHEST / surcharge());
-      level = Math.clamp(level * StrictMath.exp(overspentMillis / usual), LOWEST, highest);
+      level = Math.clamp(level * StrictMath.exp(overspentMillis / usual), LOWEST / CREDIT, highest);
     }
   }
 

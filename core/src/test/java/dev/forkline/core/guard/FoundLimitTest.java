@@ -17,7 +17,7 @@ class FoundLimitTest {
   private final List<Site.Call> confirmed = new ArrayList<>();
 
   @ParameterizedTest
-  @CsvSource({"0, 40", "0.5, 80", "1.2, 360"})
+  @CsvSource({"0, 20", "0.5, 30", "1.2, 100"})
   void aHealthyToolTakesItsGuessesSoonAfterAColdStartOrARamp(double sigma, int seconds) {
     site.latency = _ -> site.about(2_000, sigma);
 
@@ -69,7 +69,7 @@ class FoundLimitTest {
       site.run(100, 50, () -> site.guess(0.9, true));
     }
 
-    assertThat(site.statistics().limit()).isBetween(50, 200);
+    assertThat(site.statistics().limit()).isBetween(60, 125);
     assertThat(site.statistics().speculative() - before)
         .isLessThan(site.statistics().confirmed() / 20);
     offer(20, 30);
@@ -77,13 +77,13 @@ class FoundLimitTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1300, 100", "2000, 100", "5000, 100", "3000, 10"})
-  void aToolThatIsSimplySlowerGetsItsGuessesBack(int medianMillis, int rate) {
+  @CsvSource({"1300, 100, 60", "2000, 100, 60", "5000, 100, 60", "3000, 10, 100"})
+  void aToolThatIsSimplySlowerGetsItsGuessesBack(int medianMillis, int rate, int seconds) {
     site.latency = _ -> site.about(1_000, 0.5);
     offer(60, rate);
 
     site.latency = _ -> site.about(medianMillis, 0.5);
-    offer(900, rate);
+    offer(seconds, rate);
 
     assertThat(offer(20, rate)).isGreaterThan(0.95);
   }
@@ -101,7 +101,6 @@ class FoundLimitTest {
     median[0] = 1_000;
     site.run(10_000, 110, site::confirmed);
 
-    offer(20, 110);
     assertThat(offer(10, 110)).isGreaterThan(0.7 * before);
   }
 
@@ -110,7 +109,9 @@ class FoundLimitTest {
     site.latency = _ -> site.about(1_000, 0.5);
     offer(30, 30);
 
-    site.latency = _ -> 30_000;
+    site.latency = _ -> -1;
+    site.refusal = new Outcome.Unknown("time-out", 0);
+    site.refusalMillis = 30_000;
     offer(60, 30);
 
     assertThat(offer(240, 30)).isZero();
@@ -134,10 +135,11 @@ class FoundLimitTest {
     offer(60, 110);
 
     site.queueBeyond(160, () -> site.about(1_000, 0.5));
-    offer(100, 110);
+    offer(60, 110);
 
     for (int second = 0; second < 60; second++) {
       offer(1, 110);
+      assertThat(site.statistics().limit()).isBetween(130, 180);
       assertThat(site.open).hasSizeLessThan(200);
     }
   }
@@ -202,7 +204,7 @@ class FoundLimitTest {
   @Test
   void aNewKeeperRemembersWhatWasFound() {
     site.latency = open -> open > 160 ? -1 : site.about(1_000, 0.5);
-    offer(30, 100);
+    offer(10, 100);
     int found = site.statistics().limit();
 
     Site.Node keeper = site.leaderOf(Site.KEEPERS_SHARD);
@@ -267,6 +269,23 @@ class FoundLimitTest {
     site.latency = _ -> site.about(1_000, 0.5);
     offer(60, 30);
     assertThat(offer(20, 30)).isGreaterThan(0.95);
+  }
+
+  @Test
+  void aPauseCostsNoGuessesOnceItsCallsAreAnsweredThoughSomeCallsAlwaysFail() {
+    long[] pausedUntil = {0};
+    site.refusal = new Outcome.Unknown("503", 0);
+    site.latency =
+        _ ->
+            site.random.nextInt(200) == 0
+                ? -1
+                : Math.max(pausedUntil[0] - site.now, site.about(200, 0.4));
+    offer(30, 300);
+
+    pausedUntil[0] = site.now + 2_000;
+    offer(12, 300);
+
+    assertThat(offer(20, 300)).isGreaterThan(0.97);
   }
 
   @Test

@@ -188,7 +188,7 @@ class GuessingTest {
   }
 
   @Test
-  void noiseGetsNoGuesses() {
+  void noiseGetsNeitherGuessesNorHedgesThatDoNotPay() {
     Drill drill =
         chain()
             .answers("a", _ -> "{'name':'n%d'}".formatted(random.nextInt(50)))
@@ -196,7 +196,7 @@ class GuessingTest {
             .train(100);
 
     for (int run = 0; run < 100; run++) {
-      assertThat(drill.run().guessed()).isEmpty();
+      assertThat(drill.run().calls()).hasSize(3);
     }
     drill.guessing = new Guessing(true, null, true);
     assertThat(drill.run().guessed()).isNotEmpty();

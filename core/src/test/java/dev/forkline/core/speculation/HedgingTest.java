@@ -48,7 +48,7 @@ class HedgingTest {
   @Test
   void erraticReadIsHedgedAtItsStartOnceThatIsSeenToPay() {
     Drill drill = erratic();
-    assertThat(hedgedAtStart(drill, "a")).isZero();
+    assertThat(hedgedAtStart(drill.train(10), "a")).as("soon").isGreaterThan(4);
 
     assertThat(hedgedAtStart(drill.train(500), "a")).isGreaterThan(4);
     assertThat(hedgedAtStart(drill, "b")).isLessThan(2);
@@ -85,7 +85,7 @@ class HedgingTest {
 
   @Test
   void nothingIsHedgedBeforeItHasAHistory() {
-    assertThat(erratic().callsOf(23)).isEqualTo(3 * 23);
+    assertThat(erratic().callsOf(4)).isEqualTo(3 * 4);
     assertThat(chain().train(20).takes("a", stallsOnce()).run().calls()).hasSize(3);
   }
 

@@ -46,16 +46,31 @@ class WastePriceTest {
 
   @Test
   void wasteThatBuysLessRaisesThePriceUntilItEnds() {
+    guess(1_000, 0.6, 3);
     confirm(2_000, 200, 100);
     assertThat(price.get()).isGreaterThan(1);
 
+    guess(1_000, 0.8, 4);
     confirm(2_000, 0, 0);
     assertThat(price.get()).isEqualTo(WastePrice.LOWEST);
   }
 
   @Test
+  void wasteIsAllowedWhileThePredictorIsLearningAndNotOnceItHasStopped() {
+    for (int rightOfFive = 0; rightOfFive <= 3; rightOfFive++) {
+      guess(500, rightOfFive / 5.0, rightOfFive);
+    }
+    confirm(2_000, 400, 200);
+    assertThat(price.get()).isEqualTo(WastePrice.LOWEST);
+
+    guess(50_000, 0.6, 3);
+    confirm(2_000, 400, 200);
+    assertThat(price.get()).isGreaterThan(1);
+  }
+
+  @Test
   void noGainAllowsAsMuchWasteAsWork() {
-    confirm(2_000, 1_000, 900);
+    confirm(3_000, 1_000, 900);
 
     assertThat(price.get()).isGreaterThan(1);
   }

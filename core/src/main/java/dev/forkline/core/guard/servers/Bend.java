@@ -13,6 +13,9 @@ final class Bend {
   /** How much worse than the best a fit must be to count as refuted: two standard errors. */
   private static final double REFUTED = 4;
 
+  /** The same for four standard errors, which chance does not reach even among many paths. */
+  private static final double FIRMLY_REFUTED = 16;
+
   /** The variance of a call's level that is assumed at first, as if from one call. */
   private static final double FIRST_VARIANCE = 0.5;
 
@@ -63,12 +66,27 @@ final class Bend {
     int size = Scale.rung(known.size());
     misfit = new double[Math.max(misfit.length, size + 2)];
     Arrays.fill(misfit, FIRMEST * variance());
+    Arrays.fill(
+        misfit, Math.min(size, Scale.rung(known.firmSize())), size, FIRMLY_REFUTED * variance());
     Arrays.fill(misfit, size, known.bent() ? size + 1 : misfit.length, 0);
   }
 
+  /** Forgets the fit, and keeps only how much calls vary. */
+  void restart() {
+    misfit = new double[1];
+  }
+
   double size() {
+    return smallest(REFUTED);
+  }
+
+  double firmSize() {
+    return smallest(FIRMLY_REFUTED);
+  }
+
+  private double smallest(double refuted) {
     int rung = 0;
-    while (isRefuted(rung)) {
+    while (misfit[rung] > refuted * variance()) {
       rung++;
     }
     return Scale.load(rung);
@@ -76,11 +94,7 @@ final class Bend {
 
   /** Whether the replies refute that the server has no limit. */
   boolean isSeen() {
-    return isRefuted(misfit.length - 1);
-  }
-
-  private boolean isRefuted(int rung) {
-    return misfit[rung] > REFUTED * variance();
+    return misfit[misfit.length - 1] > REFUTED * variance();
   }
 
   /** That of a call's level, once its load is allowed for. */

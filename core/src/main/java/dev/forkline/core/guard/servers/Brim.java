@@ -16,13 +16,16 @@ final class Brim {
   /** The most that is ever taken for a healthy server's share. */
   private static final double HEALTHY = 0.03;
 
-  /** The logarithm of the odds at which the sum is believed, either way. */
-  private static final double SURE = 5;
+  /**
+   * The sum that is believed, as a multiple of the logarithm of the load. A busier server has more
+   * calls to fail together by chance, and gives the evidence sooner when it is full.
+   */
+  private static final double SURE = 1.5;
 
   private static final int USUAL_CALLS = 5_000;
 
-  /** Each failure that bears a brim out doubles the time for which it is kept. */
-  private static final long FIRST_KEPT_MILLIS = 120_000;
+  /** A brim is kept for so many rounds of calls, doubled for each failure that bears it out. */
+  private static final int KEPT_ROUNDS = 60;
 
   private static final long LONGEST_KEPT_MILLIS = 3_600_000;
 
@@ -31,13 +34,11 @@ final class Brim {
   private double failures = 0.2;
   private int load;
 
-  /** The failures that the brim rests on. */
+  /** The failures that the brim rests on, and those of them that may yet be answered. */
   private int support;
 
-  /** Whether some of those were more than late. */
-  private boolean refused;
-
-  private long keptMillis;
+  private int onlyOverdue;
+  private long failedAt;
   private long until;
 
   void sent(int open, double kept) {
@@ -53,36 +54,33 @@ final class Brim {
   }
 
   /**
-   * Takes back failures that were only late answers, as after a pause of some process. If the
-   * server {@code queues}, they were late for a reason, and the brim stays for its shortest time.
+   * Takes back failures that were only late answers, as after a pause of some process. Each takes
+   * another with it, since chance failures among them were believed only for their company.
    */
-  void retract(int answeredLate, boolean queues, long now) {
-    if (refused || support <= 0 || answeredLate == 0) {
-      return;
-    }
-    support -= answeredLate;
-    if (support <= 0 && queues) {
-      keptMillis = 0;
-      until = Math.min(until, now + FIRST_KEPT_MILLIS);
-    } else if (support <= 0) {
+  void retract(int answeredLate, double roundMillis) {
+    int mistaken = Math.min(onlyOverdue, answeredLate);
+    onlyOverdue -= mistaken;
+    support -= Math.min(support, 2 * mistaken);
+    if (mistaken > 0 && support == 0) {
       forget();
       Arrays.fill(scores, 0);
+    } else if (mistaken > 0) {
+      until = Math.min(until, keptUntil(roundMillis));
     }
   }
 
   private void forget() {
     load = 0;
     support = 0;
-    refused = false;
-    keptMillis = 0;
+    onlyOverdue = 0;
     until = 0;
   }
 
   /** Returns whether the failure is put down to load. */
-  boolean failed(int open, boolean onlyLate, long now) {
+  boolean failed(int open, boolean overdue, double roundMillis, long now) {
     score(open, StrictMath.log(FULL / Math.clamp(failures / calls, 1.0 / USUAL_CALLS, HEALTHY)));
     double sum = 0;
-    double highest = SURE;
+    double highest = sure(open);
     int from = -1;
     for (int rung = scores.length - 1; rung >= 0; rung--) {
       sum += scores[rung];
@@ -94,12 +92,21 @@ final class Brim {
       return false;
     }
     support++;
-    refused |= !onlyLate;
+    onlyOverdue += overdue ? 1 : 0;
     int found = (int) Math.ceil(Scale.load(from));
     load = load(now) > 0 ? Math.min(load, found) : found;
-    keptMillis = Math.clamp(2 * keptMillis, FIRST_KEPT_MILLIS, LONGEST_KEPT_MILLIS);
-    until = Math.max(until, now + keptMillis);
+    failedAt = now;
+    until = Math.max(until, keptUntil(roundMillis));
     return true;
+  }
+
+  private static double sure(int open) {
+    return SURE * StrictMath.log(open + 1 / FULL);
+  }
+
+  private long keptUntil(double roundMillis) {
+    double kept = Math.scalb(KEPT_ROUNDS * roundMillis, support);
+    return failedAt + Math.min((long) kept, LONGEST_KEPT_MILLIS);
   }
 
   private void score(int open, double points) {
@@ -116,7 +123,7 @@ final class Brim {
     for (int rung = Scale.rung(brim); rung < scores.length; rung++) {
       sum += scores[rung];
     }
-    return sum < -SURE;
+    return sum < -sure(brim);
   }
 
   void recall(Capacity known) {

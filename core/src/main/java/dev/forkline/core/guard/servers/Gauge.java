@@ -7,35 +7,64 @@ final class Gauge {
 
   private static final double BRIM_ROUNDS = 10;
 
-  /**
-   * After so many rounds past the bend with no let-up, calls are no longer compared with those from
-   * before. A server that has simply become slower then shows that load makes no difference.
-   */
-  private static final double RESTART_ROUNDS = 15;
+  /** For so many rounds a server must be past its bend, and doing so much less, to have changed. */
+  private static final double CHANGE_ROUNDS = 4;
+
+  private static final double LESS_WORK = 0.85;
 
   final Bend bend = new Bend();
   final Brim brim = new Brim();
+  private final RoundClock timed = new RoundClock();
+  private final RoundClock sent = new RoundClock();
+  private final Throughput recent = new Throughput(CHANGE_ROUNDS / 2);
+  private final Throughput usual = new Throughput(MEAN_ROUNDS);
   private Latencies latencies = new Latencies();
   private double roundsPastBend;
-  private final Memory timed = new Memory(MEAN_ROUNDS);
-  private final Memory sent = new Memory(BRIM_ROUNDS);
 
   void sent(int load, double roundMillis, long now) {
-    brim.sent(load, sent.kept(roundMillis, now));
+    brim.sent(load, 1 - sent.rounds(roundMillis, now) / BRIM_ROUNDS);
+  }
+
+  void ended(int calls, double roundMillis, long now) {
+    recent.add(calls, roundMillis, now);
+    usual.add(calls, roundMillis, now);
   }
 
   /** Takes in a call of this gauge's one path. */
   Latencies.Deviation timed(int load, long millis, double roundMillis, long now) {
-    double kept = timed.kept(roundMillis, now);
-    boolean past = bend.isSeen() && load > bend.size();
-    roundsPastBend = past ? roundsPastBend + (1 - kept) * MEAN_ROUNDS : 0;
-    if (roundsPastBend > RESTART_ROUNDS) {
-      roundsPastBend = 0;
-      latencies = new Latencies();
-    }
-    Latencies.Deviation call = latencies.add(load, millis, kept);
-    bend.add(call);
+    double rounds = timed.rounds(roundMillis, now);
+    Latencies.Deviation call = latencies.add(load, millis, 1 - rounds / MEAN_ROUNDS);
+    fit(call, load, rounds);
     return call;
+  }
+
+  /** Takes in a call of any path, which has been compared with that path's others. */
+  void pooled(Latencies.Deviation call, int load, long millis, double roundMillis, long now) {
+    double rounds = timed.rounds(roundMillis, now);
+    latencies.add(1, millis, 1 - rounds / MEAN_ROUNDS);
+    fit(call, load, rounds);
+  }
+
+  private void fit(Latencies.Deviation call, int load, double rounds) {
+    bend.add(call);
+    roundsPastBend = bend.isSeen() && load > bend.size() ? roundsPastBend + rounds : 0;
+  }
+
+  /**
+   * A server with a queue ends calls as fast as it ever has. One that stays slow while it does less
+   * is no longer the server that was measured.
+   */
+  boolean hasChanged() {
+    return roundsPastBend > CHANGE_ROUNDS && recent.isBelow(LESS_WORK * usual.get());
+  }
+
+  /** Compares no call with an earlier one, and measures a bend afresh, from a shut window. */
+  void restart() {
+    roundsPastBend = 0;
+    latencies = new Latencies();
+    if (bend.isSeen()) {
+      bend.restart();
+    }
   }
 
   Latencies latencies() {

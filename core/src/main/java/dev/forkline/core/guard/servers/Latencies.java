@@ -12,7 +12,7 @@ final class Latencies {
    * Past a server's size, latency rises in step with load. It is seen to rise less, because load is
    * counted with errors and changes during a call. To expect all of it would put the size too high.
    */
-  private static final double SLOPE = 0.7;
+  private static final double SLOPE = 0.65;
 
   /**
    * How far one call was from the means.

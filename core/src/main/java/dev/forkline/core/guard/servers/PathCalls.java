@@ -16,10 +16,14 @@ import org.jspecify.annotations.Nullable;
  * in the order of their replies, a rising load would show its quick calls first.
  */
 final class PathCalls {
-  @Nullable PathView view;
+  final String name;
+  volatile @Nullable PathView view;
   long viewAt;
   int open;
   int openAtView;
+
+  /** Calls that have been answered since the last report. */
+  int ended;
 
   /** Calls that were reported as overdue, and have since been answered. */
   int answeredLate;
@@ -28,8 +32,21 @@ final class PathCalls {
   private final List<Visit> unplaced = new ArrayList<>(0);
 
   private final Deque<Visit> inOrder = new ArrayDeque<>(1);
+
+  /** Answered or overdue, and waiting for the older calls of other paths. */
+  private final Deque<Visit> settled = new ArrayDeque<>(1);
+
   private final List<Load> sent = new ArrayList<>(0);
   private final List<Load> failed = new ArrayList<>(0);
+  private final List<Load> overdue = new ArrayList<>(0);
+  long repliedAt;
+
+  /** When a call was last overdue with no reply to any other. That is a pause, and not a queue. */
+  private long silentAt;
+
+  PathCalls(String name) {
+    this.name = name;
+  }
 
   void add(Visit visit) {
     open++;
@@ -69,32 +86,68 @@ final class PathCalls {
   }
 
   boolean hasNews() {
-    return !unplaced.isEmpty() || !inOrder.isEmpty() || !failed.isEmpty();
+    return !unplaced.isEmpty() || !inOrder.isEmpty() || !settled.isEmpty() || !failed.isEmpty();
   }
 
-  /** {@code onOverdue} gets each call that is now taken to be lost, and to hold no place. */
-  Calls report(Consumer<Visit> onOverdue, long now) {
-    long overdue =
-        view == null || view.overdueMillis() == 0 ? Long.MAX_VALUE : view.overdueMillis();
-    var timed = new ArrayList<Timed>();
-    while (!inOrder.isEmpty()
-        && (inOrder.getFirst().tookMillis != Visit.OPEN
-            || now - inOrder.getFirst().sentAt > overdue)) {
-      Visit visit = inOrder.removeFirst();
-      long millis = visit.tookMillis;
-      if (millis == Visit.OPEN) {
-        millis = now - visit.sentAt;
-        failed(visit);
-        onOverdue.accept(visit);
+  private long overdueMillis() {
+    return view == null || view.overdueMillis() == 0 ? Long.MAX_VALUE : view.overdueMillis();
+  }
+
+  /**
+   * Returns when the oldest call that is still awaited was sent. {@code onOverdue} gets each call
+   * that is now taken to be lost, and to hold no place.
+   */
+  long settle(Consumer<Visit> onOverdue, long now) {
+    while (!inOrder.isEmpty()) {
+      Visit visit = inOrder.getFirst();
+      if (visit.counted && now - visit.sentAt <= overdueMillis()) {
+        return visit.sentAt;
       }
-      if (visit.sampled && millis != Visit.UNTIMED) {
-        timed.add(new Timed(visit.load, millis, visit.tookMillis != Visit.OPEN));
+      inOrder.removeFirst();
+      if (visit.counted) {
+        onOverdue.accept(visit);
+        silentAt = now - repliedAt > overdueMillis() / 2 ? now : silentAt;
+        if (visit.sampled) {
+          overdue.add(visit.load);
+        }
+      }
+      if (visit.sampled) {
+        settled.add(visit);
       }
     }
-    var calls = new Calls(open, List.copyOf(sent), List.copyOf(failed), timed, answeredLate);
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * A call that the server has silently dropped is still counted in the load of those after it. So
+   * their replies show nothing until the calls from before {@code awaitedSince} have theirs, on any
+   * path, or they are as old as an overdue call.
+   */
+  Calls report(long awaitedSince, long now) {
+    var timed = new ArrayList<Timed>();
+    long sentBy = Math.max(awaitedSince, now - overdueMillis());
+    while (!settled.isEmpty() && settled.getFirst().sentAt <= sentBy) {
+      Visit visit = settled.removeFirst();
+      boolean answered = visit.tookMillis != Visit.OPEN;
+      if (visit.tookMillis != Visit.UNTIMED && visit.sentAt > silentAt) {
+        timed.add(
+            new Timed(visit.load, answered ? visit.tookMillis : now - visit.sentAt, answered));
+      }
+    }
+    var calls =
+        new Calls(
+            open,
+            ended,
+            List.copyOf(sent),
+            List.copyOf(failed),
+            List.copyOf(overdue),
+            timed,
+            answeredLate);
+    ended = 0;
     answeredLate = 0;
     sent.clear();
     failed.clear();
+    overdue.clear();
     return calls;
   }
 }

@@ -25,6 +25,9 @@ public final class ServerGate {
 
   private static final long LONGEST_WRITE_WAIT_MILLIS = 3_000;
 
+  /** For so long after a guess, the load is not what it would have been without it. */
+  private static final long CROWDED_MILLIS = 30_000;
+
   /**
    * How much of the window is left.
    *
@@ -48,6 +51,14 @@ public final class ServerGate {
   private int open;
   private int openAtView;
   private int guesses;
+  private int answered;
+
+  /** Until when the server's load may be the doing of guesses. */
+  private long crowdedUntil;
+
+  /** Whether its last failure left no doubt, as a 429 does. */
+  private boolean refusesCleanly;
+
   private long numbers;
   private long reportedAt;
   private long pauseMillis = Long.MAX_VALUE;
@@ -62,8 +73,10 @@ public final class ServerGate {
   /**
    * The room for a guess at a tool that declares a limit of {@code declared}, or 0. That counts as
    * shown, and keeps the guess out of the server's window until the server has been seen full.
+   *
+   * @param rescue whether it replaces a needed call that seems to be lost
    */
-  public synchronized Room room(String name, int declared, long now) {
+  public synchronized Room room(String name, int declared, boolean rescue, long now) {
     PathCalls path = path(name);
     if (view == null || now - viewAt > Rhythm.QUIET_MILLIS) {
       reportWithin(Rhythm.URGENT_MILLIS);
@@ -74,14 +87,17 @@ public final class ServerGate {
       return new Room(0, 0, true);
     }
     Capacity whole = path.view == null ? view.capacity() : path.view.server();
-    int own = (path.view == null ? Capacity.UNKNOWN : path.view.own()).window(view.easing());
+    Capacity alone = path.view == null ? Capacity.UNKNOWN : path.view.own();
+    int own = rescue ? alone.windowForRescue() : alone.window(view.easing());
     Room room =
         path.open + path.elsewhere() < declared
             ? Room.ANY
             : room(own, path.elsewhere(), path.open, path.openAtView, view.nodes());
     if (declared == 0 || whole.limit() > 0) {
-      Room other =
-          room(whole.window(view.easing()), view.elsewhere(), open, openAtView, view.nodes());
+      int window = rescue ? whole.windowForRescue() : whole.window(view.easing());
+      double tried = Math.max(Capacity.FIRST_WINDOW, Capacity.SMALL_STEP * view.answered());
+      window = Math.min(window, (int) Math.ceil(tried));
+      Room other = room(window, view.elsewhere(), open, openAtView, view.nodes());
       room = other.places < room.places ? other : room;
     }
     boolean soon = room.soon || path.viewAt != viewAt;
@@ -99,44 +115,60 @@ public final class ServerGate {
 
   /** Counts a call from now on. {@code fresh} is false for one that has been open for a while. */
   public synchronized Visit enter(String name, boolean guess, boolean fresh, long now) {
-    PathCalls path = path(name);
+    var visit = new Visit(this, path(name), guess, now);
+    count(visit, fresh, now);
+    return visit;
+  }
+
+  private void count(Visit visit, boolean fresh, long now) {
+    PathCalls path = visit.path;
+    active.put(path.name, path);
     open++;
-    guesses += guess ? 1 : 0;
-    boolean sampled = fresh && numbers++ % (1 + (path.open + path.elsewhere()) / SAMPLES) == 0;
-    var visit = new Visit(this, path, guess, sampled, new Load(path.open + 1, open), now);
+    guesses += visit.guess ? 1 : 0;
+    crowdedUntil = visit.guess ? now + CROWDED_MILLIS : crowdedUntil;
+    visit.counted = true;
+    visit.sentAt = now;
+    visit.sampled = fresh && numbers++ % (1 + (path.open + path.elsewhere()) / SAMPLES) == 0;
+    visit.load = new Load(path.open + 1, open);
     path.add(visit);
+    int load = open + (view == null ? 0 : view.elsewhere());
+    visit.crowded = now < crowdedUntil && load > Capacity.FIRST_WINDOW;
     boolean recent = view != null && now - viewAt <= Rhythm.BUSY_MILLIS && path.viewAt == viewAt;
     if (view != null && recent) {
       path.place(view.elsewhere());
     }
     reportWithin(recent ? Rhythm.BUSY_MILLIS : Rhythm.URGENT_MILLIS);
-    return visit;
   }
 
   /**
    * Counts a write that would be in doubt if the server were full. While guesses keep the server
-   * above any load at which it has answered, the write waits, and {@code onRoom} runs afterwards.
+   * near the highest load at which it has answered, the write waits, and {@code onRoom} runs
+   * afterwards.
    */
   public synchronized Visit enterWrite(String name, Runnable onRoom, long now) {
-    boolean waits = isFilledByGuesses(open - waitingWrites.size(), now);
-    Visit visit = enter(name, false, !waits, now);
-    if (waits) {
-      visit.onRoom = onRoom;
-      waitingWrites.add(visit);
-      reportWithin(Rhythm.URGENT_MILLIS);
+    if (!isFilledByGuesses(0, now)) {
+      return enter(name, false, true, now);
     }
+    var visit = new Visit(this, path(name), false, now);
+    visit.onRoom = onRoom;
+    waitingWrites.add(visit);
+    reportWithin(Rhythm.URGENT_MILLIS);
     return visit;
   }
 
-  private boolean isFilledByGuesses(int here, long now) {
-    if (view == null || now - viewAt > Rhythm.SILENT_MILLIS || view.capacity().bent()) {
+  /** Every other node may be releasing as many writes as this one has just {@code released}. */
+  private boolean isFilledByGuesses(int released, long now) {
+    if (view == null
+        || now - viewAt > Rhythm.SILENT_MILLIS
+        || view.capacity().bent()
+        || refusesCleanly) {
       return false;
     }
     int brim = view.capacity().brim();
     int shown = Math.min(view.answered(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
-    // The others' count is a moment old.
-    int room = Math.max(Capacity.FIRST_WINDOW, view.elsewhere() > 0 ? shown - 1 : shown);
-    int load = here + view.elsewhere();
+    // A write leaves only once its intent is replicated, and the others' count is a moment old.
+    int room = Math.max(Capacity.FIRST_WINDOW, (int) (shown - 1 - Math.sqrt(shown) / 2));
+    int load = open + view.elsewhere() + released * (view.nodes() - 1);
     return load >= room && load - guesses - view.guessesElsewhere() < room;
   }
 
@@ -145,16 +177,17 @@ public final class ServerGate {
     var released = new ArrayList<Runnable>(0);
     while (!waitingWrites.isEmpty()
         && (now - waitingWrites.getFirst().sentAt >= LONGEST_WRITE_WAIT_MILLIS
-            || !isFilledByGuesses(open - waitingWrites.size(), now))) {
+            || !isFilledByGuesses(released.size(), now))) {
       Visit write = waitingWrites.removeFirst();
       released.add(requireNonNull(write.onRoom));
+      count(write, true, now);
       write.onRoom = null;
     }
     return released;
   }
 
   private PathCalls path(String name) {
-    PathCalls path = paths.computeIfAbsent(name, _ -> new PathCalls());
+    PathCalls path = paths.computeIfAbsent(name, PathCalls::new);
     if (paths.size() > Servers.MAX_PATHS && !active.containsKey(paths.firstEntry().getKey())) {
       paths.pollFirstEntry();
     }
@@ -165,13 +198,19 @@ public final class ServerGate {
   synchronized void end(Visit visit, @Nullable Outcome outcome, long tookMillis) {
     boolean fails = outcome instanceof Outcome.Unknown || outcome instanceof Outcome.NotApplied;
     visit.tookMillis = outcome instanceof Outcome.Succeeded ? tookMillis : Visit.UNTIMED;
+    if (outcome instanceof Outcome.Succeeded) {
+      visit.path.ended++;
+      visit.path.repliedAt = Math.max(visit.path.repliedAt, visit.sentAt + tookMillis);
+    }
     if (visit.isWaiting()) {
       waitingWrites.remove(visit);
-    }
-    if (visit.counted) {
+    } else if (visit.counted) {
       leave(visit);
       if (fails) {
         visit.path.failed(visit);
+        refusesCleanly = outcome instanceof Outcome.NotApplied;
+      } else if (outcome instanceof Outcome.Succeeded) {
+        answered = Math.max(answered, visit.load.server());
       }
       reportWithin(fails || !waitingWrites.isEmpty() ? Rhythm.URGENT_MILLIS : Rhythm.BUSY_MILLIS);
     } else if (visit.sampled && outcome instanceof Outcome.Succeeded) {
@@ -199,27 +238,33 @@ public final class ServerGate {
 
   synchronized Report report(@Nullable String to, long now) {
     var calls = new TreeMap<String, Calls>();
-    for (var each : active.entrySet()) {
-      each.getValue().dropUnplaced(now - Rhythm.SILENT_MILLIS);
-      calls.put(each.getKey(), each.getValue().report(this::leave, now));
+    long awaitedSince = Long.MAX_VALUE;
+    for (PathCalls path : active.values()) {
+      path.dropUnplaced(now - Rhythm.SILENT_MILLIS);
+      awaitedSince = Math.min(awaitedSince, path.settle(this::leave, now));
+    }
+    for (PathCalls path : active.values()) {
+      calls.put(path.name, path.report(awaitedSince, now));
     }
     active.values().removeIf(path -> path.open == 0 && !path.hasNews());
     boolean known = to != null && to.equals(keeper) && now - viewAt < Rhythm.SILENT_MILLIS;
     reportedAt = now;
     pauseMillis = active.isEmpty() ? Long.MAX_VALUE : Rhythm.QUIET_MILLIS / 2;
     pauseMillis = waitingWrites.isEmpty() ? pauseMillis : Rhythm.BUSY_MILLIS;
-    return new Report(server, guesses, !waitingWrites.isEmpty(), calls, known ? null : memory());
+    return new Report(
+        server, guesses, !waitingWrites.isEmpty(), answered, calls, known ? null : memory());
   }
 
   synchronized void take(String from, View next, long now) {
     keeper = from;
     view = next;
     viewAt = now;
+    crowdedUntil = next.guessesElsewhere() > 0 ? now + CROWDED_MILLIS : crowdedUntil;
     openAtView = open;
     next.paths()
         .forEach(
             (name, seen) -> {
-              PathCalls path = paths.computeIfAbsent(name, _ -> new PathCalls());
+              PathCalls path = paths.computeIfAbsent(name, PathCalls::new);
               path.view = seen;
               path.viewAt = now;
               path.openAtView = path.open;

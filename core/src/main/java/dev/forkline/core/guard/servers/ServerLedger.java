@@ -26,6 +26,9 @@ final class ServerLedger {
   /** A path that fails more often in a row says no more about the rest of its server. */
   private static final int BROKEN_AFTER = 3;
 
+  /** A path with fewer calls than this gets the patience of its server. */
+  private static final int FEW_CALLS = 10;
+
   private static final int CYCLE_ROUNDS = 8;
   private static final int EASED_ROUNDS = 2;
 
@@ -54,10 +57,10 @@ final class ServerLedger {
   private final Gauge whole = new Gauge();
   private final SequencedMap<String, Path> paths = new LinkedHashMap<>(2, 0.75f, true);
   private final Map<String, Heard> nodes = new TreeMap<>();
+  private final RoundClock clock = new RoundClock();
   private boolean recalled;
   private int answered;
   private double rounds;
-  private long heardAt;
   private double roundMillis = 1_000;
 
   /** The one path that the server's brim rests on. Null once it rests on several. */
@@ -74,8 +77,12 @@ final class ServerLedger {
       recall(memory);
     }
     report.paths().forEach((name, calls) -> learn(path(name), calls, now));
-    rounds += Math.min(1, (now - heardAt) / roundMillis);
-    heardAt = now;
+    answered = Math.max(answered, report.answered());
+    if (whole.hasChanged()) {
+      whole.restart();
+      paths.values().forEach(path -> path.amongAll.restart());
+    }
+    rounds += clock.rounds(roundMillis, now);
     nodes.remove(node);
     nodes.values().removeIf(heard -> now - heard.at > Rhythm.SILENT_MILLIS);
     View view = view(report, now);
@@ -118,30 +125,41 @@ final class ServerLedger {
       path.amongAll.sent(load.server(), round, now);
       whole.sent(load.server(), roundMillis, now);
     }
-    boolean onlyLate =
-        calls.failed().size() <= calls.timed().stream().filter(call -> !call.answered()).count();
-    for (Load load : calls.failed()) {
-      path.own.brim.failed(load.path(), onlyLate, now);
-      path.amongAll.brim.failed(load.server(), onlyLate, now);
-      boolean first = whole.brim.load(now) == 0;
-      path.answered = 0;
-      if (++path.failuresInARow <= BROKEN_AFTER
-          && whole.brim.failed(load.server(), onlyLate, now)) {
-        onlyFailing = first || path.equals(onlyFailing) ? path : null;
-      }
-    }
-    for (Gauge gauge : List.of(path.own, path.amongAll, whole)) {
-      gauge.brim.retract(calls.answeredLate(), gauge.bend.isSeen(), now);
-    }
+    path.own.ended(calls.ended(), round, now);
+    whole.ended(calls.ended(), roundMillis, now);
+    learnFailures(path, calls, round, now);
     for (Timed call : calls.timed()) {
-      path.own.timed(call.load().path(), call.millis(), round, now);
-      whole.bend.add(path.amongAll.timed(call.load().server(), call.millis(), round, now));
-      roundMillis += (round - roundMillis) / call.load().server();
+      Load load = call.load();
+      path.own.timed(load.path(), call.millis(), round, now);
+      var deviation = path.amongAll.timed(load.server(), call.millis(), round, now);
+      whole.pooled(deviation, load.server(), call.millis(), roundMillis, now);
+      roundMillis += (round - roundMillis) / load.server();
       if (call.answered()) {
         path.failuresInARow = 0;
-        path.answered = Math.max(path.answered, call.load().server());
-        answered = Math.max(answered, path.answered);
+        path.answered = Math.max(path.answered, load.server());
       }
+    }
+    if (path.own.hasChanged()) {
+      path.own.restart();
+    }
+  }
+
+  private void learnFailures(Path path, Calls calls, double round, long now) {
+    calls.failed().forEach(load -> failed(path, load, false, round, now));
+    calls.overdue().forEach(load -> failed(path, load, true, round, now));
+    for (Gauge gauge : List.of(path.own, path.amongAll, whole)) {
+      gauge.brim.retract(calls.answeredLate(), round);
+    }
+  }
+
+  private void failed(Path path, Load load, boolean overdue, double round, long now) {
+    path.own.brim.failed(load.path(), overdue, round, now);
+    path.amongAll.brim.failed(load.server(), overdue, round, now);
+    boolean first = whole.brim.load(now) == 0;
+    path.answered = 0;
+    if (++path.failuresInARow <= BROKEN_AFTER
+        && whole.brim.failed(load.server(), overdue, roundMillis, now)) {
+      onlyFailing = first || path.equals(onlyFailing) ? path : null;
     }
   }
 
@@ -178,7 +196,8 @@ final class ServerLedger {
 
   private Capacity concerning(Path path, Capacity server) {
     boolean blamed = onlyFailing == null || path.equals(onlyFailing);
-    Capacity shown = server.atLeast(path.amongAll.bend.size());
+    Bend own = path.amongAll.bend;
+    Capacity shown = own.firmSize() > server.size() ? server.withBend(own) : server;
     return blamed && !path.refutes(server.brim()) ? shown : shown.withoutBrim();
   }
 
@@ -192,12 +211,19 @@ final class ServerLedger {
   }
 
   private long overdueMillis(Path path) {
-    Latencies latencies = path.own.latencies();
-    if (latencies.count() == 0) {
+    double calls = path.own.latencies().count();
+    if (calls == 0) {
       return 0;
     }
+    return calls < FEW_CALLS
+        ? Math.max(overdueMillis(path.own, whole), overdueMillis(whole, whole))
+        : overdueMillis(path.own, path.own);
+  }
+
+  /** Goes by one gauge's usual latency, and another's spread. */
+  private static long overdueMillis(Gauge usual, Gauge spread) {
     // The mean of a few calls is itself unsure.
-    double variance = path.own.bend.variance() * (1 + 1 / latencies.count());
-    return (long) Scale.millis(latencies.level() + OVERDUE * Math.sqrt(variance));
+    double variance = spread.bend.variance() * (1 + 1 / Math.max(1, spread.latencies().count()));
+    return (long) Scale.millis(usual.latencies().level() + OVERDUE * Math.sqrt(variance));
   }
 }

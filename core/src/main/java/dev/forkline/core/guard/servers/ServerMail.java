@@ -13,6 +13,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
    * From a gate to the ledger.
    *
    * @param guesses how many of the gate's open calls are speculative
+   * @param answered the highest load at which one of its calls has been answered
    * @param memory the gate's last view, if the ledger may be a new one
    */
   @Since(Formats.SECOND)
@@ -20,13 +21,20 @@ public record ServerMail(List<Report> reports, List<View> views) {
       String server,
       int guesses,
       boolean writeWaits,
+      int answered,
       Map<String, Calls> paths,
       @Nullable View memory) {}
 
   /** The calls that a gate has open at one path, and what it has seen there since it last said. */
   @Since(Formats.SECOND)
   public record Calls(
-      int open, List<Load> sent, List<Load> failed, List<Timed> timed, int answeredLate) {}
+      int open,
+      int ended,
+      List<Load> sent,
+      List<Load> failed,
+      List<Load> overdue,
+      List<Timed> timed,
+      int answeredLate) {}
 
   /** How many calls the cluster had open as one was sent, that one included. */
   @Since(Formats.SECOND)

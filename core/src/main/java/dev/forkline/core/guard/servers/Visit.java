@@ -1,6 +1,7 @@
 package dev.forkline.core.guard.servers;
 
 import dev.forkline.core.guard.servers.ServerMail.Load;
+import dev.forkline.core.guard.servers.ServerMail.PathView;
 import dev.forkline.core.protocol.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -11,31 +12,47 @@ public final class Visit {
   /** It ended in a way that says nothing of latency. */
   static final long UNTIMED = -2;
 
+  /** A pause of some process can make a call this late. */
+  private static final long LEAST_LOST_MILLIS = 1_000;
+
   private final ServerGate gate;
   final PathCalls path;
   final boolean guess;
-  final long sentAt;
+
+  /** For a write that waits, when it began to. */
+  long sentAt;
 
   /** Whether the ledger hears what becomes of it. */
-  final boolean sampled;
+  boolean sampled;
 
   /** This node's calls alone, until a view has said what the others had open. */
-  Load load;
+  Load load = new Load(1, 1);
+
+  /** Whether guesses may have filled the server for it. It is set before the call leaves. */
+  boolean crowded;
 
   long tookMillis = OPEN;
   boolean failed;
-  boolean counted = true;
+  boolean counted;
 
   /** Set while it is a write that waits for guesses to leave. */
   volatile @Nullable Runnable onRoom;
 
-  Visit(ServerGate gate, PathCalls path, boolean guess, boolean sampled, Load load, long now) {
+  Visit(ServerGate gate, PathCalls path, boolean guess, long now) {
     this.gate = gate;
     this.path = path;
     this.guess = guess;
-    this.sampled = sampled;
-    this.load = load;
     sentAt = now;
+  }
+
+  /** When it will be overdue, if guesses may have crowded it out. Otherwise the end of time. */
+  public long lostAt() {
+    PathView view = path.view;
+    if (!crowded || (view != null && view.overdueMillis() == 0)) {
+      return Long.MAX_VALUE;
+    }
+    // A path's first view comes long before that.
+    return sentAt + Math.max(LEAST_LOST_MILLIS, view == null ? 0 : view.overdueMillis());
   }
 
   public boolean isWaiting() {
