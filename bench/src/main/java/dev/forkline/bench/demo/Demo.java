@@ -25,9 +25,9 @@ public final class Demo {
   private static final Map<String, String> SMALL =
       Map.of(
           "services", "3",
-          "rate", "4",
-          "warmup", "44",
-          "measure", "20",
+          "rate", "2",
+          "warmup", "84",
+          "measure", "24",
           "drift", "0",
           "tools.page.loses", "0",
           "tools.scale.loses", "0");

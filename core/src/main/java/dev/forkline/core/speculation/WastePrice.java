@@ -12,7 +12,7 @@ package dev.forkline.core.speculation;
  * calls teach it. So guessing is then judged by the accuracy that it is heading for.
  */
 final class WastePrice {
-  static final double LOWEST = 0.09;
+  static final double LOWEST = 0.07;
 
   /**
    * Waste that was allowed and not made is credit, up to this factor on the price. So chance does
@@ -25,6 +25,9 @@ final class WastePrice {
 
   /** While first guesses are right less often than this, waste costs more and less is allowed. */
   private static final double FAIR_ACCURACY = 0.7;
+
+  /** Only this share of what the gain would allow is spent, to leave some slack. */
+  private static final double SPENT = 0.95;
 
   // Whatever the gain, this much of the needed tool time may be wasted, and no more than that much.
   private static final double LEAST_WASTE = 0.015;
@@ -94,7 +97,8 @@ final class WastePrice {
     savedMillis *= kept;
     double gain = savedMillis / Math.max(1, waitedMillis);
     double progress = calibration.progress();
-    double allowed = gain * progress * comingAccuracy() / FAIR_ACCURACY;
+    double outlook = comingAccuracy() / Math.max(FAIR_ACCURACY, calibration.accuracy());
+    double allowed = SPENT * gain * progress * outlook;
     move(-needed * Math.clamp(allowed, LEAST_WASTE, MOST_WASTE * progress));
   }
 

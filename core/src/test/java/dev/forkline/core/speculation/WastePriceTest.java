@@ -46,11 +46,9 @@ class WastePriceTest {
 
   @Test
   void wasteThatBuysLessRaisesThePriceUntilItEnds() {
-    guess(1_000, 0.6, 3);
     confirm(2_000, 200, 100);
     assertThat(price.get()).isGreaterThan(1);
 
-    guess(1_000, 0.8, 4);
     confirm(2_000, 0, 0);
     assertThat(price.get()).isEqualTo(WastePrice.LOWEST);
   }

@@ -83,7 +83,7 @@ public final class ServerGate {
       return declared > 0 ? Room.ANY : new Room(0, 0, true);
     }
     reportWithin(Rhythm.BUSY_MILLIS);
-    if (!waitingWrites.isEmpty() || view.writeWaitsElsewhere()) {
+    if (stopsGuesses(now) || view.writeWaitsElsewhere()) {
       return new Room(0, 0, true);
     }
     Capacity whole = path.view == null ? view.capacity() : path.view.server();
@@ -131,8 +131,7 @@ public final class ServerGate {
     visit.sampled = fresh && numbers++ % (1 + (path.open + path.elsewhere()) / SAMPLES) == 0;
     visit.load = new Load(path.open + 1, open);
     path.add(visit);
-    int load = open + (view == null ? 0 : view.elsewhere());
-    visit.crowded = now < crowdedUntil && load > Capacity.FIRST_WINDOW;
+    visit.crowded = now < crowdedUntil && clusterOpen() > Capacity.FIRST_WINDOW;
     boolean recent = view != null && now - viewAt <= Rhythm.BUSY_MILLIS && path.viewAt == viewAt;
     if (view != null && recent) {
       path.place(view.elsewhere());
@@ -156,6 +155,19 @@ public final class ServerGate {
     return visit;
   }
 
+  /**
+   * Whether a write has waited a millisecond for each open call. At a busy server some write is
+   * always about to leave, so if each stopped the guesses at once, its load could never grow.
+   */
+  private boolean stopsGuesses(long now) {
+    long patience = Math.min(clusterOpen(), Rhythm.QUIET_MILLIS);
+    return !waitingWrites.isEmpty() && now - waitingWrites.getFirst().sentAt >= patience;
+  }
+
+  private int clusterOpen() {
+    return open + (view == null ? 0 : view.elsewhere());
+  }
+
   /** Every other node may be releasing as many writes as this one has just {@code released}. */
   private boolean isFilledByGuesses(int released, long now) {
     if (view == null
@@ -168,7 +180,7 @@ public final class ServerGate {
     int shown = Math.min(view.answered(), brim == 0 ? Integer.MAX_VALUE : brim - 1);
     // A write leaves only once its intent is replicated, and the others' count is a moment old.
     int room = Math.max(Capacity.FIRST_WINDOW, (int) (shown - 1 - Math.sqrt(shown) / 2));
-    int load = open + view.elsewhere() + released * (view.nodes() - 1);
+    int load = clusterOpen() + released * (view.nodes() - 1);
     return load >= room && load - guesses - view.guessesElsewhere() < room;
   }
 
@@ -251,8 +263,7 @@ public final class ServerGate {
     reportedAt = now;
     pauseMillis = active.isEmpty() ? Long.MAX_VALUE : Rhythm.QUIET_MILLIS / 2;
     pauseMillis = waitingWrites.isEmpty() ? pauseMillis : Rhythm.BUSY_MILLIS;
-    return new Report(
-        server, guesses, !waitingWrites.isEmpty(), answered, calls, known ? null : memory());
+    return new Report(server, guesses, stopsGuesses(now), answered, calls, known ? null : memory());
   }
 
   synchronized void take(String from, View next, long now) {
