@@ -34,6 +34,7 @@ final class ToolGate {
   private final Purse purse;
   private final RetryBudget retries = new RetryBudget();
   private final Auction auction = new Auction();
+  private final Rivals rivals = new Rivals();
   private final Refusals refusals = new Refusals();
   private final Tally tally = new Tally();
   private final Fading demand = new Fading(DEMAND_MILLIS);
@@ -205,7 +206,9 @@ final class ToolGate {
     int declared = quota.concurrency() > 0 ? quota.concurrency() : route.serverLimit();
     Room room = route.server().room(route.path(), declared, bid.isRescue(), now);
     if (room.places() < places - open()) {
-      boolean wins = auction.wins(bid, room.places(), room.window());
+      boolean wins =
+          auction.wins(bid, room.places(), room.window())
+              || (bid.prepared() && room.places() > rivals.roomToKeep(now));
       cramped = room.places() <= 0 && room.soon();
       return wins ? Throttle.NONE : Throttle.FOUND_LIMIT;
     } else if (auction.wins(bid, places - open(), places)) {
@@ -219,6 +222,7 @@ final class ToolGate {
     Pass pass = ask(route, now);
     pass.visit = route == null ? null : route.server().enter(route.path(), false, false, now);
     calls++;
+    rivals.opened(pass, now);
     pass.grantedAt = now;
     pass.granted = true;
     hurry();
@@ -242,6 +246,7 @@ final class ToolGate {
 
   private void grant(Pass pass, long now) {
     calls++;
+    rivals.opened(pass, now);
     pass.grantedAt = now;
     Route route = pass.route;
     if (route != null) {
@@ -286,6 +291,7 @@ final class ToolGate {
       return List.of();
     }
     calls--;
+    rivals.ended(pass);
     usedAt = now;
     busy = quota.isDeclared();
     if (pass.visit != null) {

@@ -67,6 +67,14 @@ class GuessAdmissionTest {
   }
 
   @Test
+  void preparationsAloneGrowTheWindowOfAServerThatDeclaresNothing() {
+    var site = new Site(3, "'timeout':'30s'", 1);
+    site.latency = _ -> site.about(1_000, 0.2);
+    site.run(30_000, 100, () -> site.guess(Gate.Bid.ofPreparation(0.6), true));
+    assertThat(site.mostOpen).isGreaterThan(20);
+  }
+
+  @Test
   void scarceRoomGoesToTheBestBids() {
     var site = new Site(1, "'max_concurrency':100", 1);
     site.latency = _ -> site.about(1_000, 0.5);
