@@ -21,3 +21,14 @@ A short queue is in strict order, since nobody in it is overdue. The half-second
 At a server with a declared limit, the queue holds many namespaces. With one order for all, a tenant could pass its neighbours by marking everything `high`.
 So namespaces take turns there, and a priority chooses only which of its own calls uses the turn. That also keeps one tenant's backlog from delaying another's single call on the same node.
 The price is that, between nodes, a server's places still go by age alone. That shows only where its limit is smaller than the number of coordinators.
+
+## Measured
+
+`bench storm --share 0.04 --workers 6 --seed 601 --warmup 60 --measure 240`, on one quiet 8-core machine, once each. A tenth of peak does not fit that machine.
+
+| p50 / p99, s | All workflows | The `high` tenth |
+| --- | --- | --- |
+| No priorities | 16.6 / 38.3 | |
+| `--set high=0.1` | 16.1 / 39.4 | 10.8 / 23.5 |
+
+Their p99 fell by 39%, and the whole p99 rose by 2.8%. The model had said 40% and 2%.

@@ -1,0 +1,39 @@
+# Filling a few workers first
+
+## The problem
+
+At peak, 600 workers used 37 cores for 22,000 calls a second, or 1.7 ms a call. One busy worker makes a call in a tenth of that ([worker-size.md](worker-size.md)).
+Each call went to the less loaded of two random workers, so every one of them stayed too quiet to have its code compiled, or to put two messages in a packet.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A fixed number of calls a second for each worker before the next is used | Not built. A worker in a container with a tenth of a core, or 1,024 files, would be given far too much. |
+| Widen the set when its workers report that they are busy | Not built. A peak that comes at once would land on three cold workers for the half second until their next heartbeat, and keep them silent for longer than the 1.5 s after which they count as lost. |
+| A number of calls for each heartbeat, which starts at 32, at most doubles, and is scaled by the strain that the worker reports | Chosen. A burst spreads widely, and then draws together within a few seconds. |
+
+Each coordinator has an order of its own, so that a busy worker has one busy link, whose messages can be gathered.
+
+## Measured
+
+`bench incident --rate 120 --workers 48 --warmup 100 --measure 40`, on one 8-core machine that did nothing else. That gives each worker about the calls that it has at peak.
+
+| CPU a step, ms | Seed | Workers | Coordinators |
+| --- | --- | --- | --- |
+| The release | 501 | 1.63 | 2.48 |
+| Filling in order, with the quick compiler alone, and a profiler attached | 501 | 1.24 | 2.45 |
+| The release | 502 | 1.55 | 2.35 |
+| Filling in order, with both compilers | 502 | 0.75 | 2.29 |
+
+Our first try gained little, because `up` gave a crowd of workers only the quick compiler. That had suited quiet workers, and now held back the busy ones, so the flag is gone.
+Nine workers took the calls here, at 170 a second each, since every coordinator uses three at least. A higher rate should gain more, and has not been measured.
+
+## What it costs
+
+A lost worker that was busy takes more open writes with it. At peak about 2,400 writes are open, which is 4 on each of 600 workers, and would be 100 on each of 24. A lost worker that stood by takes none,
+so the doubts for each lost worker are the same on average. That is arithmetic, and not measured.
+
+## What is left
+
+A worker that stands by still beats to every coordinator, for about 0.5% of a core with three of them. That is 3 cores for 600 workers.
