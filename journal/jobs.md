@@ -41,10 +41,26 @@ So once a job is given up, nothing that it says is reported. `planted/commit-par
 A wrong call used to be dropped when its step was confirmed. For a job that is too late: the right search takes as long as the wrong one, so the cancel would come after the end.
 A job is now dropped when its step's turn comes and shows other arguments. Plain calls are still left to finish, since hanging up frees nothing.
 
+## What it gained
+
+`forkline bench searches --together --workers 3`, on one 8-core AMD EPYC machine at a load of about 4, with three minutes discarded and five measured. Every workflow was checked. The build was a little after `4769ad5`,
+and cancelled a wrong job only when its step was confirmed. Waits are p50 / p99 in seconds.
+
+| Seed | `serial` | `parallel` | `speculative` | Against `parallel` | Calls |
+| --- | --- | --- | --- | --- | --- |
+| 411 | 11.00 / 18.30 | 9.27 / 16.54 | 5.44 / 11.71 | 1.70 / 1.41 | 1.01 |
+| 412 | 10.91 / 17.97 | 9.23 / 16.02 | 5.47 / 11.84 | 1.69 / 1.35 | 1.02 |
+| 413 | 10.94 / 17.35 | 9.23 / 15.68 | 5.48 / 11.86 | 1.69 / 1.32 | 1.01 |
+
+`parallel` has the same job tool. The 1.03 above was a ratio of means on the user's own rig, and we did not run the six-step form again: the benchmark's oracle has no `until`. Our serial wait is within 3% of the user's 10.7 s.
+The gain rests on the assumed 97%. The ceiling is 4.4 s, and the second between is the round trips of submit, poll and fetch, and the pause between polls.
+
 ## Wrong guesses of ours
 
 - We first scheduled the cancel for "now", behind the check for giving up altogether. A worker that woke from a pause of over 30 s would have left without cancelling. Writing the simulator's rule showed it.
 - We meant to end a cancelled job as "not sent", but that returns its `max_rate` token. It ends as a refusal, from which the gate learns nothing.
+- A shared job whose workflow was cancelled ran on for three minutes in a test on a cluster that had just started, and in none of 30 tries by hand. A keeper ignored "may I stop it?" about a call whose offer it had never got.
+  A unit test that loses the first mail showed the same, and the keeper now answers.
 
 ## Known gaps
 

@@ -32,3 +32,19 @@ Guessing does a little better on the variants, probably because a popular query 
 
 `share_for` belongs to a tool, and each of the four read tools has steps that decide a `scale`. An argument that differs for each workflow would have stopped their sharing, and also changed what the predictor sees.
 So those steps call a second tool, as a user's would. The two tools divide the slots, and so cannot lend each other room. That makes the figure a little pessimistic for `storm`.
+
+## The public runbooks
+
+`public` copies which call needs which from six runbooks that a user had ported and timed. It was written once from that description, and not adjusted afterwards. These are mean waits in seconds over seeds 411 to 413,
+measured as [the searches](jobs.md#what-it-gained) were, beside the gain that the user found on real servers.
+
+| Runbook | `serial` | `parallel` | `speculative` | Gain over `parallel`, by seed | The user's |
+| --- | --- | --- | --- | --- | --- |
+| `crash-looping` | 6.9 | 3.4 | 3.4 | 1.00, 1.00, 1.00 | 1.00 |
+| `node-cpu` | 7.5 | 3.0 | 2.8 | 1.08, 1.06, 1.06 | 1.02 |
+| `disk-space` | 6.3 | 6.3 | 5.8 | 1.08, 1.07, 1.08 | 1.09 |
+| `api-budget-burn` | 10.7 | 7.1 | 5.8 | 1.25, 1.19, 1.22 | 1.24 |
+| `replicas-mismatch` | 4.4 | 2.8 | 1.6 | 1.74, 1.74, 1.71 | 1.54 |
+| `cardinality` | 19.2 | 10.4 | 7.2 | 1.49, 1.44, 1.46 | 1.78 |
+
+Over all six, guessing is 1.08, 1.13 and 1.13 times shorter than `parallel` at p50, and 1.32 to 1.36 at p99, for 1.02 times the calls. That is 96% to 98% of the ceiling's gain, so better guesses cannot add much here.

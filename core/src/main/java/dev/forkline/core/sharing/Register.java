@@ -99,7 +99,8 @@ final class Register {
     Open known = open.get(id);
     if (known != null && !known.call().owner().equals(from)) {
       known.followers().remove(from);
-    } else if (known != null && known.followers().isEmpty()) {
+    } else if (known == null || known.followers().isEmpty()) {
+      // Its offer may have been lost. Nobody follows it then, and its owner would ask for ever.
       open.remove(id);
       node.send(from, new ShareMail.Voided(query, id), now);
     }

@@ -154,6 +154,18 @@ class CommonsTest {
     assertThat(owner.isCallAwaited()).isFalse();
   }
 
+  @ParameterizedTest
+  @MethodSource("queries")
+  void callThatItsKeeperNeverHeardOfIsNotAwaited(SharedQuery query) {
+    nodes.paused.addAll(List.of("c0", "c2"));
+    Nodes.Read owner = nodes.want("c1", query, null, 0);
+    nodes.pass(700);
+    nodes.paused.clear();
+
+    assertThat(nodes.callers).containsExactly(owner);
+    assertThat(owner.isCallAwaited()).isFalse();
+  }
+
   @Test
   void silentKeeperCostsAMomentAndTheOthersStillShare() {
     nodes.paused.add("c0");

@@ -69,6 +69,17 @@ abstract class JobStories extends Story {
   }
 
   @Test
+  void aSharedJobIsCancelledIfNoOtherWorkflowHasJoinedIt() {
+    Tool search = search("share_for: '10s',");
+    Workflow alone = start(searching(search), "input: {query: 'slow'}");
+    search.awaitCalls(2);
+
+    alone.cancel();
+
+    await("the job is cancelled").until(() -> sent(search, "cancel").contains("slow"));
+  }
+
+  @Test
   void aJobStartsOnAGuessAndIsCancelledWhileTheRightOneRuns() {
     Tool search = search("");
     finished.add("alice");
