@@ -16,6 +16,9 @@ final class HeapKeeper implements Runnable {
   /** A busy worker's collections are long, and each holds up all its calls. So they are rare. */
   private static final int REST_PER_PAUSE = 200;
 
+  /** Large replies leave so much garbage that a rest ends early, once it passes this. */
+  private static final long MAX_EXCESS_BYTES = 256L << 20;
+
   /** So that a heap that was large in a burst is given back afterwards. */
   private static final int MAX_PERIODS = 150;
 
@@ -28,7 +31,9 @@ final class HeapKeeper implements Runnable {
         Duration pause = Duration.ofNanos(System.nanoTime() - began);
         long limit = GROWTH * usedBytes() + SLACK_BYTES;
         long rest = Math.max(1, pause.multipliedBy(REST_PER_PAUSE).dividedBy(PERIOD));
-        for (int i = 0; i < MAX_PERIODS && (i < rest || oldBytes() < limit); i++) {
+        for (int i = 0;
+            i < MAX_PERIODS && oldBytes() < limit + (i < rest ? MAX_EXCESS_BYTES : 0);
+            i++) {
           Thread.sleep(PERIOD);
         }
       }

@@ -66,8 +66,8 @@ final class OpenCalls {
     this.desk = desk;
   }
 
-  void read(ToolCall call, long deadline) {
-    var open = new OpenCall(call, false);
+  void read(ToolCall call, long deadline, String coordinator) {
+    var open = new OpenCall(call, false, coordinator);
     Room.Portion connection = CONNECTIONS.portion(open.room.line());
     open.heldUntilEnd.add(connection);
     Runnable start =
@@ -90,8 +90,8 @@ final class OpenCalls {
     }
   }
 
-  void write(ToolCall call, long deadline) {
-    var open = new OpenCall(call, true);
+  void write(ToolCall call, long deadline, String coordinator) {
+    var open = new OpenCall(call, true, coordinator);
     caller.write(call, deadline, open.room, open::ended);
   }
 
@@ -204,12 +204,13 @@ final class OpenCalls {
     /** A read's report, while it waits for its link. */
     @Nullable FromWorker leaving;
 
-    OpenCall(ToolCall call, boolean write) {
+    /** Each coordinator has lines of its own, so that a slow one holds up no other's replies. */
+    OpenCall(ToolCall call, boolean write, String coordinator) {
       id = call.id();
       this.write = write;
       room =
           new ReplyRoom(
-              REPLIES.portion(call.line()),
+              REPLIES.portion(call.line().within(coordinator)),
               clock,
               began ->
                   tellLater(began ? new DeskEvent.WaitBegan(id) : new DeskEvent.WaitEnded(id)));

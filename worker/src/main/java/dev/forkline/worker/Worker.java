@@ -139,28 +139,37 @@ public final class Worker implements AutoCloseable {
 
   private void handle(DeskEvent event) {
     try {
-      desk.on(event, now()).forEach(this::perform);
+      desk.on(event, now()).forEach(effect -> perform(effect, event));
     } catch (RuntimeException bug) {
       finished.completeExceptionally(bug);
     }
   }
 
-  private void perform(DeskEffect effect) {
+  private void perform(DeskEffect effect, DeskEvent cause) {
     switch (effect) {
       case DeskEffect.Tell(var to, var message) -> calls.report(coordinators.link(to), message);
       case DeskEffect.TellAll(var message) ->
           coordinators.linked().forEach(to -> calls.report(coordinators.link(to), message));
       case DeskEffect.MakeRead(var call, var deadline) -> {
-        calls.read(call, deadline);
+        calls.read(call, deadline, sender(cause));
         if (call.overdueMillis() != null) {
           var _ = loop.schedule(this::wakeDesk, call.overdueMillis(), MILLISECONDS);
         }
       }
-      case DeskEffect.SendWrite(var call, var deadline) -> calls.write(call, deadline);
+      case DeskEffect.SendWrite(var call, var deadline) ->
+          calls.write(call, deadline, sender(cause));
       case DeskEffect.Discard(var call) -> calls.discard(call);
       case DeskEffect.StopJob(var call, var outcome) -> calls.stopJob(call, outcome);
       case DeskEffect.Connect(var tool) -> caller.warm(tool);
     }
+  }
+
+  private static String sender(DeskEvent order) {
+    return switch (order) {
+      case DeskEvent.Ordered(var coordinator, _) -> coordinator;
+      case DeskEvent.OrderedLate(var coordinator, _) -> coordinator;
+      default -> throw new IllegalStateException("only an order starts a call");
+    };
   }
 
   private ToWorker unpack(Link link, Downlink.Packed packed) {

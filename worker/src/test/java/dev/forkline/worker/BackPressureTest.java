@@ -42,7 +42,7 @@ class BackPressureTest {
             }
           };
       leader.room = new Room(1);
-      Room.Portion blocker = leader.room.portion(new Room.Line("default", "logs"));
+      Room.Portion blocker = leader.room.portion(new Room.Line("default", "logs c0"));
       assertThat(blocker.growTo(100, () -> {})).isTrue();
       Json tool = StandInLeader.tool("read", server.url(), "timeout: " + TIMEOUT_SECONDS + "s");
       Process worker = leader.startProcess(directory, flags);

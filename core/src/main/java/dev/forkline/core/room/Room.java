@@ -35,6 +35,10 @@ public final class Room {
       this(namespace, name, false);
     }
 
+    public Line within(String part) {
+      return new Line(namespace, name + " " + part, ofWrites);
+    }
+
     /** A namespace's writes have a share of their own, so that its reads never hold them up. */
     private String tenant() {
       return ofWrites ? namespace + " writes" : namespace;
