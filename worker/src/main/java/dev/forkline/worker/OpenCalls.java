@@ -44,8 +44,8 @@ final class OpenCalls {
   private static final Room CONNECTIONS = new Room(HEAP_BYTES / 4);
   private static final Room REPLIES = new Room(Math.min(HEAP_BYTES / 12, MAX_REPLY_BYTES));
 
-  /** A connection, and what it may read before its reply asks for room. */
-  private static final int CONNECTION_BYTES = 2 * Room.SMALL_BYTES;
+  /** About what a connection reads before its reply asks for room. */
+  private static final int CONNECTION_BYTES = Room.SMALL_BYTES;
 
   /** For results that pass to a new leader. Their namespaces are no longer known here. */
   private static final Room.Line HANDED_OVER = new Room.Line("", "");

@@ -179,10 +179,10 @@ final class Exchange {
 
   /** For all of it at once where its length is known, so that what has room can also finish. */
   private void askForRoom(HttpResponse reply) {
-    if (bodyBytes <= Math.max(Room.SMALL_BYTES, takenBytes)) {
+    long declared = bodyBytes == 0 ? 0 : HttpUtil.getContentLength(reply, 0L);
+    if (Math.max(bodyBytes, declared) <= Room.SMALL_BYTES || bodyBytes <= takenBytes) {
       return;
     }
-    long declared = HttpUtil.getContentLength(reply, 0L);
     int wanted = (int) Math.min(maxBytes, declared >= bodyBytes ? declared : 2L * bodyBytes);
     int more = wanted - takenBytes;
     takenBytes = wanted;
