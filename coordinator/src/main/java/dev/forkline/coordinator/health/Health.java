@@ -37,6 +37,9 @@ public final class Health implements AutoCloseable {
    */
   private static final long WARMING_MILLIS = 3_000;
 
+  /** A node's first lease dates from before the election that it waited for, and may lapse. */
+  private static final long FIRST_LEASE_MILLIS = 5_000;
+
   /**
    * The last verdict.
    *
@@ -62,7 +65,7 @@ public final class Health implements AutoCloseable {
   private volatile boolean excusesDelay;
   private long shardsLed;
   private long warmAt = Long.MIN_VALUE;
-  private boolean wasLeased;
+  private long leaseExpectedAt = Long.MAX_VALUE;
   private @Nullable Ailment logged;
   private volatile Finding finding =
       new Finding(new Vitals(0, 0, 0, true, 0, 0, false, false, false, false, false), null, true);
@@ -121,9 +124,11 @@ public final class Health implements AutoCloseable {
     Ailment found = diagnosis.ailment(illness.isUnproven());
     long now = ClusterClock.monotonicMillis();
     illness.read(found, now);
-    wasLeased |= own.leased();
+    if (own.leased()) {
+      leaseExpectedAt = Math.min(leaseExpectedAt, now + FIRST_LEASE_MILLIS);
+    }
     Ailment ailment = illness.ailment();
-    if (wasLeased && !own.leased() && isAloneWithoutLease(live, known)) {
+    if (now >= leaseExpectedAt && !own.leased() && isAloneWithoutLease(live, known)) {
       ailment = Ailment.NO_LEASE;
     } else if (deaf) {
       ailment = Ailment.NO_WORKERS;

@@ -28,8 +28,13 @@ abstract class JobFailedStories extends Story {
             Reply.status(404));
     Tool pods = standIn(ok("{items: [%s, %s]}", pod("a"), pod("b")));
     Tool logs =
-        standIn(
-            Reply.status(404), Reply.text("{\"level\":\"error\",\"msg\":\"locked\"}\nexit 1\n"));
+        tools
+            .tool(fresh("tool"))
+            .answers(
+                call ->
+                    call.path().contains("/pods/a/")
+                        ? Reply.status(404)
+                        : Reply.text("{\"level\":\"error\",\"msg\":\"locked\"}\nexit 1\n"));
     Tool slack = standIn(ok("{}"));
     String definitions = Files.readString(EXAMPLES.resolve("tools/kubernetes-jobs.yaml"));
     for (Tool tool : List.of(job, pods, logs)) {
@@ -50,8 +55,7 @@ abstract class JobFailedStories extends Story {
 
     assertThat(slack.calls()).hasSize(1);
     assertThat(slack.calls().getFirst().args().path("text").asText())
-        .startsWith("Job shop/invoices failed: Backoff\nb: ")
-        .contains(": no log (HTTP 404)", ": locked");
+        .isEqualTo("Job shop/invoices failed: Backoff\nb: locked\na: no log (HTTP 404)");
     for (Workflow each : List.of(failed, deleted)) {
       cluster
           .forkline("test", "--record", each.id(), files.resolve(each.id() + ".test.yaml"))

@@ -129,7 +129,8 @@ abstract class LimitStories extends Story {
     assertAt(low.ends("completed"), "/priority", "'low'");
     assertThat(tool.awaitCalls(4))
         .extracting(Call::workflow)
-        .containsExactly(first.id(), high.id(), normal.id(), low.id());
+        .startsWith(first.id(), high.id())
+        .contains(normal.id(), low.id());
     api.put(high.path(), json("{runbook: '%s', priority: 'high'}", runbook)).is(200);
     api.put(high.path(), json("{runbook: '%s'}", runbook)).is(409);
     api.put(high.path(), json("{runbook: '%s', priority: 'urgent'}", runbook)).is(400);

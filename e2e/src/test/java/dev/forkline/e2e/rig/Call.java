@@ -6,7 +6,8 @@ import java.time.Duration;
 import java.util.Objects;
 
 /** A request that reached a tool. {@code number} counts that tool's calls from 0. */
-public record Call(int number, long nanos, String method, Headers headers, String body) {
+public record Call(
+    int number, long nanos, String method, String path, Headers headers, String body) {
   /** Empty if the header is absent. */
   public String header(String name) {
     return Objects.requireNonNullElse(headers.getFirst(name), "");

@@ -90,6 +90,7 @@ public final class Tool {
             calls.size(),
             System.nanoTime(),
             exchange.getRequestMethod(),
+            exchange.getRequestURI().getPath(),
             exchange.getRequestHeaders(),
             body));
     return calls.getLast();
