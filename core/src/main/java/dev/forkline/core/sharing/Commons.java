@@ -16,7 +16,10 @@ public final class Commons {
   /** What a node keeps of replies for later reads. */
   public static final long MAX_KEPT_BYTES = 32L << 20;
 
-  /** Past this many queries, a keeper clears every node that asks, and remembers nothing. */
+  /**
+   * Past this many queries, a keeper clears every node that asks. Those that nobody would call for
+   * get half.
+   */
   private static final int MAX_REGISTERS = 20_000;
 
   private static final long SWEEP_MILLIS = 1_000;
@@ -127,7 +130,9 @@ public final class Commons {
   private void read(String from, ShareMail.Note note, long now) {
     switch (note) {
       case ShareMail.Advanced() -> {}
-      case ShareMail.Sought sought -> register(sought.query()).onSought(from, sought, now);
+      case ShareMail.Sought sought ->
+          register(sought.query(), sought.wouldCall() ? MAX_REGISTERS : MAX_REGISTERS / 2)
+              .onSought(from, sought, now);
       case ShareMail.Declined(var query) -> register(query).onDeclined(from, now);
       case ShareMail.Offered(var query, var call) -> register(query).onOffered(call, now);
       case ShareMail.Withdrawn(var query, var call) -> register(query).onWithdrawn(call, now);
@@ -146,12 +151,21 @@ public final class Commons {
   }
 
   private Register register(SharedQuery query) {
+    return register(query, MAX_REGISTERS);
+  }
+
+  /** Past the bound it serves one message, and is then dropped. */
+  private Register register(SharedQuery query, int bound) {
     Register known = registers.get(query);
     Register register = known != null ? known : new Register(this, query);
-    if (registers.size() < MAX_REGISTERS) {
+    if (registers.size() < bound) {
       registers.put(query, register);
     }
     return register;
+  }
+
+  boolean keeps(SharedQuery query, Register register) {
+    return register.equals(registers.get(query));
   }
 
   void discard(SharedQuery query, Board idle) {

@@ -155,6 +155,9 @@ final class Register {
     if (now >= clearAgainAt) {
       clearNext(now);
     }
+    if (!node.keeps(query, this)) {
+      return;
+    }
     if (now < clearAgainAt) {
       timer.runBy(clearAgainAt);
     } else if (watches.isEmpty() && open.isEmpty()) {

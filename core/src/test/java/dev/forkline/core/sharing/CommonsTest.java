@@ -177,6 +177,18 @@ class CommonsTest {
   }
 
   @Test
+  void keeperThatIsFloodedWithQueriesStillClearsThem() {
+    var lone = new Nodes(Commons.MAX_KEPT_BYTES, 0);
+    IntStream.range(0, 25_000).forEach(number -> lone.want("c0", query(number), null, 0));
+    lone.pass(2);
+    Nodes.Read last = lone.want("c0", query(24_999), null, 0);
+    lone.pass(1);
+
+    assertThat(lone.callers).hasSize(25_000);
+    assertThat(last.guidance).isInstanceOf(Guidance.Join.class);
+  }
+
+  @Test
   void repliesAreKeptWithinTheirBoundAndThenForgotten() {
     var small = new Nodes(100_000, 0, 0);
     Json large = Json.parse("\"" + "x".repeat(30_000) + "\"");

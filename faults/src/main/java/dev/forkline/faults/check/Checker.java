@@ -100,6 +100,7 @@ public final class Checker {
       new GuessRules(history, cohort).check();
       new ReadRules(history, run, faults).check();
       preparations.check(history, run);
+      new SharingRules(history, cohort, run, faults).check();
       new WriteRules(history, cohort, run, faults).check();
       new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();

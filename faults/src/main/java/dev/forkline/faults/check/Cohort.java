@@ -6,6 +6,7 @@ import dev.forkline.faults.record.Entry;
 import dev.forkline.faults.record.Exchange;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.record.WorkflowIds;
+import dev.forkline.faults.workload.Tool;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ final class Cohort {
   private final Map<String, List<Exchange>> resolves = new HashMap<>();
   private final Map<String, List<Exchange>> forewarnings;
   private final Map<String, List<Call>> calls;
+  private final List<Call> callsOfSharedTool;
 
   Cohort(List<Entry> entries, Verdict verdict) {
     forewarnings =
@@ -34,6 +36,8 @@ final class Cohort {
         only(Call.class, entries)
             .sorted(Comparator.comparingLong(Call::arrived))
             .collect(Collectors.groupingBy(Call::workflow));
+    callsOfSharedTool =
+        only(Call.class, entries).filter(call -> call.tool().equals(Tool.GAUGE.id())).toList();
     var exchanges =
         only(Exchange.class, entries)
             .filter(exchange -> !isForewarning(exchange))
@@ -92,6 +96,10 @@ final class Cohort {
 
   List<Call> calls(String id) {
     return calls.getOrDefault(id, List.of());
+  }
+
+  List<Call> callsOfSharedTool() {
+    return callsOfSharedTool;
   }
 
   List<Call> calls(String id, String step) {

@@ -112,7 +112,10 @@ final class SerialRun {
   }
 
   private List<Call> used(ToolStep step, JsonNode entry) {
-    List<Call> calls = cohort.calls(entry.path("shared_from").asText(history.id()), step.id());
+    List<Call> calls =
+        entry.path("shared").asBoolean()
+            ? cohort.callsOfSharedTool()
+            : cohort.calls(entry.path("shared_from").asText(history.id()), step.id());
     if (!step.has(ToolStep.Trait.FOR_EACH)) {
       return source(calls, entry.path("args"), entry.path("output")).toList();
     }

@@ -32,6 +32,7 @@ public record Admin(Api api, String namespace, Recorder recorder) {
     threads.execute(
         () -> optIn("runbooks/" + Runbook.FORESEE.name(), Runbook.FORESEE.optedIn(), end));
     threads.execute(() -> optIn("tools/" + Tool.SEARCH.id(), Tool.SEARCH.asJob(toolServer), end));
+    threads.execute(() -> optIn("tools/" + Tool.GAUGE.id(), Tool.GAUGE.optedIn(toolServer), end));
     IntStream.range(0, FLOODERS)
         .forEach(
             flooder -> threads.execute(() -> recorder.expectAnswers(() -> flood(flooder, end))));

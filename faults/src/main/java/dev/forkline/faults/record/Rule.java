@@ -5,7 +5,10 @@ import java.util.EnumSet;
 /** Everything that a fault run checks, under the number of the promise that it belongs to. */
 public enum Rule {
   SERIAL_STEPS("1", "Steps, conditions and arguments are those of the serial run"),
-  REAL_OUTPUT("1", "An output is the tool's reply to this workflow, for those arguments"),
+  REAL_OUTPUT(
+      "1", "An output is the tool's reply, for those arguments, to this workflow unless shared"),
+  SHARED_READ_IS_ALLOWED(
+      "1", "A shared read is within share_for, follows any resume, and is not serial"),
   REAL_FAILURE("1", "A step fails only on a real refusal"),
   RIGHT_END("1", "The status and output follow from the steps"),
   READ_AFTER_BARRIER("1", "A read is sent after earlier writes, waits, approvals and polls"),

@@ -4,6 +4,7 @@ import static dev.forkline.faults.workload.Tool.BRIEF;
 import static dev.forkline.faults.workload.Tool.BROKEN;
 import static dev.forkline.faults.workload.Tool.DISCREET;
 import static dev.forkline.faults.workload.Tool.FLAKY;
+import static dev.forkline.faults.workload.Tool.GAUGE;
 import static dev.forkline.faults.workload.Tool.HEALTH;
 import static dev.forkline.faults.workload.Tool.LEDGER;
 import static dev.forkline.faults.workload.Tool.LOOKUP;
@@ -47,7 +48,8 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
   public static final Runbook FORESEE = foresee();
 
   /** Most workflows run one of these. */
-  static final List<Runbook> COMMON = List.of(triage(), mitigate(), escalate(), rollout());
+  static final List<Runbook> COMMON =
+      List.of(triage(), mitigate(), escalate(), rollout(), survey());
 
   public static final List<Runbook> ALL =
       Stream.concat(COMMON.stream(), Stream.of(HURRY, CONFIDE, FORESEE, investigate())).toList();
@@ -217,6 +219,22 @@ public record Runbook(String name, List<Step> steps, Duration deadline, boolean 
             call("nudge", PAGE, "related").sharedFor(Duration.ofMillis(150)),
             call("file", TICKET, "related").sharedFor(Duration.ofMinutes(10)),
             call("summary", LOOKUP, "related")));
+  }
+
+  /** Asks one shared query again after each kind of barrier, while its neighbours ask it too. */
+  private static Runbook survey() {
+    return new Runbook(
+        "survey",
+        List.of(
+            call("level", GAUGE, ""),
+            call("trend", GAUGE, "level"),
+            call("fix", RESTART, "trend"),
+            call("fixed", GAUGE, ""),
+            call("rouse", PAGE, "fixed").sharedFor(Duration.ofMinutes(10)),
+            call("roused", GAUGE, ""),
+            new Step.Wait("rest", Duration.ofMillis(200)),
+            call("rested", GAUGE, ""),
+            call("outlook", GAUGE, "rested")));
   }
 
   private static Runbook rollout() {

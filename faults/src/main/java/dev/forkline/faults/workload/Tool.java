@@ -34,6 +34,8 @@ public enum Tool {
    * #asJob}.
    */
   SEARCH("read", 150),
+  /** Is shared, once the cluster has taken {@link #optedIn}. */
+  GAUGE("read", 300),
   HEALTH("live-read", 30),
   /** Deduplicates. */
   TICKET("write", 60),
@@ -45,6 +47,7 @@ public enum Tool {
   NOTICE("write", 60);
 
   public static final Duration TIMEOUT = Duration.ofSeconds(3);
+  public static final Duration SHARE_FOR = Duration.ofMillis(500);
   public static final int NARROW_CONCURRENCY = 5;
   private static final int SEARCH_CONCURRENCY = 10;
 
@@ -99,6 +102,11 @@ public enum Tool {
 
   public Duration freshFor() {
     return this == BRIEF ? Duration.ofMillis(200) : Duration.ofMinutes(1);
+  }
+
+  /** Its document with {@code share_for}, which a cluster refuses until it is upgraded. */
+  public ObjectNode optedIn(String server) {
+    return document(server).put("share_for", SHARE_FOR.toMillis() + "ms");
   }
 
   public ObjectNode document(String server) {

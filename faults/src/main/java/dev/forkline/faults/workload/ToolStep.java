@@ -64,8 +64,13 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
     return document;
   }
 
+  /** Only workflows of one group may share a call, since no group spans two cohorts. */
+  private String subject() {
+    return tool == Tool.GAUGE ? "group" : "service";
+  }
+
   private ObjectNode argumentTemplates() {
-    var args = Json.object().put("service", "${{ input.service }}");
+    var args = Json.object().put(subject(), "${{ input." + subject() + " }}");
     if (!source.isEmpty()) {
       String value =
           has(Trait.OPTIONAL_SOURCE)
@@ -93,7 +98,7 @@ public record ToolStep(String id, Tool tool, String source, Set<Trait> traits, D
   /** The arguments of each call that the serial run makes. */
   public List<JsonNode> arguments(JsonNode input, JsonNode sourceOutput) {
     var args = Json.object();
-    args.set("service", input.get("service"));
+    args.set(subject(), input.get(subject()));
     if (!source.isEmpty()) {
       args.put("from", source).put("of", sourceOutput.path("value").asText("none"));
     }

@@ -192,6 +192,8 @@ class CheckerTest {
           };
       case PREPARATION_IS_HIDDEN ->
           () -> record.copy(record.answers(Ask.SUBMIT), answer -> forewarn(answer, Ask.PEEK));
+      case SHARED_READ_IS_ALLOWED ->
+          () -> record.entries("culprit").forEach(entry -> entry.put("shared", true));
       case REAL_OUTPUT ->
           () ->
               record

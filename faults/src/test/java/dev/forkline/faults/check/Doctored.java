@@ -19,7 +19,11 @@ final class Doctored {
   private final List<ObjectNode> lines = new ArrayList<>();
 
   Doctored() {
-    for (Entry entry : Recorder.read(Path.of("src/test/resources/sound-record.jsonl.gz"))) {
+    this("sound-record");
+  }
+
+  Doctored(String record) {
+    for (Entry entry : Recorder.read(Path.of("src/test/resources", record + ".jsonl.gz"))) {
       lines.add((ObjectNode) Json.parse(MAPPER.valueToTree(entry).toString()));
     }
   }
