@@ -21,6 +21,7 @@ import dev.forkline.core.shard.Surroundings;
 import dev.forkline.core.shard.Urgency;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
@@ -62,7 +63,7 @@ final class Drill implements Catalog {
   record Sent(String step, String args, long at, boolean guessed) {}
 
   /** How one workflow went. */
-  record Trace(List<Sent> calls, long waited) {
+  record Trace(List<Sent> calls, long waited, List<Phase.Discarded> discarded) {
     List<Sent> of(String step) {
       return calls.stream().filter(call -> call.step().equals(step)).toList();
     }
@@ -151,7 +152,8 @@ final class Drill implements Catalog {
         deliver(leader, store, new Event.TimePassed());
       }
     }
-    var trace = new Trace(List.copyOf(sent), now - start);
+    var end = (Phase.Ended) requireNonNull(store.progress(key)).phase();
+    var trace = new Trace(List.copyOf(sent), now - start, end.discarded());
     while (!replies.isEmpty()) {
       now = replies.peek().at();
       deliver(leader, store, new Event.Reported(LoneWorker.ID, replies.remove().message()));
