@@ -187,6 +187,11 @@ public final class Door implements Admission {
     tab(namespace).used(nanos);
   }
 
+  /** A step of a namespace has been committed, whose call took so long. */
+  public void called(String namespace, long millis) {
+    tab(namespace).called(millis);
+  }
+
   /** A namespace's oldest job is still waiting for a side thread, and has for so long. */
   public void standing(String namespace, long waitedMillis) {
     tab(namespace).standing(waitedMillis);

@@ -11,8 +11,17 @@ import java.util.concurrent.ThreadLocalRandom;
  * its recent starts.
  */
 final class Tab {
-  /** The delay to which a limit brings the node. A step waits for it a few times. */
-  private static final double AIM_MILLIS = 18;
+  /**
+   * A limit brings the delay to this share of the time that the namespace's calls take. A step
+   * meets the delay two or three times, and should not take over a sixth longer than its call.
+   */
+  private static final double AIM_PER_CALL = 0.05;
+
+  /** A healthy node has about this delay, and no limit would shorten it. */
+  private static final double LEAST_AIM_MILLIS = 12;
+
+  /** The node's other namespaces wait too, and their calls may be quick. */
+  private static final double MOST_AIM_MILLIS = 60;
 
   /**
    * Two bad readings are believed if the count is this many times what it was when all was calm.
@@ -43,6 +52,8 @@ final class Tab {
   private final Median ownWait = new Median();
   private double starts;
   private double usedNanos;
+  private double calls;
+  private double callMillis;
   private double passedOn;
   private double turnedAway;
   private long waitedMillis;
@@ -66,6 +77,8 @@ final class Tab {
     double kept = Math.exp(-millis / FADE_MILLIS);
     starts *= Math.exp(-millis / START_FADE_MILLIS);
     usedNanos *= kept;
+    calls *= kept;
+    callMillis *= kept;
     passedOn *= kept;
     turnedAway *= kept;
   }
@@ -105,7 +118,7 @@ final class Tab {
     }
     previous = latest;
     calmCount +=
-        (count - calmCount) * (latest < AIM_MILLIS ? 1 : node.seconds() * 1000 / FADE_MILLIS);
+        (count - calmCount) * (latest < aimMillis() ? 1 : node.seconds() * 1000 / FADE_MILLIS);
     refusing &= quietSeconds < QUIET_SECONDS_TO_LIFT;
   }
 
@@ -114,8 +127,13 @@ final class Tab {
     return (nodesSake ? count() : live) < few;
   }
 
+  private double aimMillis() {
+    return Math.clamp(
+        AIM_PER_CALL * (calls == 0 ? 0 : callMillis / calls), LEAST_AIM_MILLIS, MOST_AIM_MILLIS);
+  }
+
   private void follow(double count, double delayMillis, double seconds) {
-    double error = Door.error(delayMillis, AIM_MILLIS);
+    double error = Door.error(delayMillis, aimMillis());
     limit *= Math.exp(GAIN * seconds * error);
     if (error > 0 && !refusing) {
       limit = NONE;
@@ -152,6 +170,11 @@ final class Tab {
 
   synchronized void used(long nanos) {
     usedNanos += nanos;
+  }
+
+  synchronized void called(long millis) {
+    calls++;
+    callMillis += millis;
   }
 
   synchronized void standing(long millis) {

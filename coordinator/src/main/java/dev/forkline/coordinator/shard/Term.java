@@ -329,7 +329,7 @@ final class Term {
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
       case Effect.Observe(var workflow, var what) -> {
         if (what instanceof Effect.Observation.StepCommitted(var step, _)) {
-          time.committed(workflow.key().namespace(), step.bytes());
+          time.committed(workflow.key().namespace(), step);
         }
         observe(o -> o.observe(workflow, what));
       }

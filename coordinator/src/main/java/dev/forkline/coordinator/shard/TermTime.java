@@ -2,6 +2,7 @@ package dev.forkline.coordinator.shard;
 
 import dev.forkline.coordinator.admission.Door;
 import dev.forkline.core.port.Timeshare;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.expression.Ration;
 import java.util.HashMap;
 import java.util.Map;
@@ -46,8 +47,11 @@ final class TermTime implements Timeshare {
     door.used(namespace, nanos, waitedMillis);
   }
 
-  void committed(String namespace, long bytes) {
-    door.used(namespace, bytes * NANOS_PER_BYTE);
+  void committed(String namespace, StepRecord step) {
+    door.used(namespace, step.bytes() * NANOS_PER_BYTE);
+    if (step.timing().attempts() > 0) {
+      door.called(namespace, step.timing().repliedAt() - step.timing().sentAt());
+    }
   }
 
   @Override

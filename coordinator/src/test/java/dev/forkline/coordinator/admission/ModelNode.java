@@ -139,6 +139,7 @@ final class ModelNode {
     }
     Flow flow = workflow.flow;
     door.live(flow.namespace, -1);
+    door.called(flow.namespace, STEP_MILLIS);
     flow.ended++;
     flow.guessed += workflow.guesses ? 1 : 0;
     flow.millis += now - workflow.submission.startedAt();
