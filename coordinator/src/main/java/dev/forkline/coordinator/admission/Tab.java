@@ -15,7 +15,7 @@ final class Tab {
    * A limit brings the delay to this share of the time that the namespace's calls take. A step
    * meets the delay two or three times, and should not take over a sixth longer than its call.
    */
-  private static final double AIM_PER_CALL = 0.05;
+  private static final double AIM_PER_CALL = 0.06;
 
   /** A healthy node has about this delay, and no limit would shorten it. */
   private static final double LEAST_AIM_MILLIS = 12;
