@@ -9,6 +9,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
+import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -164,6 +165,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** This node's calls to each tool, and what holds them back. */
   List<ToolStatistics> toolStatistics();
+
+  /** How much this node asks of its workers, and who waits for that. */
+  ReplyIntake intake();
 
   /** For other packages' messages between coordinators. */
   Peers peers();

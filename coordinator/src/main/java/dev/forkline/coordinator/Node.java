@@ -10,6 +10,7 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
+import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -144,6 +145,11 @@ final class Node implements Coordinator {
   @Override
   public List<ToolStatistics> toolStatistics() {
     return parts.limiter.guard().statistics(parts.clock.now());
+  }
+
+  @Override
+  public ReplyIntake intake() {
+    return parts.intake();
   }
 
   @Override

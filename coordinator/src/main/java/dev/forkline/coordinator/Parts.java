@@ -48,6 +48,7 @@ import dev.forkline.coordinator.sharing.Courier;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
+import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.coordinator.workers.WorkerPool;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
@@ -304,6 +305,10 @@ final class Parts {
             health.finding().vitals().busyShare() * Runtime.getRuntime().availableProcessors());
     health.take(load);
     door.read(load, health.excusesDelay());
+  }
+
+  ReplyIntake intake() {
+    return shards.workers().intake();
   }
 
   private void paceBulkWork() {

@@ -120,6 +120,7 @@ public final class Metrics implements Observer, Server.Listener {
   public void watch(Coordinator coordinator) {
     registry.register(new NodeGauges(coordinator));
     DoubtGauge.register(coordinator, registry);
+    RoomGauges.register(coordinator.intake(), registry);
     new GuardMetrics(coordinator, tallies, registry).register();
   }
 

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.workers;
 
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.room.Room;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -34,6 +35,15 @@ public final class ReplyIntake {
   /** For how long a namespace has had reads that wait for room or for the pace, without a break. */
   public long queuedMillis(String namespace) {
     return queues.getOrDefault(namespace, 0L);
+  }
+
+  /** The same, for every namespace that has any. */
+  public Map<String, Long> queuedMillis() {
+    return Collections.unmodifiableMap(queues);
+  }
+
+  public double usedShare() {
+    return (double) reads.heldBytes() / reads.capacityBytes();
   }
 
   /** What a large report led to is committed. Another may come in once this one is paid for. */

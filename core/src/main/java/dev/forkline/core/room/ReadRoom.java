@@ -59,11 +59,6 @@ public final class ReadRoom {
     return smallBytes;
   }
 
-  /** What a namespace's reads hold, and how many of its steps wait for room. */
-  public Room.Use use(String namespace) {
-    return room.use(namespace);
-  }
-
   /** Those with work that waits for room or for the pace. */
   public Set<String> namespacesWaiting() {
     var all = new TreeSet<>(room.namespacesWaiting());

@@ -140,9 +140,10 @@ final class Term {
       }
       node.run(() -> perform(effect));
     }
-    String namespace = cluster.setting.namespaces().getFirst();
-    world.reachedIf(node.links.readRoom().use(namespace).waiting() > 0, Race.STEP_WAITS_FOR_ROOM);
-    world.reachedIf(node.links.readRoom().pace().hasBills(), Race.STEP_IS_PACED);
+    boolean paced = node.links.readRoom().pace().hasBills();
+    world.reachedIf(paced, Race.STEP_IS_PACED);
+    world.reachedIf(
+        !paced && !node.links.readRoom().namespacesWaiting().isEmpty(), Race.STEP_WAITS_FOR_ROOM);
     node.links.payBillsSoon();
     keepTime();
   }
