@@ -53,7 +53,8 @@ final class ItemCalls {
         calls.add(callOfItem.apply(item));
       }
       Call call = calls.get(item);
-      if (starts || !call.isInTurn()) {
+      // One that has ended starts nothing, and if it was adopted it dates the step's turn.
+      if (starts || !call.isInTurn() || call.output() != null || call.hasFailed()) {
         giveTurn.accept(call);
       }
       Json output = call.output();
