@@ -2,6 +2,7 @@ package dev.forkline.e2e.integration;
 
 import static dev.forkline.e2e.integration.Site.assertStatus;
 import static dev.forkline.e2e.integration.Site.json;
+import static dev.forkline.e2e.integration.Site.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -52,7 +53,8 @@ class PendingAlertTest {
       assertThat(Duration.between(preparedAt, startedAt))
           .as("by the rule's `for`, and not as soon as the alert was pending")
           .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(17));
-      assertThat(state.at("/steps/1/output/0/value/0").asDouble())
+      assertThat(step(state, "busy").at("/output/0/value/0").asDouble())
+          .as("the query is pinned to the start of the preparation")
           .isEqualTo((double) preparedAt.toEpochMilli() / 1000);
       assertThat(slowPrometheus.callsOf(ids.getFirst())).isEmpty();
       assertThat(slowPrometheus.calls)
