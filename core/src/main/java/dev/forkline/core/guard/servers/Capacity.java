@@ -42,7 +42,7 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
 
   /** The same for a needed call that is sent again. The reserve is kept for needed calls. */
   int windowForRescue() {
-    return brim > 0 ? brim - 1 : window(false);
+    return brim > 0 && !bent ? brim - 1 : window(false);
   }
 
   /** The load at which it has been seen to be full, or 0. */

@@ -58,13 +58,11 @@ final class Gauge {
     return roundsPastBend > CHANGE_ROUNDS && recent.isBelow(LESS_WORK * usual.get());
   }
 
-  /** Compares no call with an earlier one, and measures a bend afresh, from a shut window. */
+  /** Measures its size afresh, from a shut window. */
   void restart() {
     roundsPastBend = 0;
     latencies = new Latencies();
-    if (bend.isSeen()) {
-      bend.restart();
-    }
+    bend.restart();
   }
 
   Latencies latencies() {

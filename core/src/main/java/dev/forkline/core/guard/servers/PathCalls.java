@@ -39,7 +39,6 @@ final class PathCalls {
   private final List<Load> sent = new ArrayList<>(0);
   private final List<Load> failed = new ArrayList<>(0);
   private final List<Load> overdue = new ArrayList<>(0);
-  long repliedAt;
 
   /** When a call was last overdue with no reply to any other. That is a pause, and not a queue. */
   private long silentAt;
@@ -96,8 +95,10 @@ final class PathCalls {
   /**
    * Returns when the oldest call that is still awaited was sent. {@code onOverdue} gets each call
    * that is now taken to be lost, and to hold no place.
+   *
+   * @param repliedAt when the server last answered, on any path
    */
-  long settle(Consumer<Visit> onOverdue, long now) {
+  long settle(Consumer<Visit> onOverdue, long repliedAt, long now) {
     while (!inOrder.isEmpty()) {
       Visit visit = inOrder.getFirst();
       if (visit.counted && now - visit.sentAt <= overdueMillis()) {

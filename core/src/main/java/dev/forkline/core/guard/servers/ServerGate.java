@@ -52,6 +52,7 @@ public final class ServerGate {
   private int openAtView;
   private int guesses;
   private int answered;
+  private long repliedAt;
 
   /** Until when the server's load may be the doing of guesses. */
   private long crowdedUntil;
@@ -212,7 +213,7 @@ public final class ServerGate {
     visit.tookMillis = outcome instanceof Outcome.Succeeded ? tookMillis : Visit.UNTIMED;
     if (outcome instanceof Outcome.Succeeded) {
       visit.path.ended++;
-      visit.path.repliedAt = Math.max(visit.path.repliedAt, visit.sentAt + tookMillis);
+      repliedAt = Math.max(repliedAt, visit.sentAt + tookMillis);
     }
     if (visit.isWaiting()) {
       waitingWrites.remove(visit);
@@ -253,7 +254,7 @@ public final class ServerGate {
     long awaitedSince = Long.MAX_VALUE;
     for (PathCalls path : active.values()) {
       path.dropUnplaced(now - Rhythm.SILENT_MILLIS);
-      awaitedSince = Math.min(awaitedSince, path.settle(this::leave, now));
+      awaitedSince = Math.min(awaitedSince, path.settle(this::leave, repliedAt, now));
     }
     for (PathCalls path : active.values()) {
       calls.put(path.name, path.report(awaitedSince, now));

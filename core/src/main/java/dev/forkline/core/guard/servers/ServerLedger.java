@@ -76,11 +76,15 @@ final class ServerLedger {
     if (memory != null && memory.at() < openedAt) {
       recall(memory);
     }
+    boolean wasBent = whole.bend.isSeen();
     report.paths().forEach((name, calls) -> learn(path(name), calls, now));
     answered = Math.max(answered, report.answered());
     if (whole.hasChanged()) {
       whole.restart();
       paths.values().forEach(path -> path.amongAll.restart());
+    } else if (whole.bend.isSeen() && !wasBent) {
+      // The server may have shrunk, so each path must show anew that it is not concerned.
+      paths.values().forEach(path -> path.amongAll.bend.restart());
     }
     rounds += clock.rounds(roundMillis, now);
     nodes.remove(node);
