@@ -28,6 +28,11 @@ final class Tab {
    */
   private static final double SURGE = 1.6;
 
+  /** A workflow with slower calls than this makes fewer of them, so more such are still few. */
+  private static final double QUICK_CALL_MILLIS = 300;
+
+  private static final double MOST_TIMES_FEW = 5;
+
   private static final double FADE_MILLIS = 5_000;
 
   /** Longer than most workflows are at work. */
@@ -60,7 +65,7 @@ final class Tab {
   private long moves;
   private long standingMillis;
   private int live;
-  private int few;
+  private double few;
   private double previous;
   private double calmCount;
   private double quietSeconds;
@@ -95,7 +100,7 @@ final class Tab {
    */
   synchronized void steer(Door.Reading node, double share, int few) {
     this.share = share;
-    this.few = few;
+    this.few = few * Math.clamp(meanCallMillis() / QUICK_CALL_MILLIS, 1, MOST_TIMES_FEW);
     double blame = share >= BLAMED_SHARE ? share : 0;
     double own = Math.max((double) standingMillis, (double) waitedMillis / Math.max(1, moves));
     standingMillis = 0;
@@ -110,7 +115,7 @@ final class Tab {
     if (limit != NONE) {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
     } else if (!isSmall() && !node.passing()) {
-      if (Math.min(latest, previous) > Door.BEARABLE_MILLIS && count > SURGE * calmCount) {
+      if (Math.min(latest, previous) > surgeMillis() && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
         limit = count;
@@ -118,7 +123,8 @@ final class Tab {
     }
     previous = latest;
     calmCount +=
-        (count - calmCount) * (latest < aimMillis() ? 1 : node.seconds() * 1000 / FADE_MILLIS);
+        (count - calmCount)
+            * (Math.max(latest, lasting) < aimMillis() ? 1 : node.seconds() * 1000 / FADE_MILLIS);
     refusing &= quietSeconds < QUIET_SECONDS_TO_LIFT;
   }
 
@@ -127,14 +133,26 @@ final class Tab {
     return (nodesSake ? count() : live) < few;
   }
 
+  /** Until one has ended, they may be slow. */
+  private double meanCallMillis() {
+    return calls == 0 ? Double.MAX_VALUE : callMillis / calls;
+  }
+
   private double aimMillis() {
-    return Math.clamp(
-        AIM_PER_CALL * (calls == 0 ? 0 : callMillis / calls), LEAST_AIM_MILLIS, MOST_AIM_MILLIS);
+    return Math.clamp(AIM_PER_CALL * meanCallMillis(), LEAST_AIM_MILLIS, MOST_AIM_MILLIS);
+  }
+
+  /**
+   * A workflow's cost comes after its start, so in a surge the delay is about to get much worse.
+   */
+  private double surgeMillis() {
+    return Math.clamp(2 * aimMillis(), Door.BEARABLE_MILLIS / 2, Door.BEARABLE_MILLIS);
   }
 
   private void follow(double count, double delayMillis, double seconds) {
     double error = Door.error(delayMillis, aimMillis());
-    limit *= Math.exp(GAIN * seconds * error);
+    // Far below the aim the delay hardly follows the load, so larger steps are safe.
+    limit *= Math.exp(GAIN * seconds * error * Math.max(1, error));
     if (error > 0 && !refusing) {
       limit = NONE;
     } else if (isSmall() || error > 1) {
@@ -208,7 +226,7 @@ final class Tab {
    */
   synchronized long turnAway() {
     turnedAway++;
-    double seconds = Math.min(LONGEST_RETRY_SECONDS, 4 * turnedAway / (passedOn + 100));
+    double seconds = Math.min(LONGEST_RETRY_SECONDS, 2 * turnedAway / (passedOn + 100));
     return (long) Math.ceil(seconds * ThreadLocalRandom.current().nextDouble(0.5, 1));
   }
 

@@ -212,6 +212,7 @@ class DoorTest {
     while (admitted < offered && door.refusal(namespace, NORMAL) == null) {
       door.live(namespace, 1);
       door.used(namespace, 100_000, 0);
+      door.called(namespace, 300);
       admitted++;
     }
     return admitted;
