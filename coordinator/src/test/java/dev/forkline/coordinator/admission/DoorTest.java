@@ -26,6 +26,8 @@ class DoorTest {
     Flow calm = node.flow("calm", LOW, 0.05 * CAPACITY);
     node.run(20);
     storm.rate = 3 * CAPACITY;
+    node.run(3); // None of the storm's workflows has ended yet.
+    assertThat(calm.refused).isZero();
     node.run(30);
 
     assertThat(calm.refused).isZero();
