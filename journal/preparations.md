@@ -68,6 +68,25 @@ on a quiet cluster a storm of pending alerts would have made two calls at a time
 The price is paid where few fire and the tools are roomy but do not say so. With 30% firing there, the third rule gave 2.18 / 1.85 for 1.86 times the calls, since most preparations
 got only some of their reads. Preparing fewer of them wholly might do better, and was not tried.
 
+## On real processes
+
+`forkline bench incident --share 0.008 --warmup 70 --measure 50`, with seeds 15121 to 15123. Four runs at a time shared one warm cluster of three coordinators on 8 cores, each in
+its own namespace. The serial runs were made on another machine. Every workflow was checked, and none differed.
+
+| | Seed 15121 | Seed 15122 | Seed 15123 |
+| --- | --- | --- | --- |
+| Serial: p50 / p99 in seconds | 18.19 / 33.4 | 17.92 / 34.2 | 17.76 / 32.1 |
+| 30 s ahead, 90% fire: times shorter, calls | 7.52 / 2.37, 1.17 | 8.83 / 2.33, 1.14 | 7.64 / 2.04, 1.14 |
+| The same in `parallel` mode | 6.91 / 1.52, 1.09 | 7.19 / 1.47, 1.08 | 7.08 / 1.39, 1.07 |
+| `--capacity 1.3`, declared, unprepared: seconds, calls | 9.91 / 20.0, 1.10 | 9.78 / 19.9, 1.10 | 9.70 / 19.9, 1.09 |
+| The same, prepared, 30% fire | 10.08 / 20.1, 1.33 | 9.90 / 21.0, 1.34 | 9.72 / 20.0, 1.31 |
+
+This is far below a tenth of peak, which that machine could not carry from a cold start. With `--share 0.02`, four at a time, it was overloaded: its nodes dropped half of the
+preparations, and the median was 6.3 s.
+
+The last row wastes more than the lab does, and is 0.3% to 1.7% slower at the median. Part of the calls come as the run ends and the tools empty. The rest is probably slow learning: a real cluster has 24
+shards, each of which learns by itself how many fire, and it hears of those that do 30 s before it gives up on the others. Learning on the whole node, and counting each preparation when its minute is over, is the next thing to try.
+
 ## The tail
 
 The goal was 3.5 times shorter at p99, from a model that prepared every read which no write affects. One of `incident`'s seven runbooks pages after two quick reads, and makes its slow ones
