@@ -5,10 +5,10 @@ import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
-import dev.forkline.coordinator.catalog.Librarian;
+import dev.forkline.coordinator.catalog.IdleVolumes;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.NamespaceQuota;
-import dev.forkline.coordinator.catalog.Shelf;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.deletion.NamespaceDeletion;
@@ -142,7 +142,7 @@ final class Parts {
     Metadata founding = data.founding();
 
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
-    var shelf = new Shelf(own(Archive.keepingAll(data.shelf())));
+    var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
     Network network = own(network(config));
     format = new ClusterFormat(data.format(), network);
     preloader = own(new Preloader());
@@ -185,7 +185,7 @@ final class Parts {
     own(new Checkpoints(mesh, shards, data.checkpoints()));
     var seeds = new Seeds(mesh, config.coordinators());
     var metadataReplica = own(new MetadataReplica(mesh, shelf, seeds, duties.replaceAfterMillis()));
-    own(new Librarian(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
+    own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
     own(new Lessons(speculator, homes, mesh, clock, data.lessons())).start();
     own(new CapacityFile(limiter.guard().servers(), data.capacity()));
     limiter.start();

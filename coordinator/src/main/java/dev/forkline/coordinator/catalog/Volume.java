@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 
-/** One state of one namespace. It is open on the heap while in use, and else on a {@link Shelf}. */
+/**
+ * One state of one namespace. It is open on the heap while in use, and else on a {@link
+ * VolumeStore}.
+ */
 final class Volume {
   final Namespace.Size size;
   private volatile @Nullable OpenNamespace open;
-  private Shelf.@Nullable Place place;
+  private VolumeStore.@Nullable Place place;
 
-  /** Rounds of {@link Librarian} since it was last used. A lost update costs only time. */
+  /** Rounds of {@link IdleVolumes} since it was last used. A lost update costs only time. */
   private int idleRounds;
 
   Volume(Namespace namespace) {
@@ -18,7 +21,7 @@ final class Volume {
     open = new OpenNamespace(namespace);
   }
 
-  Volume(Namespace.Size size, Shelf.Place place) {
+  Volume(Namespace.Size size, VolumeStore.Place place) {
     this.size = size;
     this.place = place;
   }
@@ -54,14 +57,14 @@ final class Volume {
   }
 
   /** Returns its digest. */
-  synchronized String shelve(Shelf shelf) {
+  synchronized String shelve(VolumeStore shelf) {
     if (place == null) {
       place = shelf.put(packed());
     }
     return place.digest;
   }
 
-  synchronized void close(Shelf shelf) {
+  synchronized void close(VolumeStore shelf) {
     shelve(shelf);
     open = null;
   }

@@ -10,7 +10,7 @@ public record VolumeIndex(List<Entry> entries) {
   /**
    * One namespace.
    *
-   * @param digest of its packed bytes, by which a {@link Shelf} has them
+   * @param digest of its packed bytes, by which a {@link VolumeStore} has them
    */
   @Since(Formats.SECOND)
   public record Entry(String name, String digest, Namespace.Size size) {}

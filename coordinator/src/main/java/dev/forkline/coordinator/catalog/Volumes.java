@@ -47,7 +47,8 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Those of an outline, whose contents are all at hand. */
-  public static Volumes of(VolumeIndex outline, Function<String, Shelf.@Nullable Place> byDigest) {
+  public static Volumes of(
+      VolumeIndex outline, Function<String, VolumeStore.@Nullable Place> byDigest) {
     Volumes all = NONE;
     for (VolumeIndex.Entry entry : outline.entries()) {
       var place = requireNonNull(byDigest.apply(entry.digest()));
@@ -83,7 +84,7 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Puts them all on the shelf, from which other nodes can then fetch them. */
-  public VolumeIndex outline(Shelf shelf) {
+  public VolumeIndex outline(VolumeStore shelf) {
     var entries = new ArrayList<VolumeIndex.Entry>();
     byName.forEach(
         (name, volume) ->
@@ -92,7 +93,7 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Writes the outline, and then each namespace's packed bytes. Each part follows its length. */
-  public void writeTo(OutputStream stream, Shelf shelf) throws IOException {
+  public void writeTo(OutputStream stream, VolumeStore shelf) throws IOException {
     var out = new DataOutputStream(stream);
     write(out, Codec.encode(outline(shelf)));
     for (Volume volume : byName.values()) {
@@ -107,11 +108,11 @@ public final class Volumes extends AbstractMap<String, Namespace> {
   }
 
   /** Reads what {@link #writeTo} wrote, and shelves what the shelf lacks. */
-  public static Volumes readFrom(InputStream stream, Shelf shelf) throws IOException {
+  public static Volumes readFrom(InputStream stream, VolumeStore shelf) throws IOException {
     var in = new DataInputStream(stream);
     Volumes all = NONE;
     for (var entry : Codec.decode(in.readNBytes(in.readInt()), VolumeIndex.class).entries()) {
-      Shelf.Place place = shelf.find(entry.digest());
+      VolumeStore.Place place = shelf.find(entry.digest());
       if (place != null) {
         in.skipNBytes(in.readInt());
       } else {

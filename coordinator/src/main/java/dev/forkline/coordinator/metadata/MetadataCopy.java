@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.NewerChanges;
-import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
@@ -34,7 +34,7 @@ public final class MetadataCopy implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
   private final Peers peers;
-  private final Shelf shelf;
+  private final VolumeStore shelf;
   private final @Nullable Metadata founding;
   private final Consumer<Metadata> onChange;
   private final LocalCatalog catalog;
@@ -45,7 +45,7 @@ public final class MetadataCopy implements AutoCloseable {
   /** {@code onChange} sees each copy before anything else on this node does. */
   public MetadataCopy(
       Peers peers,
-      Shelf shelf,
+      VolumeStore shelf,
       @Nullable Metadata founding,
       IntSupplier format,
       Consumer<Metadata> onChange) {
@@ -82,7 +82,7 @@ public final class MetadataCopy implements AutoCloseable {
     return catalog;
   }
 
-  public Shelf shelf() {
+  public VolumeStore shelf() {
     return shelf;
   }
 

@@ -2,9 +2,9 @@ package dev.forkline.coordinator.metadata;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.catalog.VolumeIndex;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
@@ -47,7 +47,7 @@ final class MetadataLeader {
   private final Log log;
   private final long term;
   private final Supplier<@Nullable Metadata> applied;
-  private final Shelf shelf;
+  private final VolumeStore shelf;
   private final Seeds seeds;
   private final Absences absences;
   private final Executor thread;
@@ -65,7 +65,7 @@ final class MetadataLeader {
       Log log,
       long term,
       Supplier<@Nullable Metadata> applied,
-      Shelf shelf,
+      VolumeStore shelf,
       Seeds seeds,
       Absences absences,
       Executor thread) {

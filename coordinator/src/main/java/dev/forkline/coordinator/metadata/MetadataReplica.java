@@ -1,8 +1,8 @@
 package dev.forkline.coordinator.metadata;
 
 import dev.forkline.coordinator.catalog.CatalogState;
-import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Question;
@@ -35,7 +35,7 @@ public final class MetadataReplica implements AutoCloseable {
   private static final long REPLACE_AFTER_MILLIS = 5 * 60_000;
 
   private final Mesh mesh;
-  private final Shelf shelf;
+  private final VolumeStore shelf;
   private final Seeds seeds;
   private final long replaceAfterMillis;
   private final ExecutorService thread;
@@ -43,7 +43,7 @@ public final class MetadataReplica implements AutoCloseable {
   private volatile @Nullable MetadataLeader leader;
 
   /** {@code replaceAfterMillis} is 0 for the default. */
-  public MetadataReplica(Mesh mesh, Shelf shelf, Seeds seeds, long replaceAfterMillis) {
+  public MetadataReplica(Mesh mesh, VolumeStore shelf, Seeds seeds, long replaceAfterMillis) {
     this.replaceAfterMillis = replaceAfterMillis > 0 ? replaceAfterMillis : REPLACE_AFTER_MILLIS;
     this.mesh = mesh;
     this.shelf = shelf;

@@ -1,6 +1,6 @@
 package dev.forkline.coordinator.metadata;
 
-import dev.forkline.coordinator.catalog.Shelf;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.core.codec.Formats;
@@ -26,7 +26,8 @@ public final class MetadataSnapshot {
     Sealed.write(Files.createDirectories(directory).resolve(FILE), state);
   }
 
-  static void write(Path directory, @Nullable Metadata state, Shelf shelf) throws IOException {
+  static void write(Path directory, @Nullable Metadata state, VolumeStore shelf)
+      throws IOException {
     if (state == null) {
       Files.createDirectories(directory);
     } else if (state.format() < Formats.SECOND) {
@@ -40,7 +41,7 @@ public final class MetadataSnapshot {
     }
   }
 
-  static @Nullable Metadata read(Path directory, Shelf shelf) throws IOException {
+  static @Nullable Metadata read(Path directory, VolumeStore shelf) throws IOException {
     Metadata state = Sealed.read(directory.resolve(FILE), Metadata.class);
     Path volumes = directory.resolve(VOLUMES_FILE);
     if (state == null || !Files.exists(volumes)) {

@@ -1,7 +1,7 @@
 package dev.forkline.coordinator.metadata;
 
-import dev.forkline.coordinator.catalog.Shelf;
 import dev.forkline.coordinator.catalog.VolumeIndex;
+import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.catalog.Volumes;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
@@ -33,16 +33,16 @@ final class VolumeFetch {
 
   private VolumeFetch() {}
 
-  static void serve(Peers peers, Shelf shelf, Executor thread) {
+  static void serve(Peers peers, VolumeStore shelf, Executor thread) {
     peers.answer(
         QUESTION, wanted -> CompletableFuture.supplyAsync(() -> read(wanted, shelf), thread));
   }
 
-  private static Packed read(Wanted wanted, Shelf shelf) {
+  private static Packed read(Wanted wanted, VolumeStore shelf) {
     var found = new ArrayList<byte[]>();
     long bytes = 0;
     for (int i = 0; i < wanted.digests().size() && bytes < ENOUGH_BYTES; i++) {
-      Shelf.Place place = shelf.find(wanted.digests().get(i));
+      VolumeStore.Place place = shelf.find(wanted.digests().get(i));
       if (place == null) {
         break;
       }
@@ -53,11 +53,11 @@ final class VolumeFetch {
   }
 
   /** Blocks. What it has fetched before a failure stays on the shelf, for the next try. */
-  static Volumes volumesOf(VolumeIndex outline, Peers peers, Shelf shelf) {
-    var places = new HashMap<String, Shelf.Place>();
+  static Volumes volumesOf(VolumeIndex outline, Peers peers, VolumeStore shelf) {
+    var places = new HashMap<String, VolumeStore.Place>();
     var lacking = new LinkedHashSet<String>();
     for (VolumeIndex.Entry entry : outline.entries()) {
-      Shelf.Place place = shelf.find(entry.digest());
+      VolumeStore.Place place = shelf.find(entry.digest());
       if (place == null) {
         lacking.add(entry.digest());
       } else {

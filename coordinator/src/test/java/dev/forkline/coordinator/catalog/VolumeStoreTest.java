@@ -20,17 +20,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ShelfTest {
+class VolumeStoreTest {
   @TempDir Path directory;
   private CatalogState state = CatalogState.initial();
   private Archive archive;
-  private Shelf shelf;
+  private VolumeStore shelf;
 
   @BeforeEach
   void open() throws IOException {
     Stores.open(directory.resolve("stores"), Retention.DEFAULT, () -> 0).close();
     archive = Archive.keepingAll(directory.resolve("shelf"));
-    shelf = new Shelf(archive);
+    shelf = new VolumeStore(archive);
     for (String name : List.of("busy", "idle")) {
       apply(new Change.PutNamespace(name));
       putTool(name, "logs");
@@ -46,9 +46,9 @@ class ShelfTest {
   void onlyTheNamespacesInUseStayOnTheHeapAndTheOthersComeBackWhole() {
     Namespace idle = state.namespaces().get("idle");
 
-    for (int round = 0; round <= Librarian.IDLE_ROUNDS; round++) {
+    for (int round = 0; round <= IdleVolumes.IDLE_ROUNDS; round++) {
       assertThat(state.namespaces().get("busy")).isNotNull();
-      Librarian.round(state, shelf);
+      IdleVolumes.round(state, shelf);
     }
 
     assertThat(state.volumes().open()).hasSize(1);
@@ -67,7 +67,7 @@ class ShelfTest {
     archive.close();
     Files.writeString(directory.resolve("shelf/CURRENT"), "nonsense");
     archive = Archive.keepingAll(directory.resolve("shelf"));
-    shelf = new Shelf(archive);
+    shelf = new VolumeStore(archive);
 
     assertThatThrownBy(() -> Volumes.readFrom(new ByteArrayInputStream(damaged), shelf))
         .hasMessageContaining("idle");

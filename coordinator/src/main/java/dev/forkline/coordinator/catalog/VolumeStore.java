@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Packed namespaces on this node's disk, by digest. A digest always means the same bytes, so
  * whatever an old, foreign or half-written disk holds can be used, and what it lacks is fetched.
  */
-public final class Shelf {
+public final class VolumeStore {
   /** While anything refers to it, its bytes stay on the shelf. */
   public final class Place {
     final String digest;
@@ -48,7 +48,7 @@ public final class Shelf {
   private final Map<String, Place> places = new MapMaker().weakValues().makeMap();
   private Set<String> unusedAtLastSweep = Set.of();
 
-  public Shelf(Archive archive) {
+  public VolumeStore(Archive archive) {
     this.archive = archive;
   }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes the namespaces that nobody uses off the heap. */
-public final class Librarian implements AutoCloseable {
+public final class IdleVolumes implements AutoCloseable {
   private static final long ROUND_MILLIS = 2_000;
   private static final long SWEEP_MILLIS = 10 * 60_000;
 
@@ -22,14 +22,14 @@ public final class Librarian implements AutoCloseable {
   private final ScheduledExecutorService thread = Threads.pool("librarian", 1);
 
   /** {@code catalogs} give the states that this node holds, or null. */
-  public Librarian(Shelf shelf, List<Supplier<@Nullable CatalogState>> catalogs) {
+  public IdleVolumes(VolumeStore shelf, List<Supplier<@Nullable CatalogState>> catalogs) {
     every(SWEEP_MILLIS, shelf::sweep);
     for (var catalog : catalogs) {
       every(ROUND_MILLIS, () -> round(catalog.get(), shelf));
     }
   }
 
-  static void round(@Nullable CatalogState catalog, Shelf shelf) {
+  static void round(@Nullable CatalogState catalog, VolumeStore shelf) {
     if (catalog == null) {
       return;
     }
