@@ -63,7 +63,10 @@ public final class PieceFinder {
   }
 
   private CompletableFuture<PieceBytes> read(ValuePiece piece) {
-    return shards.read(shardOf(piece), store -> new PieceBytes(StoredValues.piece(store, piece)));
+    return shards.read(
+        shardOf(piece),
+        piece.key().namespace(),
+        store -> new PieceBytes(StoredValues.piece(store, piece)));
   }
 
   private int shardOf(ValuePiece piece) {

@@ -150,10 +150,10 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   }
 
   /** Reads from this node's replica, whether or not it leads, on a thread for long reads. */
-  public <T> CompletableFuture<T> read(int shard, Function<Store, T> reading) {
+  public <T> CompletableFuture<T> read(int shard, String namespace, Function<Store, T> reading) {
     return replicas.containsKey(shard)
         ? CompletableFuture.supplyAsync(
-            () -> reading.apply(stores.shard(shard)), readers.forPieces())
+            () -> reading.apply(stores.shard(shard)), readers.forPieces(namespace))
         : failedFuture(Term.deposed());
   }
 

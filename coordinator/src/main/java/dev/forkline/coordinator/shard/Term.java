@@ -323,7 +323,7 @@ final class Term {
         }
       }
       case Effect.Show(long id, var plan) ->
-          readers.forSteps(plan.stepCount()).execute(() -> show(id, plan));
+          readers.forSteps(plan.key().namespace(), plan.stepCount()).execute(() -> show(id, plan));
       case Effect.Send(var worker, var message) ->
           node.workers().send(worker, HostBar.applied(message, node.metadata().catalog()));
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);

@@ -1,0 +1,33 @@
+package dev.forkline.coordinator.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class StoreReadersTest {
+  @Test
+  void aCrowdOfReadersDoesNotStandBeforeAnotherNamespace() {
+    try (var readers = new StoreReaders()) {
+      var disk = new Semaphore(0);
+      var read = new AtomicInteger();
+      for (int reader = 0; reader < 1000; reader++) {
+        readers
+            .forSteps("crowd", 1)
+            .execute(
+                () -> {
+                  disk.acquireUninterruptibly();
+                  read.incrementAndGet();
+                });
+      }
+      var before = CompletableFuture.supplyAsync(read::get, readers.forSteps("quiet", 1));
+
+      disk.release(10);
+
+      assertThat(before.join()).isLessThanOrEqualTo(10);
+      disk.release(1000);
+    }
+  }
+}
