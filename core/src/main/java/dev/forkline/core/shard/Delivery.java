@@ -309,8 +309,7 @@ final class Delivery {
     KeyId key = requireNonNull(order.sharedKey());
     Doubt doubt = doubt();
     reportAt = context.keyLinks.repeatAt();
-    context.tellKeyShard(
-        key,
+    KeyMessage report =
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
               new KeyMessage.Unsettled(
@@ -322,6 +321,15 @@ final class Delivery {
                   key,
                   order.id(),
                   new SharedKey.Receipt(order.args(), output, error, state.resolved(), at));
+        };
+    int revision = state.revision();
+    context.journal.then(
+        namespace(),
+        () -> {
+          // A later state may have replaced this one in its batch, and has a report of its own.
+          if (revision == state.revision() || report instanceof KeyMessage.Settled) {
+            context.keyLinks.send(key.shard(context.seat.shards()), report);
+          }
         });
   }
 

@@ -70,6 +70,18 @@ class SharedKeyTest {
   }
 
   @Test
+  void aDoubtThatIsSettledBeforeItCommitsIsShownToNobody() {
+    Story story = twoPagers(", on_doubt: continue");
+    story.replicating = false;
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.send(new Request.Resolve(Story.key("a"), "wake", 1, Story.json("{}"), false, "test"));
+    story.replicating = true;
+    story.pass(1);
+
+    assertThat(story.get("b").steps().getFirst().result()).isEqualTo(StepRecord.Result.COMPLETED);
+  }
+
+  @Test
   void newsThatIsLostIsSentAgain() {
     Story story = stormInDoubt(3);
     story.deliveringKeyMail = false;
