@@ -63,6 +63,9 @@ Our first design gave a receipt at once. Reasoning showed a hole: two deposed le
 successors then never hear of each other. So a receipt waits for a round of the log, which a deposed leader cannot commit. A planted bug that leaves out
 the greeting makes the simulator find a workflow that waits for ever.
 
+The simulator then found an older fault. A holder reported a doubt that the same batch had already settled, so a waiter could carry on from a doubt that was never committed.
+A report now leaves only if the write has not changed since.
+
 Until a cluster has the second format, its leaders poll as the first release did.
 
 ## A backup must be a cut
