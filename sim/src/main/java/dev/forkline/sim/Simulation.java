@@ -33,7 +33,8 @@ public final class Simulation {
     this.world = world;
     Setting setting = Setting.draw(seed, world);
     world.tell("seed " + seed, () -> setting + ", faults " + world.mix());
-    cluster = new Cluster(world, setting, new Oracle(world, setting.scripts()));
+    cluster =
+        new Cluster(world, setting, new Oracle(world, setting.scripts(), setting.serverLimit()));
     clients = new Clients(cluster);
   }
 

@@ -8,7 +8,9 @@ import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
+import dev.forkline.sim.script.Toolbox;
 import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator's copy of the definitions. Every namespace has the same. */
@@ -16,10 +18,17 @@ final class CatalogCopy implements Catalog {
   Definitions definitions;
 
   private final @Nullable Restore restore;
+  private final Map<String, Integer> serverLimits;
 
-  CatalogCopy(Definitions definitions, @Nullable Restore restore) {
+  CatalogCopy(Definitions definitions, @Nullable Restore restore, int serverLimit) {
     this.definitions = definitions;
     this.restore = restore;
+    serverLimits = serverLimit == 0 ? Map.of() : Map.of(Toolbox.SERVER, serverLimit);
+  }
+
+  @Override
+  public Map<String, Integer> serverLimits() {
+    return serverLimits;
   }
 
   @Override

@@ -37,7 +37,7 @@ final class Coordinator extends Host {
     this.cluster = cluster;
     int most = world.maxSkewMillis() / 2;
     skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
-    catalog = new CatalogCopy(cluster.definitions, cluster.restore);
+    catalog = new CatalogCopy(cluster.definitions, cluster.restore, cluster.setting.serverLimit());
     links = new Links(cluster, this);
     limiter = new Limiter(cluster, this);
     long keptBytes = world.dice().oneOf(2_000L, Commons.MAX_KEPT_BYTES, Commons.MAX_KEPT_BYTES);

@@ -56,6 +56,11 @@ public record Setting(
         dice.chance(0.03));
   }
 
+  /** What is declared for the server that every tool but the pager is on, or 0. */
+  public int serverLimit() {
+    return declaredLimits && workflows % 3 == 0 ? 2 + workers : 0;
+  }
+
   @Override
   public String toString() {
     return "%d coordinators, %d shards, %d workers, %d workflows, %s planner%s"

@@ -16,23 +16,27 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.Script;
+import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Is told each thing as it happens, and throws a {@link Violation} at the first that must not. */
 public final class Oracle {
   private final World world;
   private final List<Script> scripts;
+  private final int serverLimit;
   private final History history = new History();
   private final WriteRules writes;
   private final LogRules log;
   private final RestoreRules restores;
 
-  public Oracle(World world, List<Script> scripts) {
+  public Oracle(World world, List<Script> scripts, int serverLimit) {
+    this.serverLimit = serverLimit;
     this.world = world;
     this.scripts = scripts;
     writes = new WriteRules(world, history);
@@ -123,19 +127,30 @@ public final class Oracle {
    * judged.
    */
   private void checkLimit(Exchange sent) {
-    int limit = sent.tool.maxConcurrency();
+    String namespace = sent.call.workflow().namespace();
+    checkLimit(
+        sent,
+        sent.tool.maxConcurrency(),
+        each -> each.tool.equals(sent.tool) && each.call.workflow().namespace().equals(namespace),
+        "a tool has no more calls open than it declares");
+    checkLimit(
+        sent,
+        serverLimit,
+        each -> !each.tool.name().equals(Toolbox.PAGE),
+        "a server has no more calls open than is declared for it");
+  }
+
+  private void checkLimit(Exchange sent, int limit, Predicate<Exchange> counts, String rule) {
     boolean strict = world.mix().harmsOnlyCoordinators();
     boolean excused = sent.overdue || world.mix().has(Fault.REDEFINITION);
 
-    if (limit > 0 && (strict || !excused)) {
-      String namespace = sent.call.workflow().namespace();
+    if (limit > 0 && counts.test(sent) && (strict || !excused)) {
       long open =
           history.exchanges.stream()
-              .filter(each -> each.outcome == null && each.tool.equals(sent.tool))
+              .filter(each -> each.outcome == null && counts.test(each))
               .filter(each -> strict || each.holdsAPlace(world.now()))
-              .filter(each -> each.call.workflow().namespace().equals(namespace))
               .count();
-      require(open <= limit, "a tool has no more calls open than it declares", sent);
+      require(open <= limit, rule, sent);
     }
   }
 

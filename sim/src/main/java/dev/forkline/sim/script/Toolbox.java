@@ -10,6 +10,9 @@ import java.util.List;
 
 /** Makes up definitions for the six tools that scripts call. */
 public final class Toolbox {
+  /** The address of every tool but the pager, which has another port. */
+  public static final String SERVER = "127.0.0.1:80";
+
   public static final String LOGS = "logs";
   public static final String METRICS = "metrics";
   public static final String HEALTH = "health";
