@@ -26,9 +26,6 @@ final class WastePrice {
   /** While first guesses are right less often than this, waste costs more and less is allowed. */
   private static final double FAIR_ACCURACY = 0.7;
 
-  /** Only this share of what the gain would allow is spent, to leave some slack. */
-  private static final double SPENT = 0.95;
-
   // Whatever the gain, this much of the needed tool time may be wasted, and no more than that much.
   private static final double LEAST_WASTE = 0.015;
   private static final double MOST_WASTE = 2 / 3.0;
@@ -98,7 +95,7 @@ final class WastePrice {
     double gain = savedMillis / Math.max(1, waitedMillis);
     double progress = calibration.progress();
     double outlook = comingAccuracy() / Math.max(FAIR_ACCURACY, calibration.accuracy());
-    double allowed = SPENT * gain * progress * outlook;
+    double allowed = gain * progress * outlook;
     move(-needed * Math.clamp(allowed, LEAST_WASTE, MOST_WASTE * progress));
   }
 

@@ -46,7 +46,7 @@ class WastePriceTest {
 
   @Test
   void wasteThatBuysLessRaisesThePriceUntilItEnds() {
-    confirm(2_000, 200, 100);
+    confirm(3_000, 200, 100);
     assertThat(price.get()).isGreaterThan(1);
 
     confirm(2_000, 0, 0);

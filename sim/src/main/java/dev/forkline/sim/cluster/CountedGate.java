@@ -7,6 +7,7 @@ import dev.forkline.core.guard.Quota;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
+import dev.forkline.runbook.Tool;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
@@ -28,6 +29,11 @@ final class CountedGate implements Gate {
 
   int outstanding() {
     return outstanding;
+  }
+
+  @Override
+  public boolean countsExactly(Tool tool) {
+    return gate.countsExactly(tool);
   }
 
   @Override
