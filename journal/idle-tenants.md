@@ -53,6 +53,22 @@ We expected the catalog to decide the cost of a step. Compiling did. With Zipf t
 For all 2,447 expressions in the tests that the full checker accepts, the narrow one gave the same tree, types and overloads. It rejected the same 45 others.
 A compiled runbook holds 38 KB for about 1 KB of source, so the cache's bound of 16 MiB of source allowed 500 MB. It now counts entries too.
 
+## Measured
+
+`forkline bench tenants`, one run each, with the cluster and the client on three cores of a busy machine. A build shared those cores during both runs' traffic
+for 10,000 namespaces, so their waits are void. The JVMs were still compiling too, which adds the same CPU to both sides and so flatters the ratio. They must be repeated on a quiet machine.
+
+| One namespace, and 10,000 | 100 a second for 60 s, before the sooner snapshots | 50 a second for 45 s |
+| --- | --- | --- |
+| CPU a step, in ms | 3.19 and 3.53 | 5.67 and 6.31 |
+| Idle cores | 0.37 and 0.37 | 0.39 and 0.38 |
+| Restart, in s | 34 and 59 | 33 and 34 |
+| `/metrics`, in KiB | 26 and 348 | 25 and 339 |
+| All nodes' memory after the restart, in MiB | 3,331 and 4,710 | 2,193 and 2,500 |
+| p50 of the wait, in s | 0.28 and 5.10 | 0.25 and 1.95 |
+
+A runbook's first run has nothing to guess from, so its eight steps take 0.8 s even on an idle machine.
+
 ## Deleting
 
 Asking the shards and then deleting loses to a submission in between. Deleting first, and letting stragglers run, would free their writes from the namespace's holds and
