@@ -8,8 +8,8 @@ neighbour's writes in doubt. One `for_each` of 1,000 reads of 1 MB made 9,000 ca
 
 A hundred steps of 1,000 small reads made 190,000 calls. All 100,000 were ordered at once. The leader gives a read up as soon as its worker is lost or its shard
 moves, and a machine with full cores causes both. With rooms alone the count followed the machine: 100,018 on eight quiet cores, and 113,191 and 149,860 on four shared ones, where the second run's logs show
-coordinators that fell silent and gave shards away. So the repeats were a symptom of overload, and not of size. With the [pace](bulk-pace.md), every run has made exactly 100,000.
-I did not trace the release's own repeats call by call.
+coordinators that fell silent and gave shards away. So the repeats were a symptom of overload, and not of size. With the [pace](bulk-pace.md), every run has made 100,000 to 100,002.
+I could not trace the release's own repeats: on four quiet cores it made exactly 100,000 too, though its neighbour's p99 was 23 s.
 
 ## Who waits, when nobody knows a reply's size
 
@@ -42,6 +42,7 @@ just been granted for the next item. In the other, the room was given back befor
 - **A worker had one line for a step,** so one slow coordinator held up the replies for the others.
 - **Lanes reorder orders,** and a worker refuses a read that is older than one it has forgotten. A large order would have been refused for ever on a busy shard. It now skips that check, which is safe because an offer cannot be doubled.
 - **A question about a write would overtake the write,** and so make the worker promise never to send it. The coordinator answers for the worker while the order waits.
+- **A step skipped the calls that it had no room to start,** even one that a new leader had adopted. Its record then gave a later turn than the real one. The simulator found that in 4 of 100,000 seeds.
 
 ## What remains
 
