@@ -86,7 +86,16 @@ asked each coordinator for the neighbour's workflows many times a second, and ne
 
 A workflow of 48 outputs of 4.19 MB, on coordinators with heaps of 1 GiB, gave its 201 MB in 0.3 s, and its events in 0.6 s. No coordinator passed 830 MiB. `forkline get` took 7 s.
 
-With 100 workflows that each wait behind a 4 MB output, a restarted coordinator has 23 MB of live heap. An empty one has 22 MB.
+This table gives each coordinator's live heap, by a class histogram, while workflows wait for an approval whose message filters a 4 MB output. An empty coordinator has 21 MB.
+
+| Build | Workflows | While they wait | After a restart |
+| --- | --- | --- | --- |
+| The first release | 40 | 669 to 830 MB | 584 to 826 MB |
+| Now | 40 | 141 to 151 MB | 22 to 32 MB |
+| Now | 100 | 170 to 187 MB | 23 MB |
+| Now | 250 | 186 to 199 MB | 24 MB |
+
+What remains before the restart levels off. We take it to be the two log segments that Ratis keeps for each of the 24 shards.
 
 We could not show that the calm path became cheaper. In the one valid pair of runs of `incident`, at 80 workflows a second after 40 s of warm-up, a step cost 3.55 ms before `0e4d848` and 3.77 ms after.
 So soon after a start, compiling is much of that. Another pair shared one machine, was overloaded, and is void.
