@@ -2,7 +2,7 @@
 
 With [server windows](server-windows.md) and [one price](one-price.md), the lab's waits were within 3% of the release's, but real processes on busy machines were much slower.
 We suspected that pauses made roomy tools look full. So we ran both on a quiet machine, where [the benchmark](../docs/benchmarks.md#the-operators-wait) found `chain` 16% to 22% slower
-after 50 s of warm-up. CPU for each step was within a tenth of the release's. **This is not fixed.**
+after 50 s of warm-up. CPU for each step was within a tenth of the release's. [A later entry](sooner-start.md) has the fix.
 
 ## Where the time goes
 
