@@ -14,8 +14,12 @@ Times shorter than `parallel` with no sharing, on the same seed. The goal was 1.
 | --- | --- | --- | --- | --- | --- | --- |
 | `storm-moment`, 9101 | `parallel`, no sharing | 18.9 / 38.7 | | 25.1 | | 0.97 |
 | | `speculative` † | 12.4 / 28.0 | 1.52 / 1.38 | 19.1 | **1.31** | 0.50 |
+| | `parallel` | 14.2 / 29.0 | 1.33 / 1.33 | 20.0 | 1.25 | 0.43 |
+| | `speculative`, no read that decides a `scale` shared | 12.2 / 32.8 | 1.55 / 1.18 | 19.4 | 1.30 | 0.71 |
 | `storm-moment`, 9102 | `parallel`, no sharing | 18.1 / 40.7 | | 24.4 | | 0.97 |
 | | `speculative` | 11.5 / 26.5 | 1.57 / 1.54 | 18.4 | **1.33** | 0.52 |
+| `storm-moment`, 9103 | `parallel`, no sharing | 19.3 / 43.6 | | 25.6 | | 0.97 |
+| | `speculative` | 11.9 / 32.6 | 1.62 / **1.34** | 18.4 | **1.39** | 0.50 |
 | `storm-wide`, 9101 | `parallel`, no sharing | 18.8 / 39.2 | | 24.8 | | 0.97 |
 | | `parallel` | 14.4 / 29.9 | 1.30 / 1.31 | 20.8 | 1.19 | 0.46 |
 | | `speculative` † | 12.6 / 28.9 | 1.50 / 1.36 | 19.5 | 1.27 | 0.56 |
@@ -35,18 +39,21 @@ At a full tenth of peak we have one lab run, of `18ce84de` with seed 1 and the w
 | 10%, 9103, alone on its machine | `speculative` † | 5.3 / 15.6 | 3.43 / 2.16 | 0.52 |
 | 2%, 9101 | `speculative` | 6.6 / 17.0 | 2.74 / 1.96 | 0.69 |
 | | `parallel` | 8.7 / 21.9 | 2.07 / 1.53 | 0.58 |
+| | `speculative`, no read that decides a `scale` shared | 7.0 / 16.4 | 2.56 / 2.05 | 0.89 |
 
 ## Within each coordinator, or across the cluster
 
-The lab at 2% of peak, with `--set warmup=120 --set measure=240`. A cell is p50 / p99 in seconds, and then calls as a multiple of serial's.
+Real processes as above, one run each and on two different machines, and the lab at 2% of peak with `--set warmup=120 --set measure=240`. A cell is p50 / p99 in seconds, and then calls as a multiple of serial's.
 
 | Workload, coordinators, seed | Within each (`14b84f15`'s wiring) | Across the cluster |
 | --- | --- | --- |
-| `storm-moment`, 3, 9101 | 12.1 / 28.9, 0.61 | 11.6 / 27.1, 0.50 |
-| `incident-moment`, 3, 9101 | 7.0 / 16.1, 0.83 | 6.4 / 16.1, 0.69 |
-| `incident-moment`, 12, 9102 | 7.6 / 16.8, 1.00 | 6.3 / 16.1, 0.69 |
+| Real: `storm-moment`, 3, 9101 † | 12.0 / 27.4, 0.60 | 12.4 / 28.0, 0.50 |
+| Real: `incident-moment`, 3, 9101 | 7.1 / 16.7, 0.83 | 6.6 / 17.0, 0.69 |
+| Lab: `storm-moment`, 3, 9101 | 12.1 / 28.9, 0.61 | 11.6 / 27.1, 0.50 |
+| Lab: `incident-moment`, 3, 9101 | 7.0 / 16.1, 0.83 | 6.4 / 16.1, 0.69 |
+| Lab: `incident-moment`, 12, 9102 | 7.6 / 16.8, 1.00 | 6.3 / 16.1, 0.69 |
 
-With three coordinators the simpler design gets most of the gain. But it loses more with each coordinator that is added, and the other does not, so we kept sharing across the cluster.
+With three coordinators the simpler design gets most of the gain, and in the real storm it was no slower. But it makes a fifth more calls. It also loses more with each coordinator that is added, and the other does not, so we kept sharing across the cluster.
 
 ## Thirty alerts on a real Prometheus
 
