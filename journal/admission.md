@@ -1,5 +1,7 @@
 # What to refuse, past capacity
 
+This is the first design. [One controller](one-controller.md) has replaced it.
+
 On separate machines, 1.3 to 1.5 times the capacity made accepted work 1.4 to 1.9 times slower ([scale](scale.md)). The throttle does better than the
 ceiling that it replaced. [A later round](#the-queue-in-front-of-the-api) ended the collapses and shortened the tail, but **past capacity, accepted work
 and a storm's neighbours are still 1.2 to 1.8 times slower** than their tools.

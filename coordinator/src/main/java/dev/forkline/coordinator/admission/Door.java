@@ -32,7 +32,7 @@ public final class Door implements Admission {
   static final int FEW_WORKFLOWS = 100;
 
   /** How fast the node gives up what it can do without. It resumes more slowly. */
-  private static final double SHED_PER_SECOND = 1;
+  private static final double SHED_PER_SECOND = 0.6;
 
   private static final double RESUMED_PER_SECOND = 0.15;
 

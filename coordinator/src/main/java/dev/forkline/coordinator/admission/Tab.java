@@ -33,6 +33,9 @@ final class Tab {
 
   private static final double MOST_TIMES_FEW = 5;
 
+  /** Without a surge, a limit begins above the count, so that a passing stall refuses nobody. */
+  private static final double SLACK = 1.25;
+
   private static final double FADE_MILLIS = 5_000;
 
   /** Longer than most workflows are at work. */
@@ -118,7 +121,7 @@ final class Tab {
       if (Math.min(latest, previous) > surgeMillis() && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
-        limit = count;
+        limit = SLACK * count;
       }
     }
     previous = latest;
