@@ -36,6 +36,12 @@ final class Tab {
   /** Without a surge, a limit begins above the count, so that a passing stall refuses nobody. */
   private static final double SLACK = 1.25;
 
+  /**
+   * A failover brings a backlog and stalls, which pass. No limit begins until the workflows that it
+   * brought have faded to this share of the count.
+   */
+  private static final double SETTLED_SHARE = 0.02;
+
   private static final double FADE_MILLIS = 5_000;
 
   /** Longer than most workflows are at work. */
@@ -63,6 +69,7 @@ final class Tab {
   private double calls;
   private double callMillis;
   private double passedOn;
+  private double inherited;
   private double turnedAway;
   private long waitedMillis;
   private long moves;
@@ -88,6 +95,7 @@ final class Tab {
     calls *= kept;
     callMillis *= kept;
     passedOn *= kept;
+    inherited *= kept;
     turnedAway *= kept;
   }
 
@@ -117,7 +125,7 @@ final class Tab {
     quietSeconds += node.seconds();
     if (limit != NONE) {
       follow(count, Math.sqrt(Math.max(1, latest) * Math.max(1, lasting)), node.seconds());
-    } else if (!isSmall() && !node.passing()) {
+    } else if (!isSmall() && !node.passing() && inherited < SETTLED_SHARE * count) {
       if (Math.min(latest, previous) > surgeMillis() && count > SURGE * calmCount) {
         limit = Math.sqrt(Math.max(1, calmCount) * count);
       } else if ((node.guessing() ? ownLasting : lasting) > Door.BEARABLE_MILLIS) {
@@ -210,6 +218,7 @@ final class Tab {
       // It came with a shard, which brings its part of the limit along.
       starts++;
       calmCount++;
+      inherited++;
       limit++;
     }
     return this;

@@ -157,11 +157,12 @@ class DoorTest {
   }
 
   @Test
-  void workflowsThatComeWithAShardAreNoSurge() {
+  void theBacklogOfAFailoverIsNoSurge() {
     admitted("default", 1_000);
     read(delay(1, 1_000), false);
     IntStream.range(0, 500).forEach(_ -> door.live("default", 1));
-    read(delay(500, 1_500), false);
+    admitted("default", 1_000);
+    IntStream.range(0, 20).forEach(_ -> read(delay(500, 2_500), false));
 
     assertThat(admitted("default", 100)).isEqualTo(100);
   }
