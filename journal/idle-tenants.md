@@ -56,7 +56,7 @@ A compiled runbook holds 38 KB for about 1 KB of source, so the cache's bound of
 ## Measured
 
 `forkline bench tenants`, one run each, with the cluster and the client on three cores of a busy machine. A build shared those cores during both runs' traffic
-for 10,000 namespaces, so their waits are void. The JVMs were still compiling too, which adds the same CPU to both sides and so flatters the ratio. They must be repeated on a quiet machine.
+for 10,000 namespaces, so their waits are void. The JVMs were still compiling too, which adds the same CPU to both sides and so flatters the ratio.
 
 | One namespace, and 10,000 | 100 a second for 60 s, before the sooner snapshots | 50 a second for 45 s |
 | --- | --- | --- |
@@ -66,6 +66,9 @@ for 10,000 namespaces, so their waits are void. The JVMs were still compiling to
 | `/metrics`, in KiB | 26 and 348 | 25 and 339 |
 | All nodes' memory after the restart, in MiB | 3,331 and 4,710 | 2,193 and 2,500 |
 | p50 of the wait, in s | 0.28 and 5.10 | 0.25 and 1.95 |
+
+One run on a quiet machine of 8 cores, at 100 a second for 60 s, shows that the ratio was indeed flattered: **a step took 2.81 and 6.57 ms, which misses the goal of 1.2 times**.
+Idle cores were 0.43 and 0.39, the restart took 16.5 and 16.1 s, and the p50 of the wait was 0.21 and 0.64 s. The extra CPU has not been profiled.
 
 A runbook's first run has nothing to guess from, so its eight steps take 0.8 s even on an idle machine.
 
