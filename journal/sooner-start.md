@@ -89,7 +89,7 @@ These are of `03edccef`, which still held back a twentieth of the allowance. A c
 | `stalls`, the same, for 90 s, against `4978de2` | 8.74 / 33.4 | 8.45 / 18.2, for 4% more calls |
 | `chain`, 3% of peak on 4 cores, which were overloaded for the first 100 s | 12.10 / 24.7 | **12.80 / 38.3**; level from 120 s on |
 
-On the final code, `incident` at 4% of peak waited 8.26 / 17.1 s in the minute after a warm-up of 50 s, and the release 8.15 / 16.9 s. It took 4% less tool time. That is one run, on seed 82003.
+On the final code, `incident` at 4% of peak waited 8.26 / 17.1 s in the minute after a warm-up of 50 s, and the release 8.15 / 16.9 s. It took 4% less tool time. `rejoin` waited 9.36 / 16.8 s against 9.30 / 16.8 s. Those are single runs, on seed 82003.
 In the lab, on seed 70001, `steady` had 0.38% hedges, and `noise` and `churn` took under 1% more tool time. Forty warm, half idle servers saved 40% of the wait, and 41% with their limits declared. One of those runs had a doubt.
 
 On one server of 20 slots, `parallel` and then `speculative` gave 5.10 / 6.08 and 5.05 / 6.62 on `crowd`, 6.16 / 7.63 and 4.45 / 7.98 on `overflow`, 41.9 / 47.3 and 42.4 / 48.1 on `rush`, and 5.10 / 6.00 and 3.27 / 5.66 on `drops`.
