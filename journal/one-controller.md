@@ -1,7 +1,7 @@
 # One admission controller
 
 [The first design](admission.md) had grown a dozen parts. At three times capacity, accepted work still took 1.6 to 2 times its tools' time, and a repeat of an accepted submission could get 429.
-One controller now replaces them. **It holds far better than the release under overload, but misses the goals of 1.15 and 90%, and is no better than the release from cold or after a failover.**
+One controller now replaces them. **It holds far better than the release under overload, but misses the goals of 1.15 and 90%, and is not shown to be better than the release from cold or after a failover.**
 
 ## What to limit
 
@@ -48,9 +48,12 @@ In the release's `overload`, the tool server also ran out of files. The generato
 | | Release | Now |
 | --- | --- | --- |
 | 200 a second: p50 is within 10% of its usual 8.3 s from | 30 s | 60 s; not by 70 s in a short run |
-| 280 a second: the same | 50 s | 50 s, 50 s |
+| 280 a second: the same | 50 s | 50 s, 50 s; 30 s with the last build |
 | 200 a second: the worst p99 around the freeze, over the calm one | 1.18 | 1.22 |
-| 280 a second: the same | 1.24 | 1.27, and 2.0 on another machine, before the rule for failovers |
+| 280 a second: the same | 1.24 | 1.27, and 2.0 on another machine; 1.30 with the last build |
+
+The last build is the only one with the rule for failovers. Its worst window was the arrivals just before the freeze, and the later ones were at most 1.18.
+That rule should not affect a cold start, so its 30 s may be a quieter machine.
 
 A cold node spends its CPU on compiling, which no controller mends. But refusing makes it worse for the first clients, who are told to wait, and stops all guessing meanwhile.
 
