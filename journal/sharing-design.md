@@ -45,5 +45,6 @@ After a failure, one of the waiting reads calls for the rest. If that went on, a
   `incident-moment` from 6.40 / 15.99 s to 6.26 / 15.90 s, for 2% more calls. On `stalls` at 1%, p99 went from 18.8 to 18.2 s. That is little. It stays because a stalled call whose own workflow has been refuted would otherwise be hedged by nobody.
 - The simulator's hostile planner stalled a workflow for ever: its guess replaced what a confirmed read had pending at the keeper. A read that is sure now ignores guesses.
 - The simulator also sent a guess after guessing was switched off, because the guess had waited for its keeper meanwhile. It now looks at the switch again.
+- Two seeds in 100,000 spun for ever. Reads that were short of memory got room, lost it while they waited for leave to call, and began again. A read that has once stood by now calls without leave.
 - On a cold cluster, a cancelled workflow's job was never cancelled. A keeper that had not heard of the call gave no answer when asked whether anyone wanted it. It now says that nobody does.
 - Our first planted bug, which let a read join an open call from before its write, changed no outcome. The requirement is checked again when the reply arrives.

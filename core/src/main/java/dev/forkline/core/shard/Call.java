@@ -146,7 +146,7 @@ final class Call implements Outlook.Call {
     if (sharing == null) {
       queueOrSend();
     } else if (!sharing.spares(
-        ticket == null ? !room().isWaiting() : ticket.isGranted(), this::require)) {
+        ticket == null ? !sharing.hasStoodBy() : ticket.isGranted(), this::require)) {
       queueOrSend();
       sharing.standBy();
     }

@@ -165,6 +165,7 @@ final class Sharer {
   private void beginWaiting() {
     joinedAt = context.now();
     guessed = !sure;
+    stoodBy = false;
   }
 
   private void letDown() {
@@ -222,6 +223,7 @@ final class Sharer {
     search = null;
     pending = null;
     contending = false;
+    stoodBy = false;
     other = isJoined() ? null : other;
   }
 
@@ -230,6 +232,11 @@ final class Sharer {
     boolean stale = hasTaken() && sentAt() < freshFrom;
     other = stale ? null : other;
     return stale;
+  }
+
+  /** Such a read asks for no leave again: meanwhile it would lose the room that it waited for. */
+  boolean hasStoodBy() {
+    return stoodBy;
   }
 
   boolean isJoined() {
