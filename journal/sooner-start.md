@@ -95,4 +95,6 @@ In the lab, on seed 70001, `steady` had 0.38% hedges, and `noise` and `churn` to
 On one server of 20 slots, `parallel` and then `speculative` gave 5.10 / 6.08 and 5.05 / 6.62 on `crowd`, 6.16 / 7.63 and 4.45 / 7.98 on `overflow`, 41.9 / 47.3 and 42.4 / 48.1 on `rush`, and 5.10 / 6.00 and 3.27 / 5.66 on `drops`.
 That is one seed of `03edccef`, with no failure or doubt. A real cluster that had found such a server full at 19 calls still reported 19 after a restart of every node and four more workflows.
 
+The demo showed 2.0 times on 4 cores and 1.9 on 2, at `03edccef`. A run of the final code on 2 cores of another machine was overloaded throughout, and showed **1.2**.
+
 The windows, the price and the hedges now have 64 named constants, where they had 57. We had meant to end with fewer.
