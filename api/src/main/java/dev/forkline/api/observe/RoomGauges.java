@@ -1,8 +1,10 @@
 package dev.forkline.api.observe;
 
+import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.workers.ReplyIntake;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.HashMap;
 
 /** What this node's reads hold, and which namespaces' reads wait for room or for the pace. */
 final class RoomGauges {
@@ -19,10 +21,11 @@ final class RoomGauges {
         .help("For how long a namespace has had reads that wait for room or for the pace.")
         .labelNames("namespace")
         .callback(
-            series ->
-                intake
-                    .queuedMillis()
-                    .forEach((namespace, millis) -> series.call(millis / 1000.0, namespace)))
+            series -> {
+              var queued = new HashMap<>(intake.queuedMillis());
+              queued.putIfAbsent(Namespace.DEFAULT, 0L);
+              queued.forEach((namespace, millis) -> series.call(millis / 1000.0, namespace));
+            })
         .register(registry);
   }
 }
