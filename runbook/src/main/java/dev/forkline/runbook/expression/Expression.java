@@ -29,6 +29,21 @@ public final class Expression {
   /** The tariff is made first, because it refuses what would be too costly to plan. */
   private record Program(Tariff tariff, MaskWatch masks, CelRuntime.Program cel) {}
 
+  /**
+   * Carries a failure to fetch a value, as from a damaged disk, past CEL. That would take it for
+   * the expression's own error, and fail the step or go on with the other side of an {@code ||}.
+   */
+  private static final class Unfetched extends Error {
+    private static final long serialVersionUID = 1;
+
+    final RuntimeException failure;
+
+    Unfetched(RuntimeException failure) {
+      super(null, null, false, false);
+      this.failure = failure;
+    }
+  }
+
   private Expression(String source, Hoisting hoisting) {
     this.source = source;
     this.accesses = hoisting.accesses();
@@ -124,6 +139,8 @@ public final class Expression {
     } catch (CelEvaluationException e) {
       budget.checkSolvent();
       throw new ExpressionException(cause(e));
+    } catch (Unfetched e) {
+      throw e.failure;
     } catch (StackOverflowError e) {
       // RE2/J recurses once for each optional part. Thrown on, this would stop every next leader.
       throw new ExpressionException("it is nested too deeply");
@@ -151,13 +168,23 @@ public final class Expression {
       }
       Object value = slots[slot] instanceof SoftReference<?> large ? large.get() : slots[slot];
       if (value == null) {
-        JsonNode end = bindings.budget().read(accesses.get(slot).follow(bindings));
+        JsonNode end = bindings.budget().read(follow(accesses.get(slot)));
         hasMasks |= Masks.find(end) != null;
         value = operand(accesses.get(slot), end);
         // One expression may read, one after another, more outputs than the heap holds as trees.
         slots[slot] = TreeSize.isWithin(end, MAX_PINNED_SIZE) ? value : new SoftReference<>(value);
       }
       return Optional.of(value);
+    }
+
+    private JsonNode follow(Access access) {
+      try {
+        return access.follow(bindings);
+      } catch (ExpressionException e) {
+        throw e;
+      } catch (RuntimeException e) {
+        throw new Unfetched(e);
+      }
     }
 
     @Override
