@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.replication.CorruptSnapshotException;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -92,10 +95,15 @@ public final class Volumes extends AbstractMap<String, Namespace> {
     return new VolumeIndex(entries);
   }
 
-  /** Writes the outline, and then each namespace's packed bytes. Each part follows its length. */
+  /**
+   * Writes the outline and its hash, and then each namespace's packed bytes. Each part follows its
+   * length.
+   */
   public void writeTo(OutputStream stream, VolumeStore shelf) throws IOException {
     var out = new DataOutputStream(stream);
-    write(out, Codec.encode(outline(shelf)));
+    byte[] outline = Codec.encode(outline(shelf));
+    write(out, outline);
+    write(out, Token.sha256(outline));
     for (Volume volume : byName.values()) {
       write(out, volume.packed());
     }
@@ -107,23 +115,46 @@ public final class Volumes extends AbstractMap<String, Namespace> {
     out.write(part);
   }
 
-  /** Reads what {@link #writeTo} wrote, and shelves what the shelf lacks. */
+  private static byte[] read(DataInputStream in) throws IOException {
+    return in.readNBytes(Math.max(0, in.readInt()));
+  }
+
+  /**
+   * Reads what {@link #writeTo} wrote, and shelves what the shelf lacks.
+   *
+   * @throws CorruptSnapshotException if it is not as it was written
+   */
   public static Volumes readFrom(InputStream stream, VolumeStore shelf) throws IOException {
-    var in = new DataInputStream(stream);
+    try {
+      return readAll(new DataInputStream(stream), shelf);
+    } catch (EOFException e) {
+      throw damaged("the namespaces");
+    }
+  }
+
+  private static Volumes readAll(DataInputStream in, VolumeStore shelf) throws IOException {
+    byte[] outline = read(in);
+    if (!Arrays.equals(read(in), Token.sha256(outline))) {
+      throw damaged("the namespaces");
+    }
     Volumes all = NONE;
-    for (var entry : Codec.decode(in.readNBytes(in.readInt()), VolumeIndex.class).entries()) {
+    for (var entry : Codec.decode(outline, VolumeIndex.class).entries()) {
       VolumeStore.Place place = shelf.find(entry.digest());
       if (place != null) {
         in.skipNBytes(in.readInt());
       } else {
-        place = shelf.put(in.readNBytes(in.readInt()));
+        place = shelf.put(read(in));
       }
       if (!place.digest.equals(entry.digest())) {
-        throw new IOException("The definitions of namespace " + entry.name() + " are damaged.");
+        throw damaged("namespace " + entry.name());
       }
       all = all.with(entry.name(), new Volume(entry.size(), place));
     }
     return all;
+  }
+
+  private static CorruptSnapshotException damaged(String whose) {
+    return new CorruptSnapshotException("The definitions of " + whose + " are damaged.", null);
   }
 
   @Override

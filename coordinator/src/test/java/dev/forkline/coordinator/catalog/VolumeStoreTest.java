@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.store.Archive;
@@ -73,6 +74,25 @@ class VolumeStoreTest {
         .hasMessageContaining("idle");
     assertThat(Volumes.readFrom(new ByteArrayInputStream(snapshot.toByteArray()), shelf))
         .isEqualTo(state.namespaces());
+  }
+
+  @Test
+  void aSnapshotWithAnyByteDamagedIsReadRightOrCalledCorrupt() throws IOException {
+    var snapshot = new ByteArrayOutputStream();
+    state.volumes().writeTo(snapshot, shelf);
+
+    for (int at = 0; at < snapshot.size(); at++) {
+      for (int bit : List.of(0x01, 0x80)) {
+        byte[] damaged = snapshot.toByteArray();
+        damaged[at] ^= (byte) bit;
+        try {
+          assertThat(Volumes.readFrom(new ByteArrayInputStream(damaged), shelf))
+              .isEqualTo(state.namespaces());
+        } catch (CorruptSnapshotException fetchedAgain) {
+          assertThat(fetchedAgain).hasMessageContaining("damaged");
+        }
+      }
+    }
   }
 
   @Test
