@@ -115,8 +115,10 @@ abstract class JobStories extends Story {
 
     refuted.ends("completed");
     JsonNode timeline = api.get(refuted.path() + "/timeline").is(200).json();
-    assertAt(timeline, "/discarded/0/step", "'search'");
-    assertAt(timeline, "/discarded/0/refuted_by", "'owner'");
+    // A hedge of the first step may be among them too.
+    assertThat(timeline.path("discarded"))
+        .filteredOn(call -> call.path("step").asText().equals("search"))
+        .anySatisfy(call -> assertAt(call, "/refuted_by", "'owner'"));
     assertThat(timeline.toString()).doesNotContain("alice");
   }
 }
