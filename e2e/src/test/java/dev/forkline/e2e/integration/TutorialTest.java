@@ -36,7 +36,9 @@ class TutorialTest {
 
       assertThat(printed.lines().map(String::strip))
           .containsSubsequence(blocks(page, "text").lines().toList());
-      assertThat(printed).as("a guessed call in the timeline").containsPattern("(?m)^who .* true$");
+      assertThat(printed)
+          .as("a guessed call in the timeline")
+          .containsPattern("(?m)^who .* true +false +false$");
     }
   }
 
