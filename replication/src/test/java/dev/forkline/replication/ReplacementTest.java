@@ -73,6 +73,8 @@ class ReplacementTest extends ClusterStory {
     cluster.kill("c");
     var voted = new AtomicLong();
     var rival = new AtomicReference<Message.Reply>();
+    // Or a and b could end the election before d has been asked.
+    cluster.wires.drop(call -> call.isRealVote() && !call.to().equals("d"));
     cluster.wires.drop(call -> call.to().equals("d") && call.request() instanceof Message.Append);
     cluster.wires.add(
         (call, delivery) -> {
