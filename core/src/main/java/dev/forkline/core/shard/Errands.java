@@ -72,6 +72,9 @@ final class Errands {
             errand.result = errand.wanted ? work.get() : null;
           } catch (RuntimeException e) {
             errand.failure = e;
+          } catch (StackOverflowError e) {
+            // On the leader's turn a bug costs one term. Here it would halt the node.
+            errand.failure = new IllegalStateException("an evaluation overflowed its stack", e);
           }
         },
         () -> {
