@@ -41,6 +41,12 @@ release's procedure working, and it makes `release cluster` safe to run first, w
 The same id goes into every new `Idempotency-Key`. It mixes in the time, because one backup can be restored twice onto the same
 machines, and the second cluster must not reuse the keys of the first. Only alerts are judged by a clock, since their start time is all that we have.
 
+## A namespace that is deleted during a backup
+
+The catalog is copied after the shards, so it could lack a namespace whose workflows were open in their checkpoints. Restored, those never wrote, since
+nobody could decide for them, but they stayed for ever. A leader could cancel them as it loads, but would then have to settle doubts that only a person may settle.
+So a backup takes its checkpoints again if a namespace was deleted meanwhile. The first release cannot delete one, so its backups are not affected.
+
 ## What stays open
 
 An id or a shared key that was first used after the backup is free again. We could doubt every shared key for one window after a restore. Then no

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Backup {
   static final long PATIENCE_MILLIS = 30_000;
 
+  private record Cut(List<Checkpoints.Taken> checkpoints, Metadata metadata) {}
+
   private final String id = UUID.randomUUID().toString();
   private final Peers peers;
 
@@ -45,7 +47,7 @@ public final class Backup {
     while (true) {
       var backup = new Backup(peers);
       try {
-        var cut = backup.cut(metadata.requireTopology().shards(), lastTryAt);
+        Cut cut = backup.cut(metadata, lastTryAt);
         if (cut != null) {
           backup.write(cut, metadata, token, now, new ZipOutputStream(out));
           return;
@@ -60,23 +62,43 @@ public final class Backup {
 
   /**
    * Takes checkpoints that agree on shared keys. Every shard stops hearing of keys before any is
-   * copied, so whatever one copy has heard, the copy of its sender has said.
+   * copied, so whatever one copy has heard, the copy of its sender has said. The metadata is copied
+   * last, and must not lack a namespace whose workflows a checkpoint may have as open.
    *
    * @return null if it was spoilt, as by a change of leader, and there is time for another try
    */
-  private @Nullable List<Checkpoints.Taken> cut(int shards, long lastTryAt) {
+  private @Nullable Cut cut(MetadataCopy copy, long lastTryAt) {
+    int shards = copy.requireTopology().shards();
     // The rehearsal waits for leaders and flushes their stores, so that the pause need not.
     List<Checkpoints.Taken> rehearsed =
         Futures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
+    Metadata before = requireNonNull(copy.get());
+    List<Checkpoints.Taken> checkpoints;
     try {
       askAgain(rehearsed, Checkpoints.PAUSE, Pauses.UNUSED_MILLIS);
-      return askAgain(rehearsed, Checkpoints.TAKE, PATIENCE_MILLIS);
+      checkpoints = askAgain(rehearsed, Checkpoints.TAKE, PATIENCE_MILLIS);
     } catch (CompletionException e) {
       if (ClusterClock.monotonicMillis() >= lastTryAt) {
         throw e;
       }
       return null;
     }
+    if (!copy.isCurrent()) {
+      throw new UnavailableException("This node cannot be sure that it has the latest catalog.");
+    }
+    Metadata after = requireNonNull(copy.get());
+    if (deletions(after) == deletions(before)) {
+      return new Cut(checkpoints, after);
+    }
+    if (ClusterClock.monotonicMillis() >= lastTryAt) {
+      throw new UnavailableException("The backup failed. Namespaces were deleted during each try.");
+    }
+    return null;
+  }
+
+  /** It only rises, since a deleted name is kept for ever. */
+  private static int deletions(Metadata metadata) {
+    return metadata.catalog().removalsSoFar().deleted().size();
   }
 
   private CompletableFuture<Checkpoints.Taken> rehearse(int shard) {
@@ -95,19 +117,11 @@ public final class Backup {
     return Futures.all(answers).join();
   }
 
-  private void write(
-      List<Checkpoints.Taken> checkpoints,
-      MetadataCopy copy,
-      String token,
-      long now,
-      ZipOutputStream zip)
+  private void write(Cut cut, MetadataCopy copy, String token, long now, ZipOutputStream zip)
       throws IOException {
-    if (!copy.isCurrent()) {
-      throw new UnavailableException("This node cannot be sure that it has the latest catalog.");
-    }
-    int files = checkpoints.stream().mapToInt(taken -> taken.files().size()).sum();
+    int files = cut.checkpoints().stream().mapToInt(taken -> taken.files().size()).sum();
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
-    Metadata whole = requireNonNull(copy.get());
+    Metadata whole = cut.metadata();
     boolean apart = whole.format() >= Formats.SECOND;
     Metadata listed = apart ? whole.withNamespaces(Map.of()) : whole;
     zip.write(Codec.encode(Manifest.of(now, apart ? files + 1 : files, token, listed)));
@@ -117,7 +131,7 @@ public final class Backup {
       zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
       whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
     }
-    for (Checkpoints.Taken taken : checkpoints) {
+    for (Checkpoints.Taken taken : cut.checkpoints()) {
       for (var file : taken.files().entrySet()) {
         zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));
         copy(taken, file.getKey(), file.getValue(), zip);
