@@ -9,10 +9,8 @@ import java.lang.management.ManagementFactory;
  * leaves it room for a burst, and for calls that suddenly take much longer. For its own thread.
  */
 final class Strain {
-  private static final double SHARE = 1.0 / 3;
-
-  /** A worker that is short of processor time shows it by this, however little it uses. */
-  private static final double LATE_MILLIS = 50;
+  private static final double CORE_SHARE = 0.5;
+  private static final double CALLS_SHARE = 1.0 / 3;
 
   private static final long BYTES_A_CALL = 64 << 10;
 
@@ -30,7 +28,7 @@ final class Strain {
         ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getMaxFileDescriptorCount();
     long fitting = Math.min(files, Runtime.getRuntime().maxMemory() / BYTES_A_CALL) / workers;
-    roomForCalls = SHARE * Math.clamp(fitting, 1, MOST_CALLS);
+    roomForCalls = CALLS_SHARE * Math.clamp(fitting, 1, MOST_CALLS);
   }
 
   /** Call it at each heartbeat. */
@@ -38,9 +36,8 @@ final class Strain {
     long used = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long millis = Math.max(now - lookedAt, Uplink.HEARTBEAT_MILLIS);
     if (lookedAt >= 0) {
-      double busy = (used - usedNanos) / 1e6 / millis / SHARE;
-      double late = (millis - Uplink.HEARTBEAT_MILLIS) / LATE_MILLIS;
-      strain = (float) Math.max(openCalls / roomForCalls, Math.max(busy, late));
+      double busy = (used - usedNanos) / 1e6 / millis / CORE_SHARE;
+      strain = (float) Math.max(openCalls / roomForCalls, busy);
     }
     lookedAt = now;
     usedNanos = used;

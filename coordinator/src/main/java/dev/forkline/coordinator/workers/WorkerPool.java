@@ -62,6 +62,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean cutOff;
+  private volatile long usualLateMillis;
 
   public WorkerPool(Listener listener, Peers peers) {
     this.listener = listener;
@@ -91,6 +92,10 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** How long work waits on the median worker: as long as its heartbeats are late. */
   public long lateMillis() {
+    return usualLateMillis;
+  }
+
+  private long medianLateMillis() {
     long[] all =
         roster.takingCalls().workers().stream().mapToLong(w -> w.lateMillis).sorted().toArray();
     return all.length == 0 ? 0 : all[all.length / 2];
@@ -167,6 +172,7 @@ public final class WorkerPool implements Workers, Link.Handler {
         down(worker, "has fallen silent");
       }
     }
+    usualLateMillis = medianLateMillis();
     departed.takeToCheck().forEach(this::checkExit);
   }
 
@@ -230,7 +236,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     worker.heartbeat = heartbeat;
     worker.largeOrders.reportDelays();
-    worker.callsPerBeat.renew(heartbeat.strain());
+    worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, usualLateMillis);
     worker.load.set(heartbeat.openCalls());
     if (changed) {
       up(worker);

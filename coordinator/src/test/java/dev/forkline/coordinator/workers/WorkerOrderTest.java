@@ -19,6 +19,28 @@ class WorkerOrderTest {
           .map(peer -> new WorkerLink(new Trio.Wire(peer, _ -> {}), (_, _) -> {}))
           .toList();
   private final WorkerOrder order = new WorkerOrder("c0", workers);
+  private ToIntFunction<WorkerLink> lateness = _ -> 0;
+  private int usualLateMillis;
+
+  @Test
+  void aWorkerThatAloneIsLateGetsLess() {
+    WorkerLink starved = order.workers().getFirst();
+    lateness = worker -> worker.equals(starved) ? 600 : 0;
+
+    IntStream.range(0, 10).forEach(_ -> beat(4_000, _ -> 500));
+
+    assertThat(beat(4_000, _ -> 500)).doesNotContainKey(starved);
+  }
+
+  @Test
+  void workersThatAreAllLateAreStillPacked() {
+    lateness = _ -> 600;
+    usualLateMillis = 600;
+
+    IntStream.range(0, 10).forEach(_ -> beat(4_000, _ -> 500));
+
+    assertThat(beat(4_000, _ -> 500)).hasSizeBetween(8, 11);
+  }
 
   @Test
   void aFewCallsAreSpreadOverThreeWorkers() {
@@ -66,7 +88,9 @@ class WorkerOrderTest {
     for (WorkerLink worker : workers) {
       worker.load.set(0);
       worker.callsPerBeat.renew(
-          (float) given.getOrDefault(worker, 0) / strength.applyAsInt(worker));
+          (float) given.getOrDefault(worker, 0) / strength.applyAsInt(worker),
+          lateness.applyAsInt(worker),
+          usualLateMillis);
     }
     return given;
   }
