@@ -29,6 +29,20 @@ Each coordinator has an order of its own, so that a busy worker has one busy lin
 Our first try gained little, because `up` gave a crowd of workers only the quick compiler. That had suited quiet workers, and now held back the busy ones, so the flag is gone.
 Nine workers took the calls here, at 170 a second each, since every coordinator uses three at least. A higher rate should gain more, and has not been measured.
 
+## A cold peak on too few cores
+
+Six coordinators took 1,700 workflows a second from cold, with 300 worker processes on three 8-core machines. The release needs 37 cores for its workers at that load, so this asks for the gain at once. It failed.
+
+| Build | Result after a minute |
+| --- | --- |
+| A heartbeat that is 50 ms late means no room | All three machines were full, and every process used 4% or more of a core. Most submissions got 429. |
+| Only lateness of 200 ms beyond twice the median counts, and a worker may use half a core | The same, with the calls on somewhat fewer processes. |
+| That build, with the 300 workers in 12 processes | No 429. The live workflows were at their usual number after 40 s. |
+
+We take it that each process that gets a few thousand calls compiles the same code again, which fills the machine. That makes the busy workers late, so more are woken. We have not profiled it.
+Lateness cannot tell a full machine, where waking another worker does harm, from a small container, where it is the cure. Next we would have an idle worker report no room while its machine is full,
+give what is left over to the warm workers only, and start workers from an ahead-of-time cache.
+
 ## What it costs
 
 A lost worker that was busy takes more open writes with it. At peak about 2,400 writes are open, which is 4 on each of 600 workers, and would be 100 on each of 24. A lost worker that stood by takes none,
