@@ -13,6 +13,16 @@ The simulator's first strict rule failed in one seed of 2,000. A leader had been
 deadline bounds it. The rule now applies at the last look. The fault runs allow a call one second to arrive, and more only if a worker or a link was
 struck then. A stalled log excuses nothing.
 
+## Waits after the last look
+
+A reading of the code found that an order could still wait in its coordinator after that look. One with large arguments waited for its worker to have room,
+and a small one for the rest of its leader's event and for a full socket. An overloaded fault run had three small writes arrive 1.57 s after a hold. Its record
+is gone, so we do not know where they waited.
+
+The link's thread now looks once more, as it begins to write the order to the socket. It withdraws the order for a hold, for a cancel, or because its leader's term
+is over. To drop the order would break the link's table of tool definitions, and to report it from the coordinator would race with a transfer that has begun.
+So the order leaves with a deadline that has passed, and the worker, of either release, reports it as never sent. An order that has begun to leave is bounded only by its deadline.
+
 ## Whose hold it is
 
 A namespace's admin could delete a hold that the cluster's admin had set. Refusing that while the log is applied would make old logs replay differently, and

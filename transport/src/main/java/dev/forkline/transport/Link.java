@@ -1,6 +1,7 @@
 package dev.forkline.transport;
 
 import dev.forkline.core.room.Room;
+import java.util.function.UnaryOperator;
 
 /** One authenticated connection. Once closed it stays closed: a redial makes a new link. */
 public interface Link {
@@ -14,6 +15,14 @@ public interface Link {
    * which then closes.
    */
   void send(byte[] message);
+
+  /**
+   * Like {@link #send(byte[])}, but what leaves is what {@code lastLook} makes of it. That is
+   * called on the link's thread, once the socket has room for the message.
+   */
+  default void send(byte[] message, UnaryOperator<byte[]> lastLook) {
+    send(lastLook.apply(message));
+  }
 
   /**
    * Like {@link #send(byte[])}, but it waits to share a packet with the next message, for 2 s at

@@ -13,6 +13,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +31,14 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   private static final long CHECK_MILLIS = 2_000;
 
   private static final int MAX_SILENT_CHECKS = 4;
-  private static final byte[] PING = {};
+  private static final Queued PING = new Queued(new byte[0], UnaryOperator.identity());
+
+  private record Queued(byte[] message, UnaryOperator<byte[]> lastLook) {}
 
   private final Channel channel;
   private final Peer peer;
   private final Handler handler;
-  private final Queue<byte[]> backlog = new ConcurrentLinkedQueue<>();
+  private final Queue<Queued> backlog = new ConcurrentLinkedQueue<>();
   private final AtomicLong backlogBytes = new AtomicLong();
   private final Queue<Parcel> parcels = new ConcurrentLinkedQueue<>();
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
@@ -81,7 +84,12 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void send(byte[] message) {
-    sendWithNext(message);
+    send(message, UnaryOperator.identity());
+  }
+
+  @Override
+  public void send(byte[] message, UnaryOperator<byte[]> lastLook) {
+    queue(message, lastLook);
     queueFlush();
   }
 
@@ -93,13 +101,17 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void sendWithNext(byte[] message) {
+    queue(message, UnaryOperator.identity());
+  }
+
+  private void queue(byte[] message, UnaryOperator<byte[]> lastLook) {
     if (message.length > MAX_MESSAGE_BYTES) {
       drop("a message of " + message.length + " bytes is too large");
     } else if (backlogBytes.get() > MAX_BACKLOG_BYTES) {
       drop("it has fallen too far behind");
     } else if (open) {
       backlogBytes.addAndGet(message.length);
-      backlog.add(message);
+      backlog.add(new Queued(message, lastLook));
     }
   }
 
@@ -267,12 +279,12 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   private byte @Nullable [] nextMessage() {
-    byte[] message = backlog.poll();
-    if (message == null) {
+    Queued next = backlog.poll();
+    if (next == null) {
       return outgoing.nextWhole();
     }
-    backlogBytes.addAndGet(-message.length);
-    return message;
+    backlogBytes.addAndGet(-next.message().length);
+    return next.lastLook().apply(next.message());
   }
 
   private void check() {

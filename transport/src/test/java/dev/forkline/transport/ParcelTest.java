@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class ParcelTest {
   private final Room room = new Room(4 * MIB);
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
   private final Semaphore gone = new Semaphore(0);
+  private final Semaphore reading = new Semaphore(1);
 
   @AfterEach
   void closeAll() {
@@ -106,6 +108,23 @@ class ParcelTest {
     assertThat(arrival.portion()).isNull();
   }
 
+  @Test
+  void aPlainMessageGetsItsLastLookAfterItsWaitForTheSocket() throws Exception {
+    Link link = linkTo(Formats.NEWEST);
+    var held = new AtomicBoolean();
+    reading.acquire();
+    link.send(new byte[1]);
+    link.send(new byte[64 * MIB]);
+    link.send(new byte[2], message -> held.get() ? new byte[3] : message);
+    Thread.sleep(200);
+    held.set(true);
+    reading.release();
+
+    assertThat(List.of(next(), next(), next()))
+        .extracting(arrival -> arrival.message().length)
+        .containsExactly(1, 64 * MIB, 3);
+  }
+
   private Parcel parcel(String namespace, byte[] message) {
     return new Parcel(
         new Room.Line(namespace, "logs"), message.length, () -> message, gone::release);
@@ -142,6 +161,8 @@ class ParcelTest {
 
     @Override
     public void received(Link from, byte[] message) {
+      reading.acquireUninterruptibly();
+      reading.release();
       arrivals.add(new Arrival(message, null));
     }
 

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.shard;
 
 import static dev.forkline.core.Invariants.invariant;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.coordinator.clock.ClusterClock;
@@ -13,6 +14,7 @@ import dev.forkline.core.history.AnswerPlan;
 import dev.forkline.core.history.BatchPacker;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.shard.Census;
 import dev.forkline.core.shard.Effect;
 import dev.forkline.core.shard.Event;
@@ -33,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -325,7 +328,8 @@ final class Term {
       case Effect.Show(long id, var plan) ->
           readers.forSteps(plan.key().namespace(), plan.stepCount()).execute(() -> show(id, plan));
       case Effect.Send(var worker, var message) ->
-          node.workers().send(worker, HostBar.applied(message, node.metadata().catalog()));
+          node.workers()
+              .send(worker, HostBar.applied(message, node.metadata().catalog()), lastLook(message));
       case Effect.Tell tell -> node.mesh().sendToLeader(tell.shard(), Shards.KEYS, tell);
       case Effect.Observe(var workflow, var what) -> {
         if (what instanceof Effect.Observation.StepCommitted(var step, _)) {
@@ -342,6 +346,15 @@ final class Term {
         observe(observer -> observer.noticeLost(notice));
       }
     }
+  }
+
+  private BooleanSupplier lastLook(ToWorker order) {
+    if (!(order instanceof ToWorker.Release release)) {
+      return () -> true;
+    }
+    BooleanSupplier mayLeave = requireNonNull(leader).lastLook(release);
+    // The next leader may answer a cancel that this one never hears of.
+    return () -> !over && mayLeave.getAsBoolean();
   }
 
   /** On a reader's thread. */

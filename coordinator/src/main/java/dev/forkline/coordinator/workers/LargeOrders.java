@@ -6,11 +6,13 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.room.Room;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.OrderPacker;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -22,9 +24,16 @@ final class LargeOrders {
   /** Lower than for replies: nothing else stops a burst of orders that are sent plainly. */
   private static final int SMALL_ARGS_BYTES = 4 << 10;
 
+  private record Waiting(ToWorker order, BooleanSupplier mayLeave) {
+    byte[] encode() {
+      Downlink packed = OrderPacker.packAlone(order);
+      return Codec.encode(mayLeave.getAsBoolean() ? packed : packed.withdrawn());
+    }
+  }
+
   private final Link link;
   private final Consumer<FromWorker> leaders;
-  private final Map<CallId, ToWorker> waiting = new ConcurrentHashMap<>();
+  private final Map<CallId, Waiting> waiting = new ConcurrentHashMap<>();
 
   LargeOrders(Link link, Consumer<FromWorker> leaders) {
     this.link = link;
@@ -32,13 +41,13 @@ final class LargeOrders {
   }
 
   /** Returns false for an order that is to be sent plainly. */
-  boolean take(ToWorker order) {
+  boolean take(ToWorker order, BooleanSupplier mayLeave) {
     return switch (order) {
-      case ToWorker.Read read -> offer(read.call(), order);
-      case ToWorker.Release release -> offer(release.call(), order);
+      case ToWorker.Read read -> offer(read.call(), order, mayLeave);
+      case ToWorker.Release release -> offer(release.call(), order, mayLeave);
       case ToWorker.Warm(var tool) -> tool.size() > Room.SMALL_BYTES; // It is not worth sending.
       // It would overtake its write, and so stop that from ever being sent.
-      case ToWorker.Inquire(var call, var write, _) when waiting.containsKey(call) -> {
+      case ToWorker.Inquire(var call, var write, _) when isToLeave(call) -> {
         leaders.accept(new FromWorker.WriteOpen(call, write));
         yield true;
       }
@@ -46,16 +55,23 @@ final class LargeOrders {
     };
   }
 
-  private boolean offer(ToolCall call, ToWorker order) {
+  /** A withdrawn write may be overtaken, so that its leader learns of that without more delay. */
+  private boolean isToLeave(CallId call) {
+    Waiting found = waiting.get(call);
+    return found != null && found.mayLeave().getAsBoolean();
+  }
+
+  private boolean offer(ToolCall call, ToWorker order, BooleanSupplier mayLeave) {
     if (call.args().size() <= SMALL_ARGS_BYTES && call.tool().size() <= Room.SMALL_BYTES) {
       return false;
     }
-    waiting.put(call.id(), order);
+    var entry = new Waiting(order, mayLeave);
+    waiting.put(call.id(), entry);
     link.send(
         new Parcel(
             call.line(),
             call.args().size() + call.tool().size(),
-            () -> Codec.encode(OrderPacker.packAlone(order)),
+            entry::encode,
             () -> waiting.remove(call.id())));
     return true;
   }
@@ -63,7 +79,7 @@ final class LargeOrders {
   /** Keeps the leaders from giving up on the reads. */
   void reportDelays() {
     waiting.entrySet().stream()
-        .filter(each -> each.getValue() instanceof ToWorker.Read)
+        .filter(each -> each.getValue().order() instanceof ToWorker.Read)
         .map(Map.Entry::getKey)
         .collect(Collectors.groupingBy(CallId::shard))
         .forEach((shard, calls) -> leaders.accept(new FromWorker.ReadsDelayed(shard, calls)));

@@ -12,6 +12,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /** One worker over one link, and what its heartbeats say. */
 final class WorkerLink {
@@ -40,17 +41,23 @@ final class WorkerLink {
     largeOrders = new LargeOrders(link, report -> leaders.accept(id, report));
   }
 
-  void order(ToWorker order) {
+  void order(ToWorker order, BooleanSupplier mayLeave) {
     if (order instanceof ToWorker.Forget) {
       // Among hundreds of workers each names about one call, and nobody waits for it.
       link.sendWithNext(Codec.encode(new Downlink.Order(order)));
     } else if (link.peer().format() < Formats.SECOND) {
-      send(new Downlink.Order(order));
-    } else if (!largeOrders.take(order)) {
+      send(new Downlink.Order(order), mayLeave);
+    } else if (!largeOrders.take(order, mayLeave)) {
       synchronized (packer) {
-        send(packer.pack(order));
+        send(packer.pack(order), mayLeave);
       }
     }
+  }
+
+  private void send(Downlink order, BooleanSupplier mayLeave) {
+    link.send(
+        Codec.encode(order),
+        bytes -> mayLeave.getAsBoolean() ? bytes : Codec.encode(order.withdrawn()));
   }
 
   void send(Downlink message) {

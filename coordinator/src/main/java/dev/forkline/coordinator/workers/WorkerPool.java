@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,12 +140,17 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** Sends a leader's order, which may be lost. */
   public void send(WorkerId worker, ToWorker message) {
+    send(worker, message, () -> true);
+  }
+
+  /** A write is withdrawn unless {@code mayLeave} says so after all its waits in this node. */
+  public void send(WorkerId worker, ToWorker message, BooleanSupplier mayLeave) {
     if (!hears(worker)) {
       goBetween.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
     if (link != null) {
-      link.order(message);
+      link.order(message, mayLeave);
     }
   }
 

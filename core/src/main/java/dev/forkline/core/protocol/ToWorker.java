@@ -56,7 +56,12 @@ public sealed interface ToWorker {
    * Send this write, unless it was seen or asked about before, or the worker's clock has passed
    * {@code deadline}. Report its outcome, and keep that until it is acknowledged.
    */
-  record Release(ToolCall call, WriteId write, long deadline) implements ToWorker {}
+  record Release(ToolCall call, WriteId write, long deadline) implements ToWorker {
+    /** An order that no worker carries out. It is reported as {@link Outcome.NotSent}. */
+    public Release withdrawn() {
+      return new Release(call, write, Long.MIN_VALUE);
+    }
+  }
 
   /**
    * Say, to whoever asks, what became of this attempt. If it was never seen, it must never be sent:

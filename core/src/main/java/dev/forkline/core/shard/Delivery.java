@@ -38,7 +38,10 @@ final class Delivery {
   /** Another node's clock set an inherited pause, and a Retry-After must not be cut short. */
   private final long notBefore;
 
-  private Write.State state;
+  /** This and {@link #keptBack} are shared with the threads that ask {@link #mayLeave}. */
+  private volatile Write.State state;
+
+  private volatile @Nullable CallId keptBack;
   private Runnable onChange = () -> {};
   private Context.@Nullable Ticket ticket;
   private @Nullable WorkerId preferred;
@@ -101,6 +104,10 @@ final class Delivery {
   }
 
   void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
+    if (outcome instanceof Outcome.NotSent && call.equals(keptBack)) {
+      withhold(call);
+      return;
+    }
     if (state.senders().stream().anyMatch(sender -> sender.call().equals(call))) {
       lateAttempts = outcome instanceof Outcome.NotSent ? lateAttempts + 1 : 0;
     }
@@ -295,14 +302,31 @@ final class Delivery {
     // An earlier attempt's late success may have settled it while this intent was on its way.
     if (WriteMachine.isSettled(state.stage())) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
-    } else if (context.node.catalog().pausesWrites() || context.holds(order, tool)) {
+    } else if (mustWait()) {
       // A commit can take seconds, in which a hold may have been answered.
-      senders.onEnded(call, new Outcome.NotSent(), 0);
-      change(machine -> machine.withhold(call, context.now()));
+      withhold(call);
     } else {
       context.send(worker, release);
       senders.onDispatched(call);
     }
+  }
+
+  /** The last look at a dispatched attempt, which any thread may take. */
+  boolean mayLeave(CallId call) {
+    if (state.halted() || mustWait()) {
+      keptBack = call;
+      return false;
+    }
+    return true;
+  }
+
+  private boolean mustWait() {
+    return context.node.catalog().pausesWrites() || context.holds(order, tool);
+  }
+
+  private void withhold(CallId call) {
+    senders.onEnded(call, new Outcome.NotSent(), 0);
+    change(machine -> machine.withhold(call, context.now()));
   }
 
   void reportToKeyShard() {

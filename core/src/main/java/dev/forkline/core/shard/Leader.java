@@ -2,12 +2,14 @@ package dev.forkline.core.shard;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +168,15 @@ public final class Leader {
   /** Runs the action once what a namespace's events so far lead to is committed, if ever. */
   public void afterCommit(String namespace, Runnable action) {
     context.agenda.afterQueued(namespace, () -> context.journal.then(namespace, action));
+  }
+
+  /**
+   * Says whether a write that this leader has just ordered may still leave. An order can wait in
+   * its node, so the thread that hands it to its worker asks at that moment.
+   */
+  public BooleanSupplier lastLook(ToWorker.Release release) {
+    Delivery delivery = writes.get(release.write());
+    return () -> delivery != null && delivery.mayLeave(release.call().id());
   }
 
   /** When {@link Event.TimePassed} is next due. */

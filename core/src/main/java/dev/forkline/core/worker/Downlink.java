@@ -8,6 +8,15 @@ import java.util.List;
 
 /** From a coordinator to a worker. */
 public sealed interface Downlink {
+  /** The same with its write withdrawn. It must still be sent, since it may fill a slot. */
+  default Downlink withdrawn() {
+    return switch (this) {
+      case Order(ToWorker.Release release) -> new Order(release.withdrawn());
+      case Packed(ToWorker.Release release, int slot) -> new Packed(release.withdrawn(), slot);
+      default -> this;
+    };
+  }
+
   /** From the leader of a shard. */
   record Order(ToWorker message) implements Downlink {}
 

@@ -63,6 +63,23 @@ class StopAndHoldTest {
   }
 
   @Test
+  void writeThatAHoldWithdrawsOnItsWayOutKeepsItsRetryTime() {
+    Story story = writing("page");
+    assertThat(story.mayLeave()).isTrue();
+    story.stage.holding = true;
+    assertThat(story.mayLeave()).isFalse();
+    story.endWrite(new Outcome.NotSent());
+    story.pass(20_000);
+    assertThat(story.get("a").progress().phase()).isEqualTo(new Phase.Held("act", "page"));
+
+    story.stage.holding = false;
+    story.pass(1000);
+    story.endWrite(new Outcome.NotApplied("429", 0, true));
+    story.pass(1000);
+    assertThat(story.writes).hasSize(3);
+  }
+
+  @Test
   void holdStopsAResendWhoseIntentIsLogged() {
     Story story = writing("ticket");
     story.endWrite(new Outcome.Unknown("timed out", 0));

@@ -320,6 +320,11 @@ final class Story {
     return now;
   }
 
+  /** The node's last look at the latest write. */
+  boolean mayLeave() {
+    return leader.lastLook(writes.getLast()).getAsBoolean();
+  }
+
   Census census() {
     return leader.census();
   }
