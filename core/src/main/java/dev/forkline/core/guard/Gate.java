@@ -23,8 +23,12 @@ public interface Gate {
     return false;
   }
 
-  /** Whether a read that has timed out may be sent again now. If not, it asks again later. */
-  default boolean takesRetry(Target target, long now) {
+  /**
+   * Whether a read that has timed out may be sent again now. If not, it asks again later.
+   *
+   * @param rested whether it has paused for long enough to try a tool that may still be swamped
+   */
+  default boolean takesRetry(Target target, boolean rested, long now) {
     return true;
   }
 

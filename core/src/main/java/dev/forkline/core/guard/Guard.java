@@ -95,8 +95,8 @@ public final class Guard implements Gate {
   }
 
   @Override
-  public boolean takesRetry(Target target, long now) {
-    return gate(target, target.tool()).takesRetry(now);
+  public boolean takesRetry(Target target, boolean rested, long now) {
+    return gate(target, target.tool()).takesRetry(rested, now);
   }
 
   @Override

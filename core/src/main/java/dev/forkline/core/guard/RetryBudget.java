@@ -17,15 +17,22 @@ final class RetryBudget {
 
   private double balance = MOST;
   private long spentAt;
+  private boolean answering;
 
   void answered(long tookMillis, Quota quota) {
-    earn(tookMillis < quota.nearTimeoutMillis() ? QUICK_EARNS : SLOW_EARNS);
+    answering = tookMillis < quota.nearTimeoutMillis();
+    earn(answering ? QUICK_EARNS : SLOW_EARNS);
   }
 
-  boolean spend(long now) {
+  void unanswered() {
+    answering = false;
+  }
+
+  /** A read that has not {@code rested} goes only if the tool's latest answer was a quick one. */
+  boolean spend(boolean rested, long now) {
     earn(Math.max(0, now - spentAt) / MILLIS_PER_RETRY);
     spentAt = Math.max(spentAt, now);
-    if (balance < 1) {
+    if (balance < 1 || !(rested || answering)) {
       return false;
     }
     balance--;

@@ -176,8 +176,8 @@ final class ToolGate {
   }
 
   /** A declared limit already bounds what retries can add. */
-  synchronized boolean takesRetry(long now) {
-    return quota.concurrency() > 0 || retries.spend(now);
+  synchronized boolean takesRetry(boolean rested, long now) {
+    return quota.concurrency() > 0 || retries.spend(rested, now);
   }
 
   /** With no budget the guard is off, and only what the tool declares still holds. */
@@ -304,6 +304,8 @@ final class ToolGate {
     } else if (outcome instanceof Outcome.Succeeded) {
       retries.answered(took, quota);
       refusals.answered(took, now);
+    } else if (outcome instanceof Outcome.Unknown) {
+      retries.unanswered();
     } else if (outcome instanceof Outcome.NotSent && pass.paidFrom != null) {
       lanes.open(pass.paidFrom, now).giveBack(1, pass.grantedAt);
       hurry();

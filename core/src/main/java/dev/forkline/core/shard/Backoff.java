@@ -21,8 +21,20 @@ final class Backoff {
       return Alarms.NEVER;
     }
     long ceiling = Math.min(LONGEST_MILLIS, FIRST_MILLIS << Math.min(failures, 10));
-    long spread = ((failed.number() + failed.shard()) * 0x9E3779B97F4A7C15L) >>> 33;
-    long pause = ceiling / 2 + spread % (ceiling / 2);
-    return Math.min(until, now + Math.max(pause, retryAfterMillis));
+    return Math.min(until, now + Math.max(spread(failed, ceiling), retryAfterMillis));
+  }
+
+  /**
+   * How long a read leaves a struggling tool alone after so many time-outs. The tool may still be
+   * working on each of those attempts, so each but the first adds one to two time-outs. Reads that
+   * are stuck thus ask less and less of a server, however many tools and namespaces they belong to.
+   */
+  static long restMillis(CallId failed, int timeouts, long timeoutMillis) {
+    return spread(failed, 2L * (timeouts - 1) * timeoutMillis);
+  }
+
+  private static long spread(CallId failed, long ceiling) {
+    long chance = ((failed.number() + failed.shard()) * 0x9E3779B97F4A7C15L) >>> 33;
+    return ceiling / 2 + chance % Math.max(1, ceiling / 2);
   }
 }

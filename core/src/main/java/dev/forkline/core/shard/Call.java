@@ -73,6 +73,11 @@ final class Call implements Outlook.Call {
   /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
   private boolean timedOut;
 
+  private int timeouts;
+
+  /** Until then, the gate takes that attempt only if the tool is answering. */
+  private long restedAt;
+
   private boolean inTurn;
   private boolean retired;
 
@@ -111,6 +116,7 @@ final class Call implements Outlook.Call {
       this.freshFrom = Math.min(freshFrom, keptFrom);
       retryAt = allowedAt;
       timedOut = false;
+      timeouts = 0;
       if ((winner != null && winner.sentAt < this.freshFrom)
           || (sharer != null && sharer.dropIfSentBefore(freshFrom))) {
         winner = null;
@@ -202,7 +208,8 @@ final class Call implements Outlook.Call {
 
   /** The last attempt needs no leave, so a step fails no later and on no less evidence. */
   private void askToRetry(long now) {
-    if (now >= retryUntil || context.node.gate().takesRetry(reads.target(tool, version), now)) {
+    if (now >= retryUntil
+        || context.node.gate().takesRetry(reads.target(tool, version), now >= restedAt, now)) {
       timedOut = false;
     } else {
       retryAt = Math.min(retryUntil, now + ASK_TO_RETRY_MILLIS);
@@ -421,6 +428,9 @@ final class Call implements Outlook.Call {
       return;
     }
     timedOut = failed.tookMillis >= limits.timeoutMillis();
+    if (timedOut) {
+      restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
+    }
     retryAt = Backoff.retryAt(failed.id, failures, retryAfterMillis, now, retryUntil);
     if (retryAt == Alarms.NEVER) {
       giveUp(failed, reason);

@@ -28,9 +28,21 @@ class RetryBudgetTest {
     assertThat(spendAll(0)).isEqualTo(5);
   }
 
+  @Test
+  void aReadThatHasNotRestedGoesOnlyWhileAnswersAreQuick() {
+    assertThat(budget.spend(false, 0)).isFalse();
+    budget.answered(1_000, QUOTA);
+    assertThat(budget.spend(false, 0)).isTrue();
+    budget.answered(20_000, QUOTA);
+    assertThat(budget.spend(false, 0)).isFalse();
+    budget.answered(1_000, QUOTA);
+    budget.unanswered();
+    assertThat(budget.spend(false, 0)).isFalse();
+  }
+
   private int spendAll(long now) {
     int retries = 0;
-    while (budget.spend(now)) {
+    while (budget.spend(true, now)) {
       retries++;
     }
     return retries;

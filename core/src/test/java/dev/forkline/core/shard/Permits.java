@@ -46,7 +46,7 @@ final class Permits implements Gate {
   }
 
   @Override
-  public boolean takesRetry(Target target, long now) {
+  public boolean takesRetry(Target target, boolean rested, long now) {
     return takingRetries;
   }
 

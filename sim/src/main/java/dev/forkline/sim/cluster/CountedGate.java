@@ -54,8 +54,8 @@ final class CountedGate implements Gate {
   }
 
   @Override
-  public boolean takesRetry(Target target, long now) {
-    return gate.takesRetry(target, now);
+  public boolean takesRetry(Target target, boolean rested, long now) {
+    return gate.takesRetry(target, rested, now);
   }
 
   @Override

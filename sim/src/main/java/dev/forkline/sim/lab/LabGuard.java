@@ -82,8 +82,8 @@ final class LabGuard implements Gate, Exchange.Cluster {
   }
 
   @Override
-  public boolean takesRetry(Target target, long now) {
-    return guard.takesRetry(target, now);
+  public boolean takesRetry(Target target, boolean rested, long now) {
+    return guard.takesRetry(target, rested, now);
   }
 
   @Override

@@ -23,6 +23,15 @@ class SmallServerTest {
     assertThat(run.guessing().failed() + run.guessing().doubts()).isZero();
   }
 
+  /** Fifty namespaces have a budget of retries each, which together would keep the server down. */
+  @Test
+  void aServerThatABurstTakesPastItsTimeOutRecoversInBothModes() {
+    Comparison run = Comparison.of(Scenario.of(60195, Map.of("server.load", "0.95")), 3, false);
+
+    assertThat(run.parallel().failed()).isZero();
+    assertThat(run.guessing().failed()).isZero();
+  }
+
   @Test
   void namespacesWithPathsOfTheirOwnStillShareTheServer() {
     Comparison run = compare("crowd", Map.of("server.own_paths", "true"));
