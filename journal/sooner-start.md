@@ -76,7 +76,7 @@ Stricter evidence (2.4 standard errors), or none of the doubling once a server h
 | More failures | 0 | 1 | **Missed**: 0 |
 
 The failure is seed 60195: a burst at a server that shares its processor and is 90% busy. `parallel` just gets through, with a p99 of 311 s. With guesses, 405 workflows fail.
-We suppose that calls pass their time-out and the retries keep the server down. It still fails with nothing sent again, and with no fresh measuring. We did not run it on the earlier code.
+We suppose that calls pass their time-out and the retries keep the server down. It still fails with nothing sent again, and with no fresh measuring. We did not run it on the earlier code. [A later entry](retry-storm.md) has the cause and the fix.
 
 Real processes ran on one machine of 8 cores, with `forkline bench NAME --modes speculative`. Every workflow was right. The machine was short of CPU while each cluster warmed up.
 These are of `03edccef`, which still held back a twentieth of the allowance. A cell is p50 / p99 in seconds, from one run.
