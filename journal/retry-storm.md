@@ -40,5 +40,5 @@ On 160 other seeds, from 61001, no run had more failures than `parallel`, before
 
 - Guesses still lengthen such a backlog. With the moved bursts, p99 was up to 1.67 times `parallel`'s.
 - Seed 62015 of the hard set still fails 8 workflows, against 6 in `parallel`.
-- A lone read notices later that a hung tool is back. After five minutes of silence, with the default time-out, that can take up to three more.
+- A lone read notices later that a hung tool is back. After five minutes of silence, with the default time-out, that can take some four minutes more, by our arithmetic.
 - Nothing here was run on real processes.
