@@ -40,5 +40,5 @@ On 160 other seeds, from 61001, no run had more failures than `parallel`, before
 
 - Guesses still lengthen such a backlog. With the moved bursts, p99 was up to 1.67 times `parallel`'s.
 - Seed 62015 of the hard set still fails 8 workflows, against 6 in `parallel`.
-- A lone read notices later that a hung tool is back. After five minutes of silence, with the default time-out, that can take some four minutes more, by our arithmetic.
+- As first built, a lone read could notice four minutes late that a hung tool was back. So one read at a time for each server and coordinator now goes without its rest. Seed 60195 still fails no workflow; the tables above are from before that.
 - Nothing here was run on real processes.

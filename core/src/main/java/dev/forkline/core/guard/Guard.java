@@ -96,7 +96,9 @@ public final class Guard implements Gate {
 
   @Override
   public boolean takesRetry(Target target, boolean rested, long now) {
-    return gate(target, target.tool()).takesRetry(rested, now);
+    ToolGate gate = gate(target, target.tool());
+    long timeout = target.tool().timeoutMillis();
+    return gate.takesRetry(rested || route(gate, target).server().takesProbe(timeout, now), now);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.forkline.core.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.runbook.Json;
 import org.junit.jupiter.api.Test;
 
 class RetryBudgetTest {
@@ -26,6 +27,18 @@ class RetryBudgetTest {
       budget.answered(20_000, QUOTA);
     }
     assertThat(spendAll(0)).isEqualTo(5);
+  }
+
+  @Test
+  void oneReadAtATimeTriesAHungServerWithoutItsRest() {
+    var site = new Site(1, "'timeout':'30s'", 1);
+    Guard guard = site.leaderOf(0).guard;
+    var mine = new Gate.Target("default", "triage", site.tool, Json.NULL);
+    var neighbours = new Gate.Target("team", "triage", site.tool, Json.NULL);
+
+    assertThat(guard.takesRetry(mine, false, site.now)).isTrue();
+    assertThat(guard.takesRetry(neighbours, false, site.now + 29_000)).isFalse();
+    assertThat(guard.takesRetry(neighbours, false, site.now + 30_000)).isTrue();
   }
 
   @Test

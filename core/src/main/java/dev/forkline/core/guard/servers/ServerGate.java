@@ -47,6 +47,7 @@ public final class ServerGate {
 
   private final Deque<Visit> waitingWrites = new ArrayDeque<>(1);
   private @Nullable View view;
+  private long probeOverAt;
   private long viewAt;
   private int open;
   private int openAtView;
@@ -311,5 +312,12 @@ public final class ServerGate {
 
   synchronized boolean isIdle() {
     return active.isEmpty() && waitingWrites.isEmpty();
+  }
+
+  /** Lets one read at a time go without its rest, to see whether a hung server is back. */
+  public synchronized boolean takesProbe(long timeoutMillis, long now) {
+    boolean takes = now >= probeOverAt;
+    probeOverAt = takes ? now + timeoutMillis : probeOverAt;
+    return takes;
   }
 }
