@@ -122,3 +122,17 @@ A second reading held the code against the source of Ratis, RocksDB, Netty, Vert
 | A paused leader took its own pause for a step's time-out, and doubted a write that took 38 ms. | Seeds 74160, 94093 and 98803, once the oracle stopped excusing every write with a time-out of its own | The time-out runs between two answers of the worker. |
 
 Runs of 2,000 to 40,000 seeds had passed before each of the last three was found.
+
+## Four seeds in a million
+
+These failed among 1,001,000 new seeds at `003819a4`, and are not mended. `forkline sim --replay SEED` shows each at that commit. No write was repeated, and no output was wrong.
+
+| Seed | What broke | What we saw |
+| --- | --- | --- |
+| 6620355 | `max_concurrency`, by one write | A node that had just won one shard still believed that it led the other, whose real leader had a write open. It probably counted itself as the whole cluster before a worker told it of the newer term. |
+| 6139392 | The same | A paused worker woke and sent a write that a leader of two terms before had released. Not traced further. |
+| 6267269 | A server's declared limit, by one write | A paused worker woke after a change of leader. Not traced further. |
+| 5742069 | A read failed on a real 429, about 0.2 s before its `retry_for` of 1 s was over | It had a `timeout` of its own and a shared tool, and its order reached the worker 0.76 s late. Not traced further. |
+
+An outside checker also found that a quota's `max_live` is passed while shards change leader, by up to 11 of 60 after a restart of every node. A shard with no leader counts as empty.
+Counts should be kept for each shard, and outlive its leader. That is not built.
