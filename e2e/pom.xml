@@ -21,6 +21,8 @@
         <configuration>
           <systemPropertyVariables>
             <junit.jupiter.execution.parallel.config.fixed.parallelism>${stories}</junit.jupiter.execution.parallel.config.fixed.parallelism>
+            <!-- Or the pool adds a thread whenever a story waits. -->
+            <junit.jupiter.execution.parallel.config.fixed.max-pool-size>${stories}</junit.jupiter.execution.parallel.config.fixed.max-pool-size>
           </systemPropertyVariables>
         </configuration>
       </plugin>
