@@ -14,5 +14,9 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

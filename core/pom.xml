@@ -19,5 +19,9 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-smile</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -35,5 +35,9 @@
       <version>2.0.8</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -24,5 +24,9 @@
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
     </dependency>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

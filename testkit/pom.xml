@@ -8,4 +8,11 @@
   </parent>
   <artifactId>forkline-testkit</artifactId>
   <description>What the tests of several modules share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+    </dependency>
+  </dependencies>
 </project>
