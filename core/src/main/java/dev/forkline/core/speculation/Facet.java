@@ -8,9 +8,9 @@ import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.MarkedValues;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.Use;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Masks;
@@ -96,8 +96,8 @@ final class Facet {
     return Masks.omit(usage.read(text));
   }
 
-  /** Whether it stays clear of all that the tool marks as never to be guessed. */
-  boolean mayBeGuessed(Tool tool) {
-    return tool.allowsGuessAt(usage);
+  /** Whether it stays clear of all that tools mark as never to be guessed. */
+  boolean mayBeGuessed(Step source, MarkedValues marked) {
+    return !marked.areIn(source, usage);
   }
 }
