@@ -81,6 +81,11 @@ final class Delivery {
     return state;
   }
 
+  /** False once it is certain that it has taken no effect, and never will. */
+  boolean mayBeApplied() {
+    return !WriteMachine.isSettled(state.stage()) || state.stage() instanceof Write.Stage.Applied;
+  }
+
   boolean isHeld() {
     return held;
   }
@@ -99,8 +104,11 @@ final class Delivery {
     preferred = worker;
   }
 
-  void onChange(Runnable listener) {
+  /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
+  void attach(CallLimits step, Runnable listener) {
+    limits = step;
     onChange = listener;
+    wake();
   }
 
   void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
@@ -119,11 +127,6 @@ final class Delivery {
 
   Senders senders() {
     return senders;
-  }
-
-  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
-  void limitWait(CallLimits step) {
-    limits = step.stopsWaitingFirst() ? step : null;
   }
 
   void halt(boolean byPerson) {
@@ -224,9 +227,11 @@ final class Delivery {
     }
   }
 
+  /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
   private void checkTimeout() {
     CallLimits step = limits;
     if (step != null
+        && step.stopsWaitingFirst()
         && state.stage() instanceof Write.Stage.Released released
         && senders.isOverdue(released.attempt().call(), step.timeoutMillis(), alarm)) {
       change(machine -> machine.onOverdue(step.timeoutReason(), context.now()));
@@ -248,6 +253,9 @@ final class Delivery {
     if (!isCleared()) {
       change(machine -> machine.askPerson(context.now()));
       return;
+    }
+    if (limits == null && !order.id().isNotice()) {
+      return; // Until it is attached.
     }
     if (ticket == null) {
       ticket = context.queue(target(), order.workflowStartedAt(), this::wake);

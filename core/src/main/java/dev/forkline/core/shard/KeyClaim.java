@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import java.util.Objects;
@@ -44,7 +45,7 @@ final class KeyClaim {
   /** Gives up its place in the queue, and the key if it has been granted. */
   void withdraw() {
     if (context.keyLinks.isReliable() && (granted || (asked && shared == null))) {
-      context.tellKeyShard(claim.key(), new KeyMessage.Withdrawn(claim.key(), claimant()));
+      context.tellKeyShard(claim.key(), new KeyMessage.Withdrawn(claim.key(), claim.claimant()));
     }
     asked = false;
     askAt = 0;
@@ -74,8 +75,9 @@ final class KeyClaim {
     run.wake();
   }
 
-  WriteId claimant() {
-    return claim.claimant();
+  /** An earlier leader may have evaluated another key for the same write. */
+  boolean isOf(WriteId write, KeyId key) {
+    return claim.claimant().equals(write) && claim.key().equals(key);
   }
 
   boolean isGranted() {

@@ -60,6 +60,7 @@ public final class Leader {
       watchers = new Watchers(context, writes, this::progress, this::run);
       var services = new Services(context, attempts, writes, watchers);
       runs = new Runs(services);
+      Orphans.halt(context, writes, runs);
       preparations = new Preparations(services);
       adoption = new Adoption(context, attempts, runs, asked);
       requests = new Requests(services, runs, preparations);
@@ -137,8 +138,10 @@ public final class Leader {
       case KeyMessage.Settled settled -> keys.onSettled(settled);
       case KeyMessage.Granted granted -> onGranted(granted);
       case KeyMessage.Recorded recorded -> writes.onRecorded(recorded.holder());
-      case KeyMessage.Taken taken -> runs.claimOf(taken.claimant()).ifPresent(c -> c.on(taken));
-      case KeyMessage.Shared shared -> runs.claimOf(shared.claimant()).ifPresent(c -> c.on(shared));
+      case KeyMessage.Taken taken ->
+          runs.claimOf(taken.claimant(), taken.key()).ifPresent(c -> c.on(taken));
+      case KeyMessage.Shared shared ->
+          runs.claimOf(shared.claimant(), shared.key()).ifPresent(c -> c.on(shared));
     }
   }
 
@@ -151,13 +154,13 @@ public final class Leader {
 
   private void onGranted(KeyMessage.Granted granted) {
     Delivery delivery = writes.get(granted.holder());
-    if (delivery != null) {
+    if (delivery != null && granted.key().equals(delivery.order().sharedKey())) {
       delivery.reportToKeyShard();
       return;
     }
     // A step never claims again once it has moved on, so a grant that finds neither a write nor a
     // claim will never be used. If that write was applied, its receipt is already recorded.
-    runs.claimOf(granted.holder())
+    runs.claimOf(granted.holder(), granted.key())
         .ifPresentOrElse(
             KeyClaim::onGranted,
             () ->

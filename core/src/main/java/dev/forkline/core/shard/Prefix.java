@@ -194,21 +194,30 @@ final class Prefix {
   /** What the serial run would send for this write. */
   Write.Order order(String step, int item, Tool tool, Invocation invocation) {
     WorkflowKey key = submission.key();
-    String shared = invocation.sharedKey();
     // The cluster of a backup may have sent this step with other arguments. Under its key, the
     // tool would answer about those.
     String restore = context.restoreId();
     String nonce = restore == null ? submission.nonce() : submission.nonce() + "/" + restore;
     return new Write.Order(
-        new WriteId(key, submission.nonce(), step, item),
+        writeId(step, item),
         submission.runbook(),
         tool.source(),
         invocation.args(),
         Digests.of(key.toString(), nonce, step, Integer.toString(item)),
-        shared == null ? null : new KeyId(key.namespace(), tool.name(), Digests.of(shared)),
+        keyId(tool.name(), invocation),
         submission.traceParent(),
         submission.startedAt(),
         submission.priority());
+  }
+
+  WriteId writeId(String step, int item) {
+    return new WriteId(submission.key(), submission.nonce(), step, item);
+  }
+
+  /** Null unless the write has a shared key. */
+  @Nullable KeyId keyId(String tool, Invocation invocation) {
+    String text = invocation.sharedKey();
+    return text == null ? null : new KeyId(submission.key().namespace(), tool, Digests.of(text));
   }
 
   Submission submission() {

@@ -111,7 +111,7 @@ final class Requests {
               : conflict("Step \"" + decide.step() + "\" is not waiting for an approval.");
       case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
       case Request.ResolveShared(var write, var resolve) -> settle(writes.get(write), resolve);
-      case Request.Resume resume -> Resumption.of(resume, context, watchers);
+      case Request.Resume resume -> Resumption.of(resume, services);
     };
   }
 

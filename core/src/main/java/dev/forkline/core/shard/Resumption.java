@@ -28,15 +28,17 @@ final class Resumption {
 
   private Resumption() {}
 
-  static Reply of(Request.Resume resume, Context context, Watchers watchers) {
+  static Reply of(Request.Resume resume, Services services) {
     try {
-      return attempt(resume, context, watchers.plan(resume.key(), 0, false));
+      return attempt(resume, services, services.watchers().plan(resume.key(), 0, false));
     } catch (StoredValues.GoneException e) {
       return new Reply.Expired(Status.FAILED);
     }
   }
 
-  private static Reply attempt(Request.Resume resume, Context context, @Nullable AnswerPlan plan) {
+  private static Reply attempt(
+      Request.Resume resume, Services services, @Nullable AnswerPlan plan) {
+    Context context = services.context();
     Reply state =
         plan == null
             ? Watchers.notFound(resume.key())
@@ -56,6 +58,16 @@ final class Resumption {
       return Requests.conflict(
           "Step \"%s\" has writes unsent, and no record of its items. Start a new workflow."
               .formatted(steps.getLast().id()));
+    }
+    for (Delivery orphan : services.writes().of(from.key())) {
+      String step = orphan.order().id().step();
+      if (!orphan.state().detached()
+          && orphan.mayBeApplied()
+          && steps.stream().noneMatch(kept -> kept.id().equals(step))) {
+        return Requests.conflict(
+            "Step \"%s\" has sent a write that it does not show. Start a new workflow."
+                .formatted(step));
+      }
     }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");

@@ -13,6 +13,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
@@ -182,13 +183,27 @@ final class Run implements ReadsOwner {
     lookahead = null;
   }
 
-  /** What an earlier leader logged of a wait or an approval spares reading the outputs under it. */
+  /** What an earlier leader logged of a wait, an approval or a single write needs no evaluation. */
   private @Nullable Demand loggedDemand() {
+    BegunStep logged = begunStep();
+    if (logged != null) {
+      return logged.needsNoEvaluation() ? logged.demand() : null;
+    }
     return switch (progress().phase()) {
       case Phase.Sleeping wait -> new Demand.Wait(wait.until() - wait.since());
       case Phase.Approving approval -> new Demand.Approval(approval.message(), 0);
       default -> null;
     };
+  }
+
+  private @Nullable BegunStep begunStep() {
+    return BegunStep.of(prefix, progress().items(), services.writes());
+  }
+
+  /** Whether this is the write of the item whose turn it is. */
+  boolean awaits(WriteId write) {
+    return !prefix.isWhole()
+        && write.equals(prefix.writeId(prefix.next().id(), progress().items().size()));
   }
 
   /** Returns whether the workflow moved on. */
@@ -236,6 +251,10 @@ final class Run implements ReadsOwner {
 
   private Turn turnFor(Demand demand, Entry entry) {
     Step step = entry.step();
+    BegunStep logged = begunStep();
+    if (logged != null) {
+      return WriteTurn.goingOnWith(logged, this, entry, demand, services.writes());
+    }
     return switch (demand) {
       case Demand.Skip() -> () -> new Turn.Verdict.Confirmed(entry.skipped());
       case Demand.Invalid(String error) ->

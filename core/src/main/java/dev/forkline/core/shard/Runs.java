@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
@@ -116,11 +117,17 @@ final class Runs {
     return run;
   }
 
-  /** The claim that this write is waiting on now. */
-  Optional<KeyClaim> claimOf(WriteId write) {
+  /** Whether a live workflow's turn may be at this write. */
+  boolean awaits(WriteId write) {
+    Run run = live.get(write.workflow());
+    return run != null && run.awaits(write);
+  }
+
+  /** The claim that this write is waiting on now, unless that is for another key. */
+  Optional<KeyClaim> claimOf(WriteId write, KeyId key) {
     return Optional.ofNullable(caughtUp(write.workflow()))
         .map(Run::claim)
-        .filter(claim -> claim.claimant().equals(write));
+        .filter(claim -> claim.isOf(write, key));
   }
 
   List<KeyClaim> claims() {

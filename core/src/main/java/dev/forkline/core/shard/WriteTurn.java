@@ -11,7 +11,6 @@ import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
-import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteTurn implements Turn {
   static final String STOPPED = "it was stopped";
 
+  private static final String DIVERGED =
+      "its list no longer begins with the items that it has begun, so the rest are not sent";
+
   private final Run run;
   private final Entry entry;
   private final Step step;
@@ -41,6 +43,9 @@ final class WriteTurn implements Turn {
   private @Nullable KeyClaim claim;
   private Reply.@Nullable Retrying retrying;
   private boolean stopping;
+
+  /** Set if the log and the evaluation disagree. The demand then holds only what is logged. */
+  private boolean diverged;
 
   // When the item's latest attempt left, and when it was last seen to be open; 0 if not seen.
   private long sentAt;
@@ -55,6 +60,23 @@ final class WriteTurn implements Turn {
     this.writes = writes;
   }
 
+  /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
+  static WriteTurn goingOnWith(
+      BegunStep logged, Run run, Entry entry, Demand demand, Writes writes) {
+    Delivery open = logged.open();
+    // With no stop, it was halted by a leader whose evaluation did not fit.
+    boolean halted = open != null && open.state().halted() && run.progress().stop() == null;
+    if (!halted && logged.fits(demand)) {
+      return new WriteTurn(run, entry, (Demand.Calls) demand, writes);
+    }
+    var turn = new WriteTurn(run, entry, logged.demand(), writes);
+    turn.diverged = entry.step().isForEach();
+    if (turn.diverged && open != null) {
+      open.halt(false);
+    }
+    return turn;
+  }
+
   /** The claim that the step waits on, until it is granted. */
   @Nullable KeyClaim claim() {
     return claim;
@@ -67,7 +89,7 @@ final class WriteTurn implements Turn {
 
   /** Null unless it has a {@code for_each}. */
   @Nullable Integer items() {
-    return demand.forEach() ? Integer.valueOf(demand.items().size()) : null;
+    return demand.forEach() && !diverged ? Integer.valueOf(demand.items().size()) : null;
   }
 
   NextStep.@Nullable Sending sending() {
@@ -90,6 +112,13 @@ final class WriteTurn implements Turn {
 
   @Override
   public Verdict poll() {
+    Verdict verdict = pollItems();
+    return diverged && !(verdict instanceof Verdict.Pending)
+        ? new Verdict.Confirmed(all(StepRecord.Result.FAILED, DIVERGED).record().ending())
+        : verdict;
+  }
+
+  private Verdict pollItems() {
     while (done().size() < demand.items().size()) {
       Verdict verdict = pollItem(done().size());
       if (verdict instanceof Verdict.Pending) {
@@ -122,8 +151,7 @@ final class WriteTurn implements Turn {
   private Verdict pollItem(int item) {
     if (delivery == null) {
       Prefix prefix = run.prefix();
-      var id = new WriteId(prefix.submission().key(), prefix.submission().nonce(), step.id(), item);
-      delivery = writes.get(id);
+      delivery = writes.get(prefix.writeId(step.id(), item));
       if (delivery == null && stopping) {
         return new Verdict.Abandoned();
       }
@@ -142,8 +170,7 @@ final class WriteTurn implements Turn {
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
       }
-      delivery.onChange(run::wake);
-      delivery.limitWait(limits());
+      delivery.attach(limits(), run::wake);
     }
     return pollDelivery(delivery);
   }
@@ -281,7 +308,8 @@ final class WriteTurn implements Turn {
     Roster roster = demand.roster();
     List<Roster.Row> rows = items.stream().map(WriteTurn::row).toList();
     if (result == StepRecord.Result.FAILED) {
-      error = "after %d of %d items: %s".formatted(outputs.size(), args.size(), error);
+      String total = diverged ? "its" : Integer.toString(args.size());
+      error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
     } else if (roster != null && roster.failures(rows) != null) {
       error = roster.failures(rows);
     }

@@ -74,6 +74,11 @@ final class Writes {
         .toList();
   }
 
+  /** Those that the log says a step waits for. */
+  List<Delivery> attached() {
+    return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
+  }
+
   /** The notices of a workflow that a restore keeps back until a person decides. */
   List<Delivery> unclearedNotices(WorkflowKey workflow) {
     return context.restoreId() == null

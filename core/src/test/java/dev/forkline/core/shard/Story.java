@@ -16,6 +16,7 @@ import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -137,6 +138,17 @@ final class Story {
   void failOver(FromWorker.HeldRead... held) {
     elect();
     report(new FromWorker.Holding(0, term, List.of(held)));
+  }
+
+  /** Commits facts that no leader of this release would log. A new leader then finds them. */
+  void log(Fact... facts) {
+    batches.add(new Batch(List.of(facts)));
+    apply(batches.getLast());
+  }
+
+  /** What is committed. */
+  Store store() {
+    return store;
   }
 
   /** A new cluster starts from a backup that holds the first so many batches. */

@@ -1,0 +1,75 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Invocation;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Roster;
+import dev.forkline.runbook.Step;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log holds of a write step that has begun: under an earlier leader, or in the workflow
+ * that this one resumes. Another release may evaluate the step differently, and the log outranks
+ * any evaluation.
+ *
+ * @param items its finished writes, maybe with stand-ins
+ * @param open the write that follows those, if it is logged
+ */
+record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open) {
+  /** Null unless the step whose turn it is has a logged item or write. */
+  static @Nullable BegunStep of(Prefix prefix, List<StepRecord> items, Writes writes) {
+    Delivery open = writes.get(prefix.writeId(prefix.next().id(), items.size()));
+    return items.isEmpty() && open == null ? null : new BegunStep(prefix, items, open);
+  }
+
+  /** Whether the log has all of it. Of a shared key it has only a digest, which nobody can read. */
+  boolean needsNoEvaluation() {
+    return !prefix.next().isForEach() && requireNonNull(open).order().sharedKey() == null;
+  }
+
+  /** Whether the step may go on with this demand, since that begins with all that is logged. */
+  boolean fits(Demand demand) {
+    if (!(demand instanceof Demand.Calls calls)
+        || calls.items().size() < items.size() + (open == null ? 0 : 1)) {
+      return false;
+    }
+    for (int index = 0; index < items.size(); index++) {
+      StepRecord item = items.get(index);
+      // A sharer's item holds the arguments of the workflow that sent the write.
+      if (item.sharedFrom() == null && !args(item).sameValue(calls.items().get(index).args())) {
+        return false;
+      }
+    }
+    return open == null || isOrdered(calls.items().get(items.size()), open.order());
+  }
+
+  private boolean isOrdered(Invocation wanted, Write.Order order) {
+    KeyId key = prefix.keyId(requireNonNull(prefix.next().tool()), wanted);
+    return Objects.equals(key, order.sharedKey()) && order.args().sameValue(wanted.args());
+  }
+
+  /** The calls that are logged, and no others. */
+  Demand.Calls demand() {
+    var calls = new ArrayList<Invocation>();
+    items.forEach(item -> calls.add(new Invocation(args(item), null)));
+    if (open != null) {
+      calls.add(new Invocation(open.order().args(), null));
+    }
+    Step step = prefix.next();
+    var unknown = new Roster(Collections.nCopies(calls.size(), new Roster.Item(Json.NULL, null)));
+    return new Demand.Calls(calls, step.isForEach(), step.continuesPerItem() ? unknown : null);
+  }
+
+  private Json args(StepRecord item) {
+    return prefix.stored().load(requireNonNull(item.args()));
+  }
+}
