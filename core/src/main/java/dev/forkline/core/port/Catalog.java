@@ -15,6 +15,11 @@ public interface Catalog {
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 
+  /** False while this copy may lack a change that has been answered. Ask it first. */
+  default boolean isCurrent() {
+    return true;
+  }
+
   /** False while the namespace is being deleted, or may be for all this copy knows, and after. */
   default boolean takesWorkflows(String namespace) {
     return true;
