@@ -42,6 +42,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   boolean holding;
   boolean pausing;
+  boolean stale;
   boolean workerStopped;
   boolean cutOff;
   @Nullable String refusal;
@@ -134,6 +135,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public int format() {
     return format;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return !stale;
   }
 
   @Override
