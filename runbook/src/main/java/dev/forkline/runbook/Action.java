@@ -2,11 +2,14 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a step does when its condition holds. */
@@ -21,6 +24,13 @@ sealed interface Action {
       @Nullable Template sharedKey,
       boolean continuesPerItem)
       implements Action {
+    /** Those of its list and its arguments. */
+    Stream<Expression> expressions() {
+      return Stream.of(forEach, args)
+          .filter(Objects::nonNull)
+          .flatMap(it -> it.expressions().stream());
+    }
+
     @Override
     public Demand demand(ScopeBindings bindings) {
       if (forEach == null) {

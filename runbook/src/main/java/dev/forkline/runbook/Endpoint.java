@@ -47,8 +47,11 @@ public record Endpoint(
         : List.of(Destination.of(url));
   }
 
-  /** What any of the tool's expressions reads of the arguments. */
+  /** What the tool sends of the arguments, or any of its expressions reads. */
   Usage argsUsed() {
+    if (body instanceof Body.Args) {
+      return Usage.whole();
+    }
     Usage own =
         Stream.concat(
                 Stream.of(args),

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonPointer;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a tool keeps away from guessing: some of its arguments, and parts of its output. */
 record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
@@ -39,19 +42,32 @@ record NeverGuess(Set<String> args, List<JsonPointer> outputs) {
     return List.copyOf(paths);
   }
 
+  /** For one reply, or a list of them. */
   boolean allows(Usage parts) {
-    for (JsonPointer marked : outputs) {
-      for (JsonPointer read : parts.leaves()) {
-        // The output of a for_each step is a list of replies.
-        if (overlap(marked, read) || (read.mayMatchElement() && overlap(marked, read.tail()))) {
-          return false;
-        }
-      }
-    }
-    return true;
+    return !isReadBy(parts) && items(parts).noneMatch(this::isReadBy);
   }
 
-  private static boolean overlap(JsonPointer one, JsonPointer other) {
-    return (one + "/").startsWith(other + "/") || (other + "/").startsWith(one + "/");
+  private boolean isReadBy(Usage ofReply) {
+    return outputs.stream().anyMatch(marked -> reaches(ofReply, marked));
+  }
+
+  private static boolean reaches(@Nullable Usage usage, JsonPointer path) {
+    return usage != null
+        && (path.matches()
+            || isLeaf(usage)
+            || reaches(usage.part(path.getMatchingProperty()), path.tail()));
+  }
+
+  private static boolean isLeaf(Usage usage) {
+    return usage.isWhole() || usage.parts().isEmpty();
+  }
+
+  /** What is read of each item, if the value is a list. */
+  private static Stream<Usage> items(Usage usage) {
+    return isLeaf(usage)
+        ? Stream.of(Usage.whole())
+        : usage.parts().entrySet().stream()
+            .filter(part -> part.getKey().matches("\\d+"))
+            .map(Map.Entry::getValue);
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -43,6 +44,16 @@ public final class NewerSyntax {
   public static Optional<String> in(Json definition) {
     JsonNode document = definition.tree();
     return (document.has("steps") ? inRunbook(document) : inTool(document)).findFirst();
+  }
+
+  /**
+   * Whether a leader of a release before format 3 would throw as it plans this runbook's early
+   * reads. It looks at no step after the last of them.
+   */
+  public static boolean stopsOlderPlanners(Function<Step, Tool> tools, Runbook runbook) {
+    return runbook.steps().reversed().stream()
+        .dropWhile(step -> !Ordering.mayStartEarly(tools, step))
+        .anyMatch(Step::stopsOlderPlanners);
   }
 
   private static Stream<String> inTool(JsonNode tool) {

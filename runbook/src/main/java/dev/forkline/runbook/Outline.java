@@ -30,6 +30,7 @@ final class Outline {
   private final Catalog catalog;
   private final Set<String> toolsUsed = new TreeSet<>();
   private final @Nullable Usage[] usages;
+  private boolean readsWorkflow;
 
   Outline(List<Field> steps, Inputs inputs, Catalog catalog) {
     this.inputs = inputs;
@@ -55,6 +56,11 @@ final class Outline {
 
   Set<String> toolsUsed() {
     return Collections.unmodifiableSet(toolsUsed);
+  }
+
+  /** Whether any field that has been read so far reads {@code workflow}. */
+  boolean readsWorkflow() {
+    return readsWorkflow;
   }
 
   @Nullable Usage usage(int step) {
@@ -96,7 +102,10 @@ final class Outline {
           switch (access.variable()) {
             case STEPS -> readStep(access, field, position, reads);
             case INPUT -> checkInput(access.member(), field);
-            case WORKFLOW -> checkMember(access, field, WORKFLOW_MEMBERS);
+            case WORKFLOW -> {
+              checkMember(access, field, WORKFLOW_MEMBERS);
+              readsWorkflow = true;
+            }
             case FAILURE -> checkMember(access, field, FAILURE_MEMBERS);
             default -> {}
           }

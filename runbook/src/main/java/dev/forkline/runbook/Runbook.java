@@ -27,6 +27,7 @@ public final class Runbook extends Definition {
   private final Inputs inputs;
   private final long deadlineMillis;
   private final boolean prepares;
+  private final boolean readsWorkflow;
   private final Outline outline;
   private final List<Step> steps;
   private final Template output;
@@ -50,6 +51,7 @@ public final class Runbook extends Definition {
     }
     steps = List.copyOf(read);
     output = outline.reader(steps.size(), new BitSet()).value(runbook.get("output"));
+    readsWorkflow = outline.readsWorkflow();
     onFailure = Notice.read(runbook.get("on_failure"), outline);
     onDoubt = Notice.read(runbook.get("on_doubt"), outline);
   }
@@ -101,6 +103,11 @@ public final class Runbook extends Definition {
   /** The inputs that it declares. If there are none, it takes any input. */
   public Set<String> inputNames() {
     return inputs.names();
+  }
+
+  /** Whether a step or the output reads {@code workflow}. Its notices do not count. */
+  public boolean readsWorkflow() {
+    return readsWorkflow;
   }
 
   /** 0 if it has none. */

@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TimeNode;
 import java.time.Instant;
@@ -14,7 +15,10 @@ public final class Scope {
   private final JsonNode workflow;
   private final @Nullable JsonNode[] views;
 
-  private Scope(JsonNode input, JsonNode workflow, @Nullable JsonNode[] views) {
+  private final Dialect dialect;
+
+  private Scope(JsonNode input, JsonNode workflow, @Nullable JsonNode[] views, Dialect dialect) {
+    this.dialect = dialect;
     this.input = input;
     this.workflow = workflow;
     this.views = views;
@@ -33,14 +37,24 @@ public final class Scope {
             .objectNode()
             .put("id", workflowId)
             .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
-    return new Scope(input, workflow, new @Nullable JsonNode[runbook.steps().size()]);
+    return new Scope(
+        input, workflow, new @Nullable JsonNode[runbook.steps().size()], Dialect.ORIGINAL);
+  }
+
+  /** The same values, for a workflow of this dialect. */
+  public Scope in(Dialect other) {
+    return new Scope(input, workflow, views, other);
+  }
+
+  public Dialect dialect() {
+    return dialect;
   }
 
   /** Adds a step's view: a null node if it was skipped, or failed and carried on. */
   public Scope with(int step, JsonNode view) {
     @Nullable JsonNode[] extended = views.clone();
     extended[step] = view;
-    return new Scope(input, workflow, extended);
+    return new Scope(input, workflow, extended, dialect);
   }
 
   /** Adds the views of the first steps. */
@@ -49,7 +63,7 @@ public final class Scope {
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(input, workflow, extended);
+    return new Scope(input, workflow, extended, dialect);
   }
 
   /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */

@@ -1,20 +1,23 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.json.JsonScan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds arguments that a GET, HEAD or DELETE tool would drop: a filter that is never sent makes a
- * read wrong, and a DELETE too wide. Only new definitions are held to this, never stored ones.
+ * Finds arguments that a tool would drop: a filter that is never sent makes a read wrong, and a
+ * DELETE too wide. A new definition is refused for one, and a stored one's step fails unsent.
  */
 public final class UnusedArgs {
-  private static final Set<String> METHODS = Set.of("GET", "HEAD", "DELETE");
-
   private UnusedArgs() {}
 
   /** {@code runbook} must be valid. {@code tools} gives null for one that is not known. */
@@ -27,35 +30,85 @@ public final class UnusedArgs {
         .forEach(
             call -> {
               Tool tool = tools.apply(call.get("tool").node().asText());
-              if (tool != null && METHODS.contains(tool.endpoint().method())) {
+              if (tool != null) {
                 check(call.get("args"), tool);
               }
             });
     return mistakes;
   }
 
+  /** Why a write with these arguments must fail before its first attempt, or null. */
+  public static @Nullable String ofWrite(Tool tool, Json args) {
+    return firstDropped(tool, args, _ -> true);
+  }
+
+  /**
+   * The same for a read, which may be given a whole object of which it needs a part. It must not
+   * lose an argument that the definition used with which its workflow began, nor one that its step
+   * names.
+   */
+  public static @Nullable String ofRead(
+      Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
+    if (pinned.equals(current) && dialect == Dialect.ORIGINAL) {
+      return null;
+    }
+    Template written = requireNonNull(step.call()).args();
+    boolean named = !(written instanceof Template.Value) || usesNone(current);
+    return firstDropped(
+        current, args, name -> uses(pinned, name) || (named && dialect == Dialect.REVISED));
+  }
+
+  private static @Nullable String firstDropped(Tool tool, Json args, Predicate<String> matters) {
+    if (tool.argsUsed().isWhole()) {
+      return null;
+    }
+    return JsonScan.keysWithValues(args.bytes()).stream()
+        .filter(name -> !uses(tool, name) && matters.test(name))
+        .findFirst()
+        .map(
+            name ->
+                never(tool)
+                    + "the argument "
+                    + Wording.quote(name)
+                    + ", so the call was not made. "
+                    + fix(tool, name))
+        .orElse(null);
+  }
+
   private static void check(Field args, Tool tool) {
-    var used = tool.endpoint().argsUsed();
-    String never = "the " + tool.endpoint().method() + " " + tool + " never uses ";
     if (args.node().isObject()) {
       args.members()
           .forEach(
               (name, arg) -> {
-                if (used.part(name) == null && !name.equals(tool.maxRatePer())) {
+                if (!uses(tool, name)) {
                   arg.reject(
-                      never + "the argument " + arg.label() + ", so it would not be sent.",
-                      Wording.fix(
-                          name,
-                          used.parts().keySet(),
-                          "Remove it, or use it in the tool's path, query or headers."));
+                      never(tool) + "the argument " + arg.label() + ", so it would not be sent.",
+                      fix(tool, name));
                 }
               });
-    } else if (args.node().asText().contains(Placeholders.OPEN)
-        && !used.isWhole()
-        && used.parts().isEmpty()) {
+    } else if (args.node().asText().contains(Placeholders.OPEN) && usesNone(tool)) {
       args.reject(
-          never + "its arguments, so they would not be sent.",
+          never(tool) + "its arguments, so they would not be sent.",
           "Remove them, or give the tool query: ${{ args }}.");
     }
+  }
+
+  private static boolean uses(Tool tool, String name) {
+    return tool.argsUsed().part(name) != null || name.equals(tool.maxRatePer());
+  }
+
+  private static boolean usesNone(Tool tool) {
+    return !tool.argsUsed().isWhole() && tool.argsUsed().parts().isEmpty();
+  }
+
+  private static String never(Tool tool) {
+    return "the " + tool.endpoint().method() + " " + tool + " never uses ";
+  }
+
+  private static String fix(Tool tool, String name) {
+    return Wording.fix(
+        name,
+        tool.argsUsed().parts().keySet(),
+        "Remove it, or use it in the tool's path, query, headers or body.");
   }
 }

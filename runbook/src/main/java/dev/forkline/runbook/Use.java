@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing that a step asks of one earlier step's output: a test of it, or a value in it. */
 public final class Use {
+  /** How many steps ahead of the turn guesses go. Any step further back is confirmed by then. */
+  public static final int REACH = 32;
+
   private final Outline outline;
   private final int step;
   private final Expression question;
@@ -66,18 +69,21 @@ public final class Use {
       boolean inCondition,
       @Nullable String argument) {
     var uses = new ArrayList<Use>();
+    boolean computed = false;
     for (Expression question :
         template.expressions().stream().flatMap(each -> Questions.in(each).stream()).toList()) {
       String id = stepAccesses(question).findFirst().orElseThrow().member();
-      if (id != null) {
+      if (id == null) {
+        computed = true;
+      } else {
         uses.add(new Use(outline, outline.indexOf(id), question, inCondition, argument));
-        continue;
       }
-      // The id is computed, so it may be any earlier step.
-      for (int step = 0; step < position; step++) {
-        Expression whole = Expression.compile("steps['" + outline.ids().get(step) + "']");
-        uses.add(new Use(outline, step, whole, inCondition, argument));
-      }
+    }
+    // A computed id may be that of any earlier step.
+    for (int step = Math.max(0, position - REACH); computed && step < position; step++) {
+      uses.add(
+          new Use(
+              outline, step, Questions.wholeOf(outline.ids().get(step)), inCondition, argument));
     }
     return uses;
   }

@@ -44,7 +44,7 @@ public final class Expression {
     }
   }
 
-  private Expression(String source, Hoisting hoisting) {
+  Expression(String source, Hoisting hoisting) {
     this.source = source;
     this.accesses = hoisting.accesses();
     this.program =
@@ -75,6 +75,10 @@ public final class Expression {
 
   public String source() {
     return source;
+  }
+
+  boolean isPath() {
+    return program == null;
   }
 
   /** Everything that it can read. */

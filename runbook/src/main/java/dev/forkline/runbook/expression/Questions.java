@@ -37,13 +37,35 @@ public final class Questions {
     return questions.found;
   }
 
+  /** The whole output of one step. */
+  public static Expression wholeOf(String step) {
+    return new Expression(
+        new Access(
+            Variable.STEPS, List.of(new Access.Hop(step, false, false)), Access.Purpose.VALUE));
+  }
+
+  /** Whether each test's text is valid CEL, as the releases before format 3 take for granted. */
+  public static boolean surviveAsText(Expression expression) {
+    try {
+      for (Expression question : in(expression)) {
+        if (!question.isPath()) {
+          var _ = Expression.compile(question.source());
+        }
+      }
+      return true;
+    } catch (ExpressionException e) {
+      return false;
+    }
+  }
+
   private void visit(CelNavigableExpr node, boolean inLoop) {
     Access path = hoisting.at(node.id());
     if (!inLoop && isTestOfOneStep(node)) {
-      String text =
-          CelUnparserFactory.newUnparser()
-              .unparse(CelAbstractSyntaxTree.newParsedAst(node.expr(), ast.getSource()));
-      found.add(Expression.compile(text));
+      // Its text only names it. The library prints strings unescaped, so that may not parse again.
+      var test =
+          CelAbstractSyntaxTree.newCheckedAst(
+              node.expr(), ast.getSource(), ast.getReferenceMap(), ast.getTypeMap());
+      found.add(new Expression(CelUnparserFactory.newUnparser().unparse(test), new Hoisting(test)));
     } else if (path == null) {
       node.children()
           .forEach(child -> visit(child, inLoop || node.getKind() == Kind.COMPREHENSION));

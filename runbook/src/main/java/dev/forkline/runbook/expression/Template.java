@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.JsonText;
+import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.Map;
 
@@ -28,6 +29,15 @@ public sealed interface Template {
       case Members(var members) -> new Items(List.copyOf(members.values())).expressions();
       case Items(var items) -> items.stream().flatMap(item -> item.expressions().stream()).toList();
     };
+  }
+
+  /** What it reads of a variable, which has no parts if it reads nothing. */
+  default Usage usage(Variable variable) {
+    return expressions().stream()
+        .flatMap(each -> each.accesses().stream())
+        .filter(access -> access.variable() == variable)
+        .map(Access::usage)
+        .reduce(Usage.kind(), Usage::and);
   }
 
   record Literal(JsonNode value) implements Template {

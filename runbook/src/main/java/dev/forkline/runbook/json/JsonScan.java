@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Learns the shape of a text without building its values. */
 public final class JsonScan {
@@ -43,6 +45,23 @@ public final class JsonScan {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The keys of a well-formed object, but for those whose value is null. */
+  public static List<String> keysWithValues(byte[] object) {
+    var keys = new ArrayList<String>();
+    try (JsonParser parser = JsonText.parser(object)) {
+      parser.nextToken();
+      for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+        if (parser.nextToken() != JsonToken.VALUE_NULL) {
+          keys.add(key);
+        }
+        parser.skipChildren();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return keys;
   }
 
   private static long count(Usage usage, JsonParser parser) throws IOException {

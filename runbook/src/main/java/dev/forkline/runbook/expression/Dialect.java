@@ -1,0 +1,24 @@
+package dev.forkline.runbook.expression;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules by which a workflow's expressions are read, and those of its calls' tools. They never
+ * change within a workflow, since a step that has begun must give the same under every leader.
+ */
+public enum Dialect {
+  /** Of a workflow that began before its cluster had format 3. */
+  ORIGINAL,
+  /** Gives the right value, or an error, where the original gives a wrong one. */
+  REVISED;
+
+  /** The dialect that a submission or a call names. */
+  public static Dialect of(@Nullable Integer rules) {
+    return rules == null ? ORIGINAL : REVISED;
+  }
+
+  /** How a submission or a call names it. */
+  public @Nullable Integer rules() {
+    return this == ORIGINAL ? null : 1;
+  }
+}

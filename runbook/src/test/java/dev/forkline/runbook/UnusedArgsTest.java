@@ -1,0 +1,63 @@
+package dev.forkline.runbook;
+
+import static dev.forkline.runbook.Fixtures.json;
+import static dev.forkline.runbook.Fixtures.problems;
+import static dev.forkline.runbook.Fixtures.runbook;
+import static dev.forkline.runbook.Fixtures.tool;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.runbook.expression.Dialect;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UnusedArgsTest {
+  private static final String URL = "url: http://a.example\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "body: {s: '${{ args.?severity }}'}",
+        "form: {s: '${{ args.?severity }}'}",
+        "body: null\nquery: {s: '${{ args.?severity }}'}"
+      })
+  void aTemplateMustUseEachArgumentThatAStepNames(String request) {
+    assertThat(
+            problems(
+                "kind: tool\nname: t\neffect: write\n"
+                    + URL
+                    + request
+                    + "\n---\nkind: runbook\nname: r\nsteps: [{id: a, tool: t, args: {severty: info}}]"))
+        .singleElement()
+        .asString()
+        .contains("never uses the argument \"severty\"", "Change it to \"severity\"");
+  }
+
+  @Test
+  void aWriteMustUseEachArgumentThatHasAValue() {
+    Tool purge = tool("effect: write\nmethod: DELETE\nquery: {s: '${{ args.?selector }}'}\n" + URL);
+
+    assertThat(UnusedArgs.ofWrite(purge, json("{'selecter':'a'}"))).contains("\"selecter\"");
+    assertThat(UnusedArgs.ofWrite(purge, json("{'other':null,'selector':{'a':1}}"))).isNull();
+    assertThat(UnusedArgs.ofWrite(tool("effect: write\n" + URL), json("{'any':1}"))).isNull();
+  }
+
+  @Test
+  void aReadMayLeaveOutPartOfAnObjectButLosesNothingThatWasMeantForIt() {
+    Tool old = tool("effect: read\nmethod: GET\nquery: {s: '${{ args.?selector }}'}\n" + URL);
+    Tool renamed = tool("effect: read\nmethod: GET\nquery: {s: '${{ args.?labels }}'}\n" + URL);
+    List<Step> steps =
+        runbook(
+                "steps: [{id: a, tool: logs, args: '${{ input }}'}, {id: b, tool: logs, args: {more: 1, selector: a}}]")
+            .steps();
+    Json args = json("{'more':1,'selector':'a'}");
+
+    assertThat(UnusedArgs.ofRead(steps.get(0), old, old, args, Dialect.REVISED)).isNull();
+    assertThat(UnusedArgs.ofRead(steps.get(0), old, renamed, args, Dialect.ORIGINAL))
+        .contains("\"selector\"");
+    assertThat(UnusedArgs.ofRead(steps.get(1), old, old, args, Dialect.ORIGINAL)).isNull();
+    assertThat(UnusedArgs.ofRead(steps.get(1), old, old, args, Dialect.REVISED))
+        .contains("\"more\"");
+  }
+}
