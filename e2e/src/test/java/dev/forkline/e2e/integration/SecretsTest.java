@@ -36,7 +36,7 @@ class SecretsTest {
       effect: %s
       url: %s
       path: /${{ args.how }}
-      query: {key: "${{ secrets.KEY }}"}
+      query: {key: "${{ secrets.KEY }}", seen: "${{ args.?seen }}", why: "${{ args.?why }}"}
       headers: {Authorization: "Bearer ${{ secrets.KEY }}"}
       body: {key: "${{ args.how == 'expression' ? string(int(secrets.KEY)) : secrets.KEY }}"}
       retry_for: 2s
