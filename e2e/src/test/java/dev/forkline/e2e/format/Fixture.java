@@ -46,6 +46,15 @@ record Fixture(Path directory) {
     return directory.resolve(form + ".tar.gz");
   }
 
+  int format() {
+    return Integer.parseInt(directory.getFileName().toString());
+  }
+
+  /** Names, one a line: what is "stored", what is "sent", or the "carriers" that send it. */
+  Path list(String name) {
+    return directory.resolve(name + ".txt");
+  }
+
   Path backup() {
     return directory.resolve("backup.zip");
   }
@@ -67,6 +76,6 @@ record Fixture(Path directory) {
 
   @Override
   public String toString() {
-    return "format " + directory.getFileName();
+    return "format " + format();
   }
 }

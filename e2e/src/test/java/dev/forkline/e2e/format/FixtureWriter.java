@@ -1,5 +1,6 @@
 package dev.forkline.e2e.format;
 
+import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.fill;
 import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Writes the fixture of the current format, in about a minute:
  *
- * <pre>bin/test -pl e2e -am -Dtest=FixtureWriter -Dformat=1</pre>
+ * <pre>bin/test -pl e2e -am -Dtest=FixtureWriter -Dformat=N</pre>
  */
 @EnabledIfSystemProperty(named = "format", matches = "\\d+")
 class FixtureWriter {
@@ -38,6 +39,10 @@ class FixtureWriter {
   private static final String AGES = "3650d";
 
   private static final String NEVER_GIVE_UP = "retry_for: '" + AGES + "', timeout: '10m'";
+
+  /** Enough for a stand-in. */
+  private static final int LARGE_CHARS = 33_000;
+
   private static final int FILLER_BYTES = 2_000_000;
 
   private final Fixture fixture =
@@ -67,9 +72,11 @@ class FixtureWriter {
   @Test
   void write() throws Exception {
     Files.createDirectories(fixture.directory());
+    listShapes();
     defineTools();
     startEnded();
     startOpen();
+    startHalfDone();
     ObjectNode seen = (ObjectNode) json("{tokens: %s}", makeTokens());
     seen.set("workflows", states());
     for (String tool : List.of("resent", "unsure")) {
@@ -84,6 +91,14 @@ class FixtureWriter {
     fillUntilSnapshots();
     pack("snapshot");
     assertThat(states()).as("nothing has moved on meanwhile").isEqualTo(seen.get("workflows"));
+  }
+
+  private void listShapes() throws Exception {
+    var sent = Shapes.sent();
+    List<Class<?>> roots = sent.values().stream().flatMap(List::stream).toList();
+    Files.write(fixture.list("carriers"), sent.keySet());
+    Files.write(fixture.list("sent"), new Shapes(fixture.format(), roots).names());
+    Files.write(fixture.list("stored"), new Shapes(fixture.format(), Shapes.stored()).names());
   }
 
   private void defineTools() {
@@ -130,6 +145,38 @@ class FixtureWriter {
     start("sleeping", "wait: '90s'").stops("waiting");
   }
 
+  /** Two lists of writes that stand at their third item, and a stand-in that is yet to be read. */
+  private void startHalfDone() {
+    Tool each =
+        tool("each", "effect: 'write'")
+            .answers(
+                call -> {
+                  if (call.args().path("item").asInt() < 3) {
+                    return Reply.text(call.body());
+                  }
+                  return call.workflow().equals("stopped")
+                      ? Reply.status(400)
+                      : Reply.status(429).with("Retry-After", 1);
+                });
+    String list = "tool: 'each', for_each: '[1, 2, 3, 4]', args: {item: '${{ item }}'}";
+    Workflow listing = start("listing", list);
+    start("stopped", list).ends("failed");
+    api.post("/workflows/stopped/resume", "").isCreated();
+    var resumed = new Workflow(api, "stopped:r1");
+    workflows.put(resumed.id(), resumed);
+    await("both lists are at their third item")
+        .until(() -> each.callsOf(listing).size() >= 3 && !each.callsOf(resumed).isEmpty());
+
+    tool("large", "effect: 'read'").answers(Reply.ok("{text: '%s'}", "x".repeat(LARGE_CHARS)));
+    String runbook =
+        """
+        {steps: [{id: 'first', tool: 'large'},
+                 {id: 'middle', tool: 'slow', args: {n: '${{ input.n }}'}}],
+         output: '${{ steps.middle.n + size(steps.first.text) - %s }}'}
+        """;
+    startWith("standing-in", json(runbook, LARGE_CHARS - 1));
+  }
+
   private static String shared(String tool) {
     return fill("tool: '%s', idempotency_key: 'k', idempotency_window: '%s'", tool, AGES);
   }
@@ -150,7 +197,11 @@ class FixtureWriter {
                  {id: 'last', tool: 'read', args: {n: '${{ steps.first.n + 1 }}'}}],
          output: '${{ steps.last.n }}'}
         """;
-    api.put("/runbooks/" + name, json(runbook, step)).isCreated();
+    return startWith(name, json(runbook, step));
+  }
+
+  private Workflow startWith(String name, JsonNode runbook) {
+    api.put("/runbooks/" + name, runbook).isCreated();
     var workflow = new Workflow(api, name);
     api.put(workflow.path(), json("{runbook: '%s', input: {n: 9007199254740993}}", name))
         .isCreated();

@@ -23,13 +23,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The names that records put into what is stored and sent, less those marked {@link Since}. */
+/** The names that records put into what one format stores and sends. */
 final class Shapes {
+  private final int format;
   private final SortedSet<String> names = new TreeSet<>();
   private final List<RecordComponent> added = new ArrayList<>();
   private final Set<Class<?>> seen = new HashSet<>();
 
-  Shapes(Collection<Class<?>> roots) {
+  Shapes(int format, Collection<Class<?>> roots) {
+    this.format = format;
     roots.forEach(this::visit);
   }
 
@@ -38,7 +40,7 @@ final class Shapes {
     return names;
   }
 
-  /** The components that a later format gave to a record of the first. */
+  /** The components that a later format gave to a record of this one. */
   List<RecordComponent> added() {
     return added;
   }
@@ -119,12 +121,13 @@ final class Shapes {
     return type.getTypeName().replaceAll("[\\w.$]*[.$]", "");
   }
 
-  /** Returns whether the member belongs to the first format. */
+  /** Returns whether the member belongs to this format. */
   private boolean note(Class<?> owner, AnnotatedElement member, String name) {
-    boolean first = !member.isAnnotationPresent(Since.class);
-    if (first) {
+    Since since = member.getAnnotation(Since.class);
+    boolean belongs = since == null || since.value() <= format;
+    if (belongs) {
       names.add(owner.getSimpleName() + "." + name);
     }
-    return first;
+    return belongs;
   }
 }

@@ -13,8 +13,10 @@ import dev.forkline.e2e.rig.Workflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -37,7 +39,7 @@ class StoredFormatTest {
   @BeforeEach
   void prepare(@TempDir Path directory) {
     cluster = Fixture.clusterIn(directory);
-    List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent")
+    List.of("read", "slow", "page", "held", "busy", "broken", "unsure", "resent", "each", "large")
         .forEach(tools::tool);
   }
 
@@ -73,12 +75,14 @@ class StoredFormatTest {
         .exits(0);
     cluster.up();
     cluster.forkline("release", "cluster").exits(0);
-    for (String id : List.of("retrying", "resending")) {
+    var unsure = new ArrayList<>(List.of("retrying", "resending"));
+    unsure.addAll(halfDoneLists(fixture.seen()));
+    for (String id : unsure) {
       new Workflow(cluster.api(), id).entersDoubt();
     }
-    List.of("busy", "resent", "unsure")
+    List.of("busy", "resent", "unsure", "each")
         .forEach(tool -> assertThat(tools.tool(tool).calls()).isEmpty());
-    for (String id : List.of("retrying", "resending")) {
+    for (String id : unsure) {
       new Workflow(cluster.api(), id).resolve("outcome: 'not_applied'").is(200);
     }
     carryOn(fixture.seen(), true);
@@ -137,11 +141,22 @@ class StoredFormatTest {
     assertThat(later.at("/steps/1/shared_from").asText()).isEqualTo("paged");
     assertThat(tools.tool("page").calls()).isEmpty();
     assertThat(tools.tool("broken").calls()).isEmpty();
+    assertThat(tools.tool("large").calls()).isEmpty();
+    for (String id : halfDoneLists(seen)) {
+      assertThat(tools.tool("each").callsOf(new Workflow(api, id)))
+          .extracting(call -> call.args().path("item").asInt())
+          .containsExactly(3, 4);
+    }
     for (String tool : List.of("resent", "unsure")) {
       assertThat(tools.tool(tool).calls())
           .extracting(Call::key)
           .containsExactly(seen.path("keys").path(tool).asText());
     }
+  }
+
+  /** The first format's fixture has none. */
+  private static List<String> halfDoneLists(JsonNode seen) {
+    return Stream.of("listing", "stopped:r1").filter(seen.path("workflows")::has).toList();
   }
 
   /** Does what each workflow that waits for a person needs. */
