@@ -92,6 +92,8 @@ class BugsTest {
             null,
             0,
             null,
+            null,
+            null,
             null);
     var progress = new Progress("request", 0, Phase.RUNNING, List.of(), null);
     return new Batch(

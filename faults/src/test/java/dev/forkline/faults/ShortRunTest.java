@@ -24,7 +24,18 @@ class ShortRunTest {
   void anUpgradeFromTheFirstReleaseUnderLoadBreaksNoPromise(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     passes(
-        directory, "--seconds=180", "--upgrade-from=../target/servers/forkline-0.1.0/bin/forkline");
+        directory,
+        "--seconds=180",
+        "--upgrade-from=../target/servers/forkline-c462a9c/bin/forkline");
+  }
+
+  @Test
+  void anUpgradeFromTheSecondReleaseUnderLoadBreaksNoPromise(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    passes(
+        directory,
+        "--seconds=90",
+        "--upgrade-from=../target/servers/forkline-db653faf/bin/forkline");
   }
 
   private static void passes(Path directory, String... options) throws Exception {

@@ -1,5 +1,6 @@
 package dev.forkline.store;
 
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.ValuePiece;
@@ -17,6 +18,7 @@ import dev.forkline.core.state.WriteId;
  *          u digest                             Programs.Use
  *          m                                    Marks
  *          a                                    Fact.Allowed
+ *          r namespace tool                     Fact.Refills
  * INDEX    p digest                             Program
  *          i workflow                           Ending
  *          e number                             Summary, in the order of ending
@@ -40,6 +42,7 @@ final class Keys {
   static final Key ALL_MOVES = new Key(Family.OPEN, 'v');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
+  static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
@@ -75,6 +78,10 @@ final class Keys {
 
   static Key openKey(KeyId id) {
     return ALL_OPEN_KEYS.and(id);
+  }
+
+  static Key refills(Fact.Refills fact) {
+    return ALL_REFILLS.and(fact.namespace()).and(fact.tool());
   }
 
   static Key program(String digest) {

@@ -44,6 +44,8 @@ record Facts(WorkflowKey key, String runbook, long startedAt) {
             null,
             0,
             null,
+            null,
+            null,
             null);
     return new Batch(List.of(new Fact.Started(submission), advanced(0, Phase.RUNNING)));
   }

@@ -133,7 +133,7 @@ class ShardStoreTest extends StoreFixture {
     var id = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);
     var write =
         new Write(
-            new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null),
+            new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null),
             new Write.State(
                 new Write.Stage.Withdrawn(),
                 0,
@@ -146,6 +146,7 @@ class ShardStoreTest extends StoreFixture {
                 0,
                 null,
                 1,
+                null,
                 null));
 
     store.apply(new Batch(List.of(new Fact.ProgramLogged(program), new Fact.WriteChanged(write))));

@@ -79,6 +79,8 @@ class OtlpTracingTest {
               null,
               0,
               null,
+              null,
+              null,
               null);
       var timing = new StepRecord.Timing(1_500, 1_100, 1_700, 1_700, 1, true);
       var step =

@@ -17,7 +17,13 @@ public record Authority(CatalogState catalog) {
   /** The same command, marked so that what it sets stays its sender's when that token has gone. */
   public Command marked(Command command) {
     return new Command(
-        command.id(), command.by(), command.at(), command.change(), isByTenant(command));
+        command.id(),
+        command.by(),
+        command.at(),
+        command.change(),
+        isByTenant(command),
+        command.rules(),
+        command.expectedHold());
   }
 
   /** Why the sender may not do this, or null if it may. */

@@ -12,15 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param by the name of the token that asked
  * @param byTenant whether that is a namespace's token; null until the metadata leader has looked,
  *     and in the first format
+ * @param rules the format by whose rules every replica applies it; null for those of the first two
+ * @param expectedHold the time of the hold that the sender saw, or 0 for none; null if any will do
  */
 public record Command(
     String id,
     String by,
     long at,
     Change change,
-    @Since(Formats.SECOND) @Nullable Boolean byTenant) {
+    @Since(Formats.SECOND) @Nullable Boolean byTenant,
+    @Since(Formats.THIRD) @Nullable Integer rules,
+    @Since(Formats.THIRD) @Nullable Long expectedHold) {
   public Command(String id, String by, long at, Change change) {
-    this(id, by, at, change, null);
+    this(id, by, at, change, null, null, null);
   }
 
   /** A command with a new id. */

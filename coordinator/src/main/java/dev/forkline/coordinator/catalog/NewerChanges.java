@@ -7,17 +7,17 @@ import dev.forkline.runbook.NewerSyntax;
 import java.util.Optional;
 
 /**
- * The changes that a cluster of the first format cannot take, since an older node would meet them.
+ * The changes that a cluster of an older format cannot take, since an older node would meet them.
  */
 public final class NewerChanges {
   private NewerChanges() {}
 
-  public static Optional<Verdict> refusal(Command command) {
-    return newerPart(command)
+  public static Optional<Verdict> refusal(Command command, int format) {
+    return newerPart(command, format)
         .map(part -> new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade(part)));
   }
 
-  /** Refuses a catalog that is larger than an older node would let it become. */
+  /** Refuses a catalog that is larger than a node of the first format would let it become. */
   public static Optional<Verdict> refusal(CatalogState after) {
     boolean fits =
         after.namespaces().size() <= 1_000
@@ -32,9 +32,11 @@ public final class NewerChanges {
                     "A catalog of over 1,000 namespaces, 10,000 tokens or 128 MiB")));
   }
 
-  private static Optional<String> newerPart(Command command) {
-    if (Codec.formatOf(Codec.encode(command)) > Formats.FIRST) {
+  private static Optional<String> newerPart(Command command, int format) {
+    if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
+    } else if (format >= Formats.SECOND) {
+      return Optional.empty(); // No syntax is newer than that.
     }
     return switch (command.change()) {
       case Change.PutTool put -> newerPart(put.source());

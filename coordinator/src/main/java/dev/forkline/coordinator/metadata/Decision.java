@@ -47,7 +47,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
       case Proposal.RaiseFormat(int format) ->
           new Decision(
-              format > now.format() ? new Update.FormatRaised(format) : null,
+              format > now.format() ? Update.FormatRaised.to(format) : null,
               new Verdict.Accepted(now.catalog().revision(), false));
     };
   }

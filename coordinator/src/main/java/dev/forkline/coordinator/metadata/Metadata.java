@@ -16,12 +16,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 1 at the founding
  * @param raisedFormat null while the cluster has the first format
+ * @param third stops a node of the second format, to which the number alone is readable
  */
 public record Metadata(
     long version,
     Topology topology,
     CatalogState catalog,
-    @Since(Formats.SECOND) @Nullable Integer raisedFormat) {
+    @Since(Formats.SECOND) @Nullable Integer raisedFormat,
+    @Since(Formats.THIRD) @Nullable Boolean third) {
+
+  public Metadata(
+      long version, Topology topology, CatalogState catalog, @Nullable Integer raisedFormat) {
+    this(version, topology, catalog, raisedFormat, thirdMark(raisedFormat));
+  }
+
+  static @Nullable Boolean thirdMark(@Nullable Integer format) {
+    return (format != null && format >= Formats.THIRD) ? true : null;
+  }
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {
@@ -51,7 +62,7 @@ public record Metadata(
               requireNonNull(before).topology,
               before.catalog.apply(command).state(),
               before.raisedFormat);
-      case Update.FormatRaised(int format) ->
+      case Update.FormatRaised(int format, _) ->
           new Metadata(
               versionOf(before) + 1, requireNonNull(before).topology, before.catalog, format);
       case Update.Several(var updates) -> {

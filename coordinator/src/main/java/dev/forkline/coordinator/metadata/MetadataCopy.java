@@ -12,7 +12,6 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Threads;
-import dev.forkline.core.codec.Formats;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -93,8 +92,8 @@ public final class MetadataCopy implements AutoCloseable {
 
   /** Completes once every node has the change, or knows that its copy is not current. */
   public CompletableFuture<Verdict> propose(Proposal proposal) {
-    if (proposal instanceof Proposal.Edit(var command) && catalog.format() < Formats.NEWEST) {
-      Optional<Verdict> early = NewerChanges.refusal(command);
+    if (proposal instanceof Proposal.Edit(var command)) {
+      Optional<Verdict> early = NewerChanges.refusal(command, catalog.format());
       if (early.isPresent()) {
         return CompletableFuture.completedFuture(early.get());
       }
@@ -110,7 +109,8 @@ public final class MetadataCopy implements AutoCloseable {
 
   private void sync() {
     long sentAt = ClusterClock.monotonicMillis();
-    var question = new Sync(peers.self(), Metadata.versionOf(copy), copy == null ? founding : null);
+    var question =
+        new Sync(peers.self(), Metadata.versionOf(copy), copy == null ? founding : null, null);
     peers
         .askLeader(Topology.METADATA, Sync.QUESTION, () -> question, 0, SYNC_PATIENCE_MILLIS)
         .thenAcceptAsync(answer -> take(answer, sentAt), thread)

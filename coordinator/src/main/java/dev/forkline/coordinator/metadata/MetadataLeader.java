@@ -231,7 +231,8 @@ final class MetadataLeader {
     question
         .answer()
         .complete(
-            new Sync.Answer(updates, member ? leases.grant(node, question.askedAt()) : 0, outline));
+            new Sync.Answer(
+                updates, member ? leases.grant(node, question.askedAt()) : 0, outline, null));
   }
 
   private void answerSpread() {

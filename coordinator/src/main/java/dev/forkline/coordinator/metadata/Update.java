@@ -5,6 +5,7 @@ import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the metadata log, which is also how a node's copy is brought up to date. */
 sealed interface Update {
@@ -15,8 +16,15 @@ sealed interface Update {
 
   record Edited(Command command) implements Update {}
 
+  /**
+   * @param third stops a node of the second format, to which the number alone is readable
+   */
   @Since(Formats.SECOND)
-  record FormatRaised(int format) implements Update {}
+  record FormatRaised(int format, @Since(Formats.THIRD) @Nullable Boolean third) implements Update {
+    static FormatRaised to(int format) {
+      return new FormatRaised(format, Metadata.thirdMark(format));
+    }
+  }
 
   /** Encoded updates that share one round of the log. Each makes a version of its own. */
   @Since(Formats.SECOND)

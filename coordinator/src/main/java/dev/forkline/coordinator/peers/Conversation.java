@@ -63,7 +63,7 @@ final class Conversation {
             send(new Frame.GiveUp(id));
           }
         });
-    if (!send(new Frame.Ask(id, question.name(), Codec.encode(content)))) {
+    if (!send(new Frame.Ask(id, question.name(), Codec.encode(content), null, null))) {
       failed(id, FULL);
     } else if (!link.isOpen()) {
       abandon();

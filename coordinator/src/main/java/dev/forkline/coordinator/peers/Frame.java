@@ -4,6 +4,7 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,17 @@ sealed interface Frame {
 
   record Message(String topic, byte[] body) implements Frame {}
 
-  record Ask(long id, String question, byte[] body) implements Frame {}
+  /**
+   * @param number names this try among all of its sender's incarnation, on any link
+   * @param replaces the numbers of earlier tries of the same question, which must have no effect
+   */
+  record Ask(
+      long id,
+      String question,
+      byte[] body,
+      @Since(Formats.THIRD) @Nullable Long number,
+      @Since(Formats.THIRD) @Nullable List<Long> replaces)
+      implements Frame {}
 
   record Answer(long id, byte[] body) implements Frame {}
 

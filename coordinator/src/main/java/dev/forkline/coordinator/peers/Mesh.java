@@ -264,7 +264,7 @@ public final class Mesh implements Peers, Link.Handler {
       case Frame.Beat beat -> heard(conversation, beat);
       case Frame.Message(var topic, var body) ->
           handlers.hear(topic, from, type -> Codec.decode(body, type));
-      case Frame.Ask(long id, var question, var body) ->
+      case Frame.Ask(long id, var question, var body, _, _) ->
           conversation.answer(id, handlers.answer(question, type -> Codec.decode(body, type)));
       case Frame.Answer(long id, var body) -> conversation.answered(id, body);
       case Frame.Failure(long id, var reason) -> conversation.failed(id, reason);

@@ -85,6 +85,8 @@ final class ModelNode {
         null,
         0,
         priority.recorded(),
+        null,
+        null,
         null);
   }
 

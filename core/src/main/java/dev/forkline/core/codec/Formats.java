@@ -2,14 +2,17 @@ package dev.forkline.core.codec;
 
 /** The formats of what a cluster stores and sends. Each holds all of the one before it. */
 public final class Formats {
-  /** Release 0.1. */
+  /** The first build of release 0.1, at commit c462a9c. */
   public static final int FIRST = 1;
 
-  /** Release 0.2. */
+  /** The last build of release 0.1, at commit db653faf. */
   public static final int SECOND = 2;
 
+  /** Release 0.2. */
+  public static final int THIRD = 3;
+
   /** The newest that this build reads. */
-  public static final int NEWEST = SECOND;
+  public static final int NEWEST = THIRD;
 
   private Formats() {}
 

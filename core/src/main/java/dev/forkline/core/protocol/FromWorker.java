@@ -74,8 +74,17 @@ public sealed interface FromWorker {
     }
   }
 
-  /** Answers {@link ToWorker.Inquire} while the attempt is open at the tool. */
-  record WriteOpen(CallId call, WriteId write) implements FromWorker {
+  /**
+   * Answers {@link ToWorker.Inquire} while the attempt is open at the tool.
+   *
+   * @param toolMillis how much of its time-out has been used, if {@link ToolCall#wantsTimes} asked
+   */
+  record WriteOpen(CallId call, WriteId write, @Since(Formats.THIRD) @Nullable Long toolMillis)
+      implements FromWorker {
+    public WriteOpen(CallId call, WriteId write) {
+      this(call, write, null);
+    }
+
     @Override
     public int shard() {
       return call.shard();

@@ -39,8 +39,17 @@ public sealed interface KeyMessage {
   @Since(Formats.SECOND)
   record Withdrawn(KeyId key, WriteId claimant) implements KeyMessage {}
 
-  /** To the key's shard: a step wants the key. */
-  record Claim(KeyId key, WriteId claimant, long windowMillis) implements KeyMessage {}
+  /** To the key's shard: a step of this runbook wants the key. */
+  record Claim(
+      KeyId key,
+      WriteId claimant,
+      long windowMillis,
+      @Since(Formats.THIRD) @Nullable String runbook)
+      implements KeyMessage {
+    public Claim(KeyId key, WriteId claimant, long windowMillis) {
+      this(key, claimant, windowMillis, null);
+    }
+  }
 
   /** To the holder: the key is yours. It also asks how the write stands. */
   record Granted(KeyId key, WriteId holder) implements KeyMessage {}

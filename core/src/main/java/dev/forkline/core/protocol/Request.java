@@ -192,13 +192,28 @@ public sealed interface Request {
    * An alert is firing. {@code key} holds its fingerprint in place of a workflow's id.
    *
    * @param maxAgeMillis for how long the notice may have been on its way
+   * @param seenAt when the sender last saw it fire, on the sender's clock
    */
   @Since(Formats.SECOND)
-  record AlertFires(WorkflowKey key, long startsAt, long maxAgeMillis) implements Request {}
+  record AlertFires(
+      WorkflowKey key,
+      long startsAt,
+      long maxAgeMillis,
+      @Since(Formats.THIRD) @Nullable Long seenAt)
+      implements Request {
+    public AlertFires(WorkflowKey key, long startsAt, long maxAgeMillis) {
+      this(key, startsAt, maxAgeMillis, null);
+    }
+  }
 
-  /** An alert has stopped firing. */
+  /** An alert has stopped firing. It had begun at {@code startsAt}, if that is given. */
   @Since(Formats.SECOND)
-  record AlertResolved(WorkflowKey key) implements Request {}
+  record AlertResolved(WorkflowKey key, @Since(Formats.THIRD) @Nullable Long startsAt)
+      implements Request {
+    public AlertResolved(WorkflowKey key) {
+      this(key, null);
+    }
+  }
 
   /** The firing that began at {@code startsAt} has this workflow. */
   @Since(Formats.SECOND)

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param overdueMillis if a read is open for so long, say so with {@link FromWorker.ReadOverdue}
  * @param refusal if it is set, the worker sends nothing, and the call fails for this reason
  * @param wantsAge if it is set, each report of a write's outcome says how old that is
+ * @param wantsTimes if it is set, a {@link FromWorker.WriteOpen} says how long the tool has had it
+ * @param rules those of its workflow's submission, which hold for the tool's expressions too
  */
 public record ToolCall(
     CallId id,
@@ -29,7 +31,9 @@ public record ToolCall(
     @Nullable String traceParent,
     @Since(Formats.SECOND) @Nullable Long overdueMillis,
     @Since(Formats.SECOND) @Nullable String refusal,
-    @Since(Formats.SECOND) @Nullable Boolean wantsAge) {
+    @Since(Formats.SECOND) @Nullable Boolean wantsAge,
+    @Since(Formats.THIRD) @Nullable Boolean wantsTimes,
+    @Since(Formats.THIRD) @Nullable Integer rules) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -40,7 +44,19 @@ public record ToolCall(
       @Nullable String idempotencyKey,
       @Nullable String traceParent) {
     this(
-        id, workflow, step, tool, args, speculative, idempotencyKey, traceParent, null, null, null);
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** Where its order and its reply wait for room. */
@@ -60,7 +76,9 @@ public record ToolCall(
         traceParent,
         overdueMillis,
         refusal,
-        wantsAge);
+        wantsAge,
+        wantsTimes,
+        rules);
   }
 
   public ToolCall refused(String why) {
@@ -75,7 +93,9 @@ public record ToolCall(
         traceParent,
         overdueMillis,
         why,
-        wantsAge);
+        wantsAge,
+        wantsTimes,
+        rules);
   }
 
   public ToolCall wantingAge() {
@@ -90,7 +110,43 @@ public record ToolCall(
         traceParent,
         overdueMillis,
         refusal,
-        true);
+        true,
+        wantsTimes,
+        rules);
+  }
+
+  public ToolCall wantingTimes() {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        true,
+        rules);
+  }
+
+  public ToolCall withRules(@Nullable Integer meaning) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        meaning);
   }
 
   @Override

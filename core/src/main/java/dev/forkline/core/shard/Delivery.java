@@ -288,14 +288,15 @@ final class Delivery {
     WriteId id = order.id();
     var plain =
         new ToolCall(
-            attempt.call(),
-            id.workflow(),
-            id.step(),
-            order.tool(),
-            order.args(),
-            false,
-            order.idempotencyKey(),
-            order.traceParent());
+                attempt.call(),
+                id.workflow(),
+                id.step(),
+                order.tool(),
+                order.args(),
+                false,
+                order.idempotencyKey(),
+                order.traceParent())
+            .withRules(order.rules());
     boolean dated = order.sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall call = dated ? plain.wantingAge() : plain;
     context.journal.then(

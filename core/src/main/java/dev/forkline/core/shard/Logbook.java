@@ -60,6 +60,7 @@ final class Logbook {
           observe(new Effect.Observation.StepCommitted(record, step.tool()));
         });
     numbering = null;
+    progress = progress.withRetries(null).withRound(null);
     // A failed step keeps its items, so that resuming it repeats none of their writes.
     List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
     update(step.index() + 1, Phase.RUNNING, items, progress.stop());
@@ -179,7 +180,17 @@ final class Logbook {
       int committed, Phase phase, List<StepRecord> items, Progress.@Nullable Stop stop) {
     progress =
         new Progress(
-            progress.request(), committed, phase, items, stop, numbering, progress.clearedFor());
+            progress.request(),
+            committed,
+            phase,
+            items,
+            stop,
+            numbering,
+            progress.clearedFor(),
+            progress.retries(),
+            progress.round(),
+            progress.carriedDoubts(),
+            progress.owedNotice());
     log();
     watchers.onChange(submission.key(), progress);
   }

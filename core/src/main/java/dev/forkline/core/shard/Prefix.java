@@ -207,7 +207,8 @@ final class Prefix {
         keyId(tool.name(), invocation),
         submission.traceParent(),
         submission.startedAt(),
-        submission.priority());
+        submission.priority(),
+        submission.rules());
   }
 
   WriteId writeId(String step, int item) {

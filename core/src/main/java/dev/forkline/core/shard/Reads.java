@@ -175,7 +175,9 @@ final class Reads {
             submission.traceParent(),
             attempt.call.overdueMillis(),
             null,
-            null);
+            null,
+            null,
+            submission.rules());
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {
       context.send(attempt.worker, order);

@@ -169,7 +169,9 @@ final class Requests {
             inherit == null ? null : inherit.from().key().id(),
             submit.ticket(),
             submit.priority(),
-            prepared == null ? null : prepared.submission().startedAt());
+            prepared == null ? null : prepared.submission().startedAt(),
+            null,
+            null);
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
       runs.start(

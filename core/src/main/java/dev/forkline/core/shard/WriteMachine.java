@@ -77,7 +77,7 @@ final class WriteMachine {
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
     var due = new Write.Stage.Due(0, "");
     return new Write.State(
-        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor);
+        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor, null);
   }
 
   Write.State state(int revision) {
@@ -93,7 +93,8 @@ final class WriteMachine {
         retryUntil,
         resolved,
         revision,
-        clearedFor);
+        clearedFor,
+        null);
   }
 
   static boolean isSettled(Write.Stage stage) {

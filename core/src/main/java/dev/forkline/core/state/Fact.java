@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Json;
 import java.util.List;
+import java.util.Map;
 
 /** Something that a leader has decided. Replicas store facts without judging them. */
 public sealed interface Fact {
@@ -58,4 +59,11 @@ public sealed interface Fact {
 
   /** What the shard's leaders can have open at limited tools. It replaces the last such fact. */
   record Allowed(List<Allowance> allowances) implements Fact {}
+
+  /**
+   * When each of a tool's token buckets will be full again. It replaces the tool's last such fact,
+   * and one without buckets leaves nothing stored.
+   */
+  @Since(Formats.THIRD)
+  record Refills(String namespace, String tool, Map<String, Long> fullAt) implements Fact {}
 }

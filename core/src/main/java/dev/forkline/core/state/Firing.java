@@ -2,6 +2,7 @@ package dev.forkline.core.state;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstHeardAt on the cluster's clock
  * @param lastHeardAt on the cluster's clock
  * @param response null until a workflow is known to have started for it
+ * @param otherStarts further start times that senders have given it
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -24,10 +26,22 @@ public record Firing(
     long lastedUntil,
     long firstHeardAt,
     long lastHeardAt,
-    @Nullable Response response) {
+    @Nullable Response response,
+    @Since(Formats.THIRD) @Nullable List<Long> otherStarts) {
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
   private static final int KEPT_DAYS = 30;
+
+  public Firing(
+      WorkflowKey alert,
+      long startsAt,
+      long latestStartsAt,
+      long lastedUntil,
+      long firstHeardAt,
+      long lastHeardAt,
+      @Nullable Response response) {
+    this(alert, startsAt, latestStartsAt, lastedUntil, firstHeardAt, lastHeardAt, response, null);
+  }
 
   /** The firing's workflow, with its status when that was last looked at. */
   @Since(Formats.SECOND)
@@ -40,6 +54,13 @@ public record Firing(
 
   public Firing with(Response latest) {
     return new Firing(
-        alert, startsAt, latestStartsAt, lastedUntil, firstHeardAt, lastHeardAt, latest);
+        alert,
+        startsAt,
+        latestStartsAt,
+        lastedUntil,
+        firstHeardAt,
+        lastHeardAt,
+        latest,
+        otherStarts);
   }
 }

@@ -22,6 +22,7 @@ public final class MemoryStore implements Store {
   private final Map<KeyId, SharedKey> keys = new LinkedHashMap<>();
   private final Map<WorkflowKey, Firing> firings = new HashMap<>();
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
+  private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
   private List<Allowance> allowances = List.of();
 
   @Override
@@ -52,6 +53,10 @@ public final class MemoryStore implements Store {
         case Fact.KeyFreed(var id) -> keys.remove(id);
         case Fact.FiringChanged(var firing) -> firings.put(firing.alert(), firing);
         case Fact.Allowed allowed -> allowances = allowed.allowances();
+        case Fact.Refills last ->
+            refills.compute(
+                List.of(last.namespace(), last.tool()),
+                (_, _) -> last.fullAt().isEmpty() ? null : last);
       }
     }
   }
@@ -119,5 +124,10 @@ public final class MemoryStore implements Store {
   @Override
   public List<SharedKey> openKeys() {
     return keys.values().stream().filter(key -> key.receipt() == null).toList();
+  }
+
+  @Override
+  public List<Fact.Refills> refills() {
+    return List.copyOf(refills.values());
   }
 }

@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param stop set once no further write may be released
  * @param numbering set once the step whose turn it is has shown a doubt
  * @param clearedFor the id of the {@link Restore} after which its writes need no person's word
+ * @param retries the reads of the step whose turn it is that have failed so far
+ * @param round set while the step whose turn it is polls
+ * @param carriedDoubts the doubts that its steps have carried on past
+ * @param owedNotice a notice whose cause is logged, and whose write is not yet
  */
 public record Progress(
     String request,
@@ -22,12 +26,39 @@ public record Progress(
     List<StepRecord> items,
     @Nullable Stop stop,
     @Nullable Numbering numbering,
-    @Since(Formats.SECOND) @Nullable String clearedFor) {
+    @Since(Formats.SECOND) @Nullable String clearedFor,
+    @Since(Formats.THIRD) @Nullable List<Retry> retries,
+    @Since(Formats.THIRD) @Nullable Round round,
+    @Since(Formats.THIRD) @Nullable List<CarriedDoubt> carriedDoubts,
+    @Since(Formats.THIRD) @Nullable OwedNotice owedNotice) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
-    this(request, committed, phase, items, stop, null, null);
+    this(request, committed, phase, items, stop, null, null, null, null, null, null);
   }
+
+  /**
+   * One item's read may be tried again from {@code notBefore}, and fails at {@code until}.
+   *
+   * @param abandoned an attempt whose outcome no longer counts
+   */
+  @Since(Formats.THIRD)
+  public record Retry(int item, long until, long notBefore, @Nullable CallId abandoned) {}
+
+  /** A poll's next round. */
+  @Since(Formats.THIRD)
+  public record Round(int number, long dueAt) {}
+
+  /** With a shared key, {@code write} may be another workflow's. */
+  @Since(Formats.THIRD)
+  public record CarriedDoubt(String step, WriteId write, int attempt) {}
+
+  /**
+   * @param ofFailure false if it tells of a doubt
+   * @param cleared false if the cluster of a backup may have sent it
+   */
+  @Since(Formats.THIRD)
+  public record OwedNotice(boolean ofFailure, String step, String reason, boolean cleared) {}
 
   /**
    * One step can show doubts about several writes: its items, or a shared key's successive holders.
@@ -66,19 +97,123 @@ public record Progress(
 
   /** The same, with another count of committed steps. */
   public Progress withCommitted(int steps) {
-    return new Progress(request, steps, phase, items, stop, numbering, clearedFor);
+    return new Progress(
+        request,
+        steps,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice);
   }
 
   public Progress withPhase(Phase next) {
-    return new Progress(request, committed, next, items, stop, numbering, clearedFor);
+    return new Progress(
+        request,
+        committed,
+        next,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice);
   }
 
   public Progress withItems(List<StepRecord> finished) {
-    return new Progress(request, committed, phase, finished, stop, numbering, clearedFor);
+    return new Progress(
+        request,
+        committed,
+        phase,
+        finished,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice);
   }
 
   public Progress withClearedFor(@Nullable String restore) {
-    return new Progress(request, committed, phase, items, stop, numbering, restore);
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        restore,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice);
+  }
+
+  public Progress withRetries(@Nullable List<Retry> open) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        open,
+        round,
+        carriedDoubts,
+        owedNotice);
+  }
+
+  public Progress withRound(@Nullable Round next) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        next,
+        carriedDoubts,
+        owedNotice);
+  }
+
+  public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carried,
+        owedNotice);
+  }
+
+  public Progress withOwedNotice(@Nullable OwedNotice owed) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owed);
   }
 
   /** The size of its JSON values. */

@@ -52,4 +52,7 @@ public interface Store {
 
   /** Those of the last {@link Fact.Allowed}. */
   List<Allowance> allowances();
+
+  /** Each tool's last {@link Fact.Refills} that names a bucket, in a repeatable order. */
+  List<Fact.Refills> refills();
 }

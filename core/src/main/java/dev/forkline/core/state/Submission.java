@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param traceParent the W3C trace context that its calls carry
  * @param ticket that of the request which started it
  * @param preparedAt when the preparation began that it has adopted, if any
+ * @param origin set in a resumed workflow
+ * @param rules numbers the meaning that its expressions have; null for that of the first two formats
  */
 public record Submission(
     WorkflowKey key,
@@ -30,7 +32,13 @@ public record Submission(
     @Nullable String resumedFrom,
     long ticket,
     @Since(Formats.SECOND) @Nullable Priority priority,
-    @Since(Formats.SECOND) @Nullable Long preparedAt) {
+    @Since(Formats.SECOND) @Nullable Long preparedAt,
+    @Since(Formats.THIRD) @Nullable Origin origin,
+    @Since(Formats.THIRD) @Nullable Integer rules) {
+
+  /** The id and the time that the expressions of a resumed workflow's first run saw. */
+  @Since(Formats.THIRD)
+  public record Origin(String id, long at) {}
 
   /** Stands in for a submission where reads are made without one. Nobody waits for those. */
   public static Submission unlogged(
@@ -55,6 +63,8 @@ public record Submission(
         null,
         0,
         Priority.LOW,
+        null,
+        null,
         null);
   }
 
@@ -83,6 +93,28 @@ public record Submission(
         resumedFrom,
         ticket,
         priority,
-        preparedAt);
+        preparedAt,
+        origin,
+        rules);
+  }
+
+  public Submission withRules(@Nullable Integer meaning) {
+    return new Submission(
+        key,
+        nonce,
+        runbook,
+        program,
+        input,
+        mode,
+        dryRun,
+        startedAt,
+        by,
+        traceParent,
+        resumedFrom,
+        ticket,
+        priority,
+        preparedAt,
+        origin,
+        meaning);
   }
 }

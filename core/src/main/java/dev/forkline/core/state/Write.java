@@ -26,6 +26,7 @@ public record Write(Order order, State state) {
    * What is to be sent. Every attempt uses this tool definition and these bytes.
    *
    * @param idempotencyKey the header's value
+   * @param rules those of its {@link Submission}
    */
   public record Order(
       WriteId id,
@@ -36,7 +37,8 @@ public record Write(Order order, State state) {
       @Nullable KeyId sharedKey,
       @Nullable String traceParent,
       long workflowStartedAt,
-      @Since(Formats.SECOND) @Nullable Priority priority) {}
+      @Since(Formats.SECOND) @Nullable Priority priority,
+      @Since(Formats.THIRD) @Nullable Integer rules) {}
 
   /**
    * How far it has got.
@@ -49,6 +51,7 @@ public record Write(Order order, State state) {
    * @param firstAt when the first attempt that the tool may remember was released
    * @param revision grows with each change
    * @param clearedFor the id of the {@link Restore} after which it needs no person's word
+   * @param lastSentAt when its latest attempt was released
    */
   public record State(
       Stage stage,
@@ -62,7 +65,8 @@ public record Write(Order order, State state) {
       long retryUntil,
       @Nullable Resolution resolved,
       int revision,
-      @Since(Formats.SECOND) @Nullable String clearedFor) {}
+      @Since(Formats.SECOND) @Nullable String clearedFor,
+      @Since(Formats.THIRD) @Nullable Long lastSentAt) {}
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}

@@ -57,7 +57,8 @@ class DeskTest {
     var overdue = new Tell("c0", new FromWorker.ReadOverdue(CALL));
     var call =
         new ToolCall(
-            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null);
+            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null, null,
+            null);
     from("c0", new ToWorker.Read(call, VERSION), 0);
     assertThat(desk.nextWakeAt()).isEqualTo(200);
     assertThat(tick(199)).isEmpty();
@@ -73,7 +74,8 @@ class DeskTest {
   void waitingForRoomIsNotTheToolsTime() {
     var call =
         new ToolCall(
-            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null);
+            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 200L, null, null, null,
+            null);
     from("c0", new ToWorker.Read(call, VERSION), 0);
     desk.on(new DeskEvent.WaitBegan(CALL), 100);
     assertThat(tick(1_000))

@@ -4,6 +4,7 @@ import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.e2e.rig.Answer;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Command;
@@ -23,11 +24,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What users and operators meet while nodes of release 0.1 remain, and once they have gone. */
+/**
+ * What users and operators meet while nodes of an older release remain, and once they have gone.
+ */
 @Tag("long")
 class MixedReleasesTest {
-  private static final Path FIRST_RELEASE =
-      Path.of("../target/servers/forkline-0.1.0/bin/forkline").toAbsolutePath().normalize();
+  private static final Path FIRST_RELEASE = release("c462a9c");
+  private static final Path SECOND_RELEASE = release("db653faf");
   private static final String NEWER = json("{steps: [{id: 'a', wait: '1s1ms'}]}").toString();
 
   @TempDir Path directory;
@@ -57,14 +60,59 @@ class MixedReleasesTest {
       api.put(workflow.path(), json("{runbook: 'newer'}")).isCreated();
       workflow.ends("completed");
 
-      worker.kill();
-      worker.launch(FIRST_RELEASE, Map.of());
-      await("the older worker is told why it is refused")
-          .until(() -> Files.readString(worker.log()).contains("upgrade the older one"));
-      coordinator.kill();
-      assertThat(Command.run(FIRST_RELEASE, "node", coordinator.config()).exits(1))
-          .contains("format 2", "Upgrade this node");
+      assertStaysOut(FIRST_RELEASE, coordinator, worker);
     }
+  }
+
+  @Test
+  void aClusterOfTheSecondFormatKeepsAllItHadWhileItWaitsForTheThird() {
+    try (var cluster = new LocalCluster(directory, 1, 1)) {
+      cluster.up(SECOND_RELEASE);
+      Node coordinator = cluster.coordinators().getFirst();
+      Node worker = cluster.workers().getFirst();
+      Api api = cluster.api();
+      coordinator.kill();
+      coordinator.launch(Map.of());
+      await("status names the older worker")
+          .until(() -> cluster.forkline("status").printed().contains("older release: w0"));
+
+      api.put("/runbooks/newer", NEWER).isCreated();
+      var workflow = new Workflow(api, "one");
+      api.put(workflow.path(), json("{runbook: 'newer', priority: 'high'}")).isCreated();
+      workflow.ends("completed");
+      assertThat(format(api)).isEqualTo(Formats.SECOND);
+
+      worker.kill();
+      worker.launch(Map.of());
+      await("the format rises").until(() -> format(api) == Formats.NEWEST);
+      Path backup = directory.resolve("backup.zip");
+      cluster.forkline("backup", backup).exits(0);
+      assertStaysOut(SECOND_RELEASE, coordinator, worker);
+      Command.run("rm", "-rf", coordinator.data()).exits(0);
+      Command restore = Command.run(SECOND_RELEASE, "restore", backup, coordinator.config());
+      assertThat(restore.exit()).isNotZero();
+      assertThat(restore.printed()).contains("format " + Formats.NEWEST);
+    }
+  }
+
+  private static Path release(String commit) {
+    return Path.of("../target/servers/forkline-" + commit, "bin/forkline")
+        .toAbsolutePath()
+        .normalize();
+  }
+
+  private static int format(Api api) {
+    return api.ask("GET", "/v1/cluster", "").is(200).json().path("format").asInt();
+  }
+
+  private static void assertStaysOut(Path release, Node coordinator, Node worker) {
+    worker.kill();
+    worker.launch(release, Map.of());
+    await("the older worker is told why it is refused")
+        .until(() -> Files.readString(worker.log()).contains("upgrade the older one"));
+    coordinator.kill();
+    assertThat(Command.run(release, "node", coordinator.config()).exits(1))
+        .contains("format " + Formats.NEWEST, "Upgrade this node");
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -17,7 +18,6 @@ import java.util.function.Consumer;
  */
 public final class RollingUpgrade {
   private static final Duration LIMIT = Duration.ofMinutes(2);
-  private static final int OLDER_FORMAT = 1;
 
   /**
    * They move leaderships, logs and snapshots between the releases, and restart nodes as they are.
@@ -46,6 +46,7 @@ public final class RollingUpgrade {
     long end = Clock.now() + Clock.micros(duration);
     var nemesis = new Nemesis(cluster, api, recorder, log);
     String older = cluster.launcher();
+    int olderFormat = format();
     List<Node> coordinators = cluster.coordinators();
     Duration stage = duration.dividedBy(8L * coordinators.size());
     for (Node node : coordinators) {
@@ -56,10 +57,10 @@ public final class RollingUpgrade {
     restart(coordinators.getFirst(), launcher);
     recorder.add(new Fault(Fault.OLDER_LEADERS, "any", 0, Clock.now(), false, false));
     for (Node worker : cluster.workers()) {
-      check(format() == OLDER_FORMAT, "the format stays while " + worker.id() + " is older");
+      check(format() == olderFormat, "the format stays while " + worker.id() + " is older");
       restart(worker, launcher);
     }
-    check(Clock.await(LIMIT, () -> format() > OLDER_FORMAT), "the format rises by itself");
+    check(Clock.await(LIMIT, () -> format() > olderFormat), "the format rises by itself");
     cluster.launchWith(launcher);
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
@@ -84,8 +85,17 @@ public final class RollingUpgrade {
                 w -> w.path("id").asText().equals(node.id()) && !w.path("draining").asBoolean());
   }
 
+  /** The first release does not name its format. It is 0 if no node answers. */
   private int format() {
-    return api.get(api.anyNode(), "/v1/cluster").json().path("format").asInt(OLDER_FORMAT);
+    var format = new AtomicInteger();
+    Clock.await(
+        LIMIT,
+        () -> {
+          var answer = api.get(api.anyNode(), "/v1/cluster");
+          format.set(answer.status() == 200 ? answer.json().path("format").asInt(1) : 0);
+          return format.get() > 0;
+        });
+    return format.get();
   }
 
   private void check(boolean holds, String expectation) {
