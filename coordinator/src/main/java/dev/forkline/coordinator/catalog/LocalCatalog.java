@@ -29,6 +29,11 @@ public final class LocalCatalog implements Catalog {
   }
 
   @Override
+  public boolean isCurrent() {
+    return isCurrent.getAsBoolean();
+  }
+
+  @Override
   public int format() {
     return format.getAsInt();
   }
@@ -64,7 +69,7 @@ public final class LocalCatalog implements Catalog {
   /** A copy that is not current may lack a closing, so that is asked first. */
   @Override
   public boolean takesWorkflows(String namespace) {
-    if (!isCurrent.getAsBoolean()) {
+    if (!isCurrent()) {
       return false;
     }
     CatalogState now = state();
