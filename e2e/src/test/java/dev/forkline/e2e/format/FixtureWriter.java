@@ -40,6 +40,9 @@ class FixtureWriter {
 
   private static final String NEVER_GIVE_UP = "retry_for: '" + AGES + "', timeout: '10m'";
 
+  /** A write that was tried again while the files are copied would be in doubt in the copy. */
+  private static final Reply LATER = Reply.status(429).with("Retry-After", 60);
+
   /** Enough for a stand-in. */
   private static final int LARGE_CHARS = 33_000;
 
@@ -107,7 +110,7 @@ class FixtureWriter {
     tool("refusing", "effect: 'read'").answers(Reply.status(400));
     tool("page", "effect: 'write'");
     tool("held", "effect: 'write'");
-    tool("busy", "effect: 'write'").answers(Reply.status(429).with("Retry-After", 1));
+    tool("busy", "effect: 'write'").answers(LATER);
     tool("broken", "effect: 'write'").answers(Reply.status(500));
     tool("unsure", "effect: 'write'").hold();
     tool("resent", "effect: 'write', deduplicates: '" + AGES + "'").hold();
@@ -154,9 +157,7 @@ class FixtureWriter {
                   if (call.args().path("item").asInt() < 3) {
                     return Reply.text(call.body());
                   }
-                  return call.workflow().equals("stopped")
-                      ? Reply.status(400)
-                      : Reply.status(429).with("Retry-After", 1);
+                  return call.workflow().equals("stopped") ? Reply.status(400) : LATER;
                 });
     String list = "tool: 'each', for_each: '[1, 2, 3, 4]', args: {item: '${{ item }}'}";
     Workflow listing = start("listing", list);

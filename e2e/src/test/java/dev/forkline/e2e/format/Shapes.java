@@ -32,7 +32,7 @@ final class Shapes {
 
   Shapes(int format, Collection<Class<?>> roots) {
     this.format = format;
-    roots.forEach(this::visit);
+    roots.stream().filter(this::belongs).forEach(this::visit);
   }
 
   /** Such as {@code Submission.runbook String}, {@code Status.FAILED} and {@code Fact.KeyFreed}. */
@@ -52,6 +52,8 @@ final class Shapes {
         "coordinator.backup.Manifest",
         "store.Ending",
         "store.Expiry$Due",
+        "store.Expiry$FiringDue",
+        "coordinator.catalog.VolumeIndex",
         "store.Marks",
         "store.Programs$Use",
         "store.Summary");
@@ -123,11 +125,15 @@ final class Shapes {
 
   /** Returns whether the member belongs to this format. */
   private boolean note(Class<?> owner, AnnotatedElement member, String name) {
-    Since since = member.getAnnotation(Since.class);
-    boolean belongs = since == null || since.value() <= format;
+    boolean belongs = belongs(member);
     if (belongs) {
       names.add(owner.getSimpleName() + "." + name);
     }
     return belongs;
+  }
+
+  private boolean belongs(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null || since.value() <= format;
   }
 }
