@@ -49,9 +49,9 @@ public record Progress(
   @Since(Formats.THIRD)
   public record Round(int number, long dueAt) {}
 
-  /** With a shared key, {@code write} may be another workflow's. */
+  /** The item is the step's own. With a shared key, {@code write} may be another workflow's. */
   @Since(Formats.THIRD)
-  public record CarriedDoubt(String step, WriteId write, int attempt) {}
+  public record CarriedDoubt(String step, int item, WriteId write, int attempt) {}
 
   /**
    * @param ofFailure false if it tells of a doubt

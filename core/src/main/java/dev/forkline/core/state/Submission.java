@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param ticket that of the request which started it
  * @param preparedAt when the preparation began that it has adopted, if any
  * @param origin set in a resumed workflow
- * @param rules numbers the meaning that its expressions have; null for that of the first two formats
+ * @param rules numbers the meaning that its expressions have; null for that of the first two
+ *     formats
  */
 public record Submission(
     WorkflowKey key,
