@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What every part of one leader shares: its node, its journal, the time, and its effects. */
 final class Context {
+  private static final long CALLS_PER_MILLI = 1024;
+
   final Seat seat;
   final Store store;
   final Surroundings node;
@@ -48,12 +50,19 @@ final class Context {
   private long now;
   private long numbers;
 
+  /**
+   * It starts from the clock, since a term alone does not name one leader: a shard that resumes
+   * from an older replica uses terms again, while its workers still hold their calls.
+   */
+  private long calls;
+
   Context(Seat seat, Store store, Surroundings node, long now) {
     this.seat = seat;
     this.store = store;
     this.node = node;
     this.now = now;
     seatedAt = now;
+    calls = now * CALLS_PER_MILLI;
     allowances = new Allowances(this);
     keyLinks = new KeyLinks(this);
     agenda = new Agenda(this);
@@ -80,7 +89,7 @@ final class Context {
   }
 
   CallId nextCall() {
-    return new CallId(seat.shard(), seat.term(), numbers++);
+    return new CallId(seat.shard(), seat.term(), calls++);
   }
 
   /** For an {@link Event.Admitted}. */
