@@ -283,8 +283,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     if (term == null) {
       throw Term.deposed();
     }
-    boolean starts = request instanceof Request.Submit || request instanceof Request.Inherit;
-    if (starts && !node.metadata().isCurrent()) {
+    if (restsOnDefinitions(request) && !node.metadata().isCurrent()) {
       throw new UnavailableException("Its leader cannot be sure that it has the latest runbooks.");
     }
     // The steps that it inherits tell of shared writes too.
@@ -292,6 +291,14 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       throw new UnavailableException("Its shard is being backed up.");
     }
     return term.ask(request);
+  }
+
+  /** Whether a stale catalog could refuse it wrongly, or run it on an old definition. */
+  static boolean restsOnDefinitions(Request request) {
+    return switch (request) {
+      case Request.Submit _, Request.Inherit _, Request.Prepare _, Request.Look _ -> true;
+      default -> false;
+    };
   }
 
   private void post(int shard, Event event) {
