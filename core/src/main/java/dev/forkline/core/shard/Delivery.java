@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
 final class Delivery {
+  private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
   private final Context context;
   private final Write.Order order;
@@ -69,7 +70,8 @@ final class Delivery {
     if (!isCleared()) {
       change(WriteMachine::onRestored);
     }
-    state.senders().forEach(attempt -> senders.inherit(attempt, target()));
+    long within = machine().longestWithinMillis();
+    state.senders().forEach(attempt -> senders.inherit(attempt, within, target()));
     wake();
   }
 
@@ -97,6 +99,11 @@ final class Delivery {
   /** False while the cluster of a backup may have made it, and no person has decided. */
   private boolean isCleared() {
     return context.isCleared(state.clearedFor());
+  }
+
+  /** Whether a cancel would have withdrawn it after a restore, were its key not shared. */
+  boolean isInDoubtForItsKeyAlone() {
+    return order.sharedKey() != null && !isCleared() && !state.maybeApplied();
   }
 
   /** Names the worker to use for the first attempt, if it is still there. */
@@ -130,7 +137,7 @@ final class Delivery {
   }
 
   void halt(boolean byPerson) {
-    change(machine -> machine.halt(byPerson, context.now()));
+    change(machine -> machine.halt(byPerson, order.sharedKey() != null, context.now()));
   }
 
   void detach() {
@@ -376,9 +383,18 @@ final class Delivery {
         && switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _ -> false;
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
-          case Write.Stage.InDoubt _ -> order.sharedKey() == null && !isNoticeKeptBack();
+          case Write.Stage.InDoubt _ ->
+              order.sharedKey() == null && !isNoticeKeptBack() && !awaitsItsSender();
           case Write.Stage.Applied _ -> order.sharedKey() == null || recorded;
         };
+  }
+
+  /** A silent worker may yet say that it never sent a notice, which can then be sent. */
+  private boolean awaitsItsSender() {
+    return order.id().isNotice()
+        && !state.halted()
+        && !state.senders().isEmpty()
+        && context.now() < state.firstAt() + SILENT_SENDER_MILLIS;
   }
 
   boolean isNoticeKeptBack() {

@@ -95,6 +95,10 @@ final class Requests {
       case Request.AlertAnswered news -> firings.on(news);
       case Request.Prepare prepare -> preparations.on(prepare, progress != null);
       case Request.ClaimPreparation claim -> preparations.on(claim);
+      case Request.ResolveShared(var write, var resolve) ->
+          settled(settle(writes.get(write), resolve), progress);
+      case Request.Resolve resolve when progress == null && !writes.of(resolve.key()).isEmpty() ->
+          settled(resolveCarriedOn(resolve), null);
       case Request _ when progress == null -> Watchers.notFound(request.key());
       case Request.Get _, Request.Look _ -> null;
       case Request.Cancel cancel -> {
@@ -110,9 +114,13 @@ final class Requests {
               ? null
               : conflict("Step \"" + decide.step() + "\" is not waiting for an approval.");
       case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
-      case Request.ResolveShared(var write, var resolve) -> settle(writes.get(write), resolve);
       case Request.Resume resume -> Resumption.of(resume, services);
     };
+  }
+
+  /** A doubt can outlive its workflow's id, and then no state is left to answer with. */
+  private static @Nullable Reply settled(@Nullable Reply refusal, @Nullable Progress progress) {
+    return refusal == null && progress == null ? new Reply.Expired(Status.IN_DOUBT) : refusal;
   }
 
   private @Nullable Reply submit(

@@ -23,6 +23,10 @@ final class Resumption {
   private static final long WITHIN_MILLIS = Program.RESUME_MILLIS;
 
   private static final long MAX_INHERITED_BYTES = 16 << 20;
+
+  /** With the steps, they must fit one entry of the log. */
+  private static final long MAX_ITEMS_BYTES = 32 << 20;
+
   private static final int MAX_STEM_CHARS = 160;
   private static final String MARK = ":r";
 
@@ -71,6 +75,9 @@ final class Resumption {
     }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
+    }
+    if (progress.bytes() > MAX_ITEMS_BYTES) {
+      return Requests.conflict("Its failed step holds more than 32 MiB. Start a new workflow.");
     }
     var values = new StoredValues(context.store, from);
     Submission whole = values.load(from);

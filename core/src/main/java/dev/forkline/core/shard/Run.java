@@ -357,7 +357,7 @@ final class Run implements ReadsOwner {
     return context.isCleared(progress().clearedFor());
   }
 
-  private boolean isCancelled() {
+  boolean isCancelled() {
     return progress().stop() != null && progress().stop().by() != null;
   }
 

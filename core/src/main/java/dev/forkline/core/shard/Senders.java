@@ -77,8 +77,8 @@ final class Senders {
   }
 
   /** An attempt of an earlier leader's. It is only ever asked about, never dispatched again. */
-  void inherit(Write.Attempt attempt, Gate.Target target) {
-    count(attempt, 0, context.node.gate().adopted(target, context.now()));
+  void inherit(Write.Attempt attempt, long withinMillis, Gate.Target target) {
+    count(attempt, withinMillis, context.node.gate().adopted(target, context.now()));
     watch(attempt.call(), context.now());
   }
 

@@ -135,9 +135,9 @@ final class Watchers {
     context.emit(plan == null ? new Effect.Answer(id, notFound(key)) : new Effect.Show(id, plan));
   }
 
-  /** A live workflow's state has room for one doubt only, so its notices wait for its end. */
+  /** A live workflow's state has room for one doubt only, so any others wait for its end. */
   private @Nullable Doubt notice(WorkflowKey key, Progress committed) {
-    return committed.status().isEnded() ? writes.noticeInDoubt(key) : null;
+    return committed.status().isEnded() ? writes.leftInDoubt(key) : null;
   }
 
   /** A leader that is ahead of its log keeps quiet, or it would tell of steps not yet committed. */

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * After a restore, a write that the old cluster may have made goes to InDoubt in place of Released.
- * Only a person's resolve or cancel clears it.
+ * Only a person's resolve clears it, or a cancel if that frees no shared key.
  */
 final class WriteMachine {
   static final String RESTORED =
@@ -148,9 +148,18 @@ final class WriteMachine {
     return window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
   }
 
+  private static long patienceMillis(int lateAttempts) {
+    return SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+  }
+
+  /** The longest that any attempt so far can have been given to leave its worker. */
+  long longestWithinMillis() {
+    return patienceMillis(Math.max(0, attempts - 1));
+  }
+
   /** How long the next attempt stays valid, after so many in a row that came too late. */
   long sendWithinMillis(int lateAttempts, long now) {
-    long patience = SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
+    long patience = patienceMillis(lateAttempts);
     if (isUnsure()) {
       return Math.min(patience, lastSafeAt() - now);
     }
@@ -207,7 +216,7 @@ final class WriteMachine {
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides -> sendAt(now, "its worker did not send it");
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
-        if (conflict && attempts > 1 && tool.deduplicatesMillis() > 0) {
+        if (conflict && mayStillRun() && tool.deduplicatesMillis() > 0) {
           retry(call, reason, 0, now);
         } else {
           giveUp(current ? reason : "its tool's refusal came late: " + reason);
@@ -215,6 +224,11 @@ final class WriteMachine {
       }
       case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
     }
+  }
+
+  /** Whether the tool may be working on an earlier attempt, even one that a person wrote off. */
+  private boolean mayStillRun() {
+    return isUnsure() || doubted || resolved != null;
   }
 
   /** Of several, a person could not tell whose refusal they are shown. */
@@ -283,8 +297,12 @@ final class WriteMachine {
     }
   }
 
-  void halt(boolean byPerson, long now) {
-    clearedFor = byPerson ? restore : clearedFor;
+  /**
+   * A person's cancel does not say whether the cluster of a backup made the write. Nothing turns on
+   * that, unless others share its key: they must not be told that it was not applied.
+   */
+  void halt(boolean byPerson, boolean keyed, long now) {
+    clearedFor = byPerson && (!keyed || isUnsure()) ? restore : clearedFor;
     halted = true;
     review(now);
   }
@@ -292,7 +310,7 @@ final class WriteMachine {
   /** Its step has moved on, so sending it now would put it out of order. */
   void detach(long now) {
     detached = true;
-    halt(false, now);
+    halt(false, false, now);
   }
 
   void resolve(@Nullable Json output, boolean force, String by, long now) {

@@ -21,6 +21,7 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteTurn implements Turn {
   static final String STOPPED = "it was stopped";
 
+  private static final String TOO_LARGE = "its writes' replies are too large together";
   private static final String DIVERGED =
       "its list no longer begins with the items that it has begun, so the rest are not sent";
 
@@ -120,6 +122,9 @@ final class WriteTurn implements Turn {
 
   private Verdict pollItems() {
     while (done().size() < demand.items().size()) {
+      if (isTooLarge() && writes.get(run.prefix().writeId(step.id(), done().size())) == null) {
+        return all(StepRecord.Result.FAILED, TOO_LARGE);
+      }
       Verdict verdict = pollItem(done().size());
       if (verdict instanceof Verdict.Pending) {
         return verdict;
@@ -136,12 +141,19 @@ final class WriteTurn implements Turn {
         return all(StepRecord.Result.FAILED, item.error());
       }
       run.logbook().addItem(item);
-      if (done().stream().mapToLong(StepRecord::bytes).sum() > Limits.MAX_FOR_EACH_BYTES) {
-        return all(StepRecord.Result.FAILED, "its writes' replies are too large together");
+      if (isTooLarge()) {
+        return all(StepRecord.Result.FAILED, TOO_LARGE);
       }
     }
     boolean doubt = done().stream().anyMatch(item -> item.result() == StepRecord.Result.IN_DOUBT);
     return all(doubt ? StepRecord.Result.IN_DOUBT : StepRecord.Result.COMPLETED, null);
+  }
+
+  /** Its own arguments are within their bound, but an item can hold those of a key's holder. */
+  private boolean isTooLarge() {
+    long args = done().stream().mapToLong(item -> requireNonNull(item.args()).size()).sum();
+    long outputs = done().stream().mapToLong(StepRecord::bytes).sum() - args;
+    return Math.max(args, outputs) > Limits.MAX_FOR_EACH_BYTES;
   }
 
   private List<StepRecord> done() {
@@ -202,7 +214,7 @@ final class WriteTurn implements Turn {
     claim.ask();
     return doubt == null
         ? Verdict.RUNNING
-        : inDoubt(doubt, order.args(), doubt.write().workflow().id(), entry.timing());
+        : inDoubt(doubt, Json.NULL, doubt.write().workflow().id(), entry.timing());
   }
 
   private CallLimits limits() {
@@ -219,6 +231,8 @@ final class WriteTurn implements Turn {
     return switch (state.stage()) {
       case Write.Stage.Due _ when delivery.isHeld() -> held();
       case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
+      case Write.Stage.InDoubt _ when run.isCancelled() && delivery.isInDoubtForItsKeyAlone() ->
+          new Verdict.Abandoned();
       case Write.Stage.InDoubt _ -> inDoubt(requireNonNull(delivery.doubt()), args, null, timing);
       case Write.Stage.Withdrawn _ -> new Verdict.Abandoned();
       case Write.Stage.Failed(String error) ->
@@ -310,6 +324,7 @@ final class WriteTurn implements Turn {
     if (result == StepRecord.Result.FAILED) {
       String total = diverged ? "its" : Integer.toString(args.size());
       error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
+      error += roster == null ? doubts(items) : "";
     } else if (roster != null && roster.failures(rows) != null) {
       error = roster.failures(rows);
     }
@@ -321,6 +336,19 @@ final class WriteTurn implements Turn {
     var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
     return new Verdict.Confirmed(
         entry.of(result, demand.args(args), output, error, sharedFrom, resolved, timing));
+  }
+
+  /** A failed step's status no longer says that items are in doubt, and nor do their outputs. */
+  private static String doubts(List<StepRecord> items) {
+    List<Integer> doubted =
+        IntStream.range(0, items.size())
+            .filter(item -> items.get(item).result() == StepRecord.Result.IN_DOUBT)
+            .boxed()
+            .toList();
+    return doubted.isEmpty()
+        ? ""
+        : "; items %s are in doubt, the first because: %s"
+            .formatted(doubted, items.get(doubted.getFirst()).error());
   }
 
   private static Roster.Row row(StepRecord item) {

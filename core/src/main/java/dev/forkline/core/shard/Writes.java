@@ -13,6 +13,8 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Writes {
   private final Context context;
   private final Map<WriteId, Delivery> deliveries = new LinkedHashMap<>();
+  private final Map<WorkflowKey, List<Delivery>> byWorkflow = new HashMap<>();
 
   Writes(Context context) {
     this.context = context;
@@ -48,11 +51,15 @@ final class Writes {
     WriteId id = write.order().id();
     var delivery = new Delivery(context, write, stored, () -> onForgotten(id));
     deliveries.put(id, delivery);
+    byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(delivery);
     return delivery;
   }
 
   private void onForgotten(WriteId id) {
-    Write.Stage stage = requireNonNull(deliveries.remove(id)).state().stage();
+    Delivery forgotten = requireNonNull(deliveries.remove(id));
+    byWorkflow.computeIfPresent(
+        id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
+    Write.Stage stage = forgotten.state().stage();
     String trouble =
         switch (stage) {
           case Write.Stage.Failed(String error) -> error;
@@ -69,9 +76,7 @@ final class Writes {
   }
 
   List<Delivery> of(WorkflowKey workflow) {
-    return deliveries.values().stream()
-        .filter(delivery -> delivery.order().id().workflow().equals(workflow))
-        .toList();
+    return List.copyOf(byWorkflow.getOrDefault(workflow, List.of()));
   }
 
   /** Those that the log says a step waits for. */
@@ -86,10 +91,13 @@ final class Writes {
         : of(workflow).stream().filter(Delivery::isNoticeKeptBack).toList();
   }
 
-  @Nullable Doubt noticeInDoubt(WorkflowKey workflow) {
-    return unclearedNotices(workflow).stream()
+  /** A doubt that outlives its step, under the number that resolves it. */
+  @Nullable Doubt leftInDoubt(WorkflowKey workflow) {
+    return of(workflow).stream()
+        .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
         .map(Delivery::doubt)
         .filter(Objects::nonNull)
+        .map(doubt -> doubt.plus(doubt.attemptOnceCarriedOn() - doubt.attempt()))
         .findFirst()
         .orElse(null);
   }

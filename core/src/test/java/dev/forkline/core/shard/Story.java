@@ -36,8 +36,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +93,9 @@ final class Story {
   /** How many pieces of large values have been read from the store. */
   int piecesRead;
 
+  /** Ended workflows that the store has dropped. */
+  final Set<WorkflowKey> expired = new HashSet<>();
+
   /** While false, no batch commits. */
   boolean replicating = true;
 
@@ -122,7 +127,10 @@ final class Story {
     InvocationHandler counting =
         (_, method, arguments) -> {
           piecesRead += method.getName().equals("piece") ? 1 : 0;
-          return method.invoke(real, arguments);
+          boolean gone =
+              List.of("progress", "submission").contains(method.getName())
+                  && expired.contains(arguments[0]);
+          return gone ? null : method.invoke(real, arguments);
         };
     return (Store)
         Proxy.newProxyInstance(
@@ -182,6 +190,12 @@ final class Story {
     leader = newLeader();
     replicating = canCommit;
     on(new Event.TimePassed());
+  }
+
+  /** The shard resumes from a replica that missed the last election, so that term comes again. */
+  void repeatTerm() {
+    term--;
+    failOver();
   }
 
   void failOverWithNoWorker() {

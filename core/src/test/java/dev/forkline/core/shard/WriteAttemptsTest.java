@@ -1,0 +1,113 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What one attempt at a write means for those that follow it. */
+class WriteAttemptsTest {
+  private static final Outcome CONFLICT = new Outcome.Rejected("409", true);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConflictFailsTheStepIfNoEarlierAttemptCanBeRunning(boolean refused) {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.submit("a");
+    story.endWrite(refused ? new Outcome.NotApplied("429", 0, true) : new Outcome.NotSent());
+    story.pass(1000);
+
+    story.endWrite(CONFLICT);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aConflictIsRetriedAfterAPersonHasWrittenOffAnAttempt() {
+    var story = new Story("steps: [{id: act, tool: ticket, retry_for: 1s}]");
+    story.submit("a");
+    story.pass(1500);
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.resolve("a", "act", 1, null, false);
+
+    story.endWrite(CONFLICT);
+    story.pass(500);
+
+    assertThat(story.writes).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aWriteThatLeavesLateKeepsItsPlaceUnderANewLeader(int lateAttempts) {
+    var story = new Story("steps: [{id: wake, tool: page}]");
+    story.stage.redefine("page", "max_concurrency", 1);
+    story.submit("a");
+    for (int late = 0; late < lateAttempts; late++) {
+      story.endWrite(new Outcome.NotSent());
+    }
+    ToWorker.Release write = story.writes.getLast();
+    story.failOver();
+
+    // Its worker was paused, and sends it at the last moment. The tool then has 30 s.
+    while (story.now() < write.deadline() + 29_000) {
+      story.pass(500);
+      story.report(new FromWorker.WriteOpen(write.call().id(), write.write()));
+    }
+    assertThat(story.permits.open).isOne();
+
+    story.pass(2000);
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void aTermThatComesAgainGivesNoCallAnOldName() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.failOver();
+    story.pass(10);
+
+    story.repeatTerm();
+
+    assertThat(story.reads).hasSize(3).extracting(read -> read.call().id()).doesNotHaveDuplicates();
+  }
+
+  private static Story echoing(int items, int bytes) {
+    var story =
+        new Story(
+            "steps: [{id: all, tool: page, for_each: input.items, args: {text: '${{ input.text }}'}}]");
+    story.ask(
+        Story.submission(
+            "a",
+            "{'items':[%s0],'text':'%s'}".formatted("0,".repeat(items - 1), "x".repeat(bytes))));
+    return story;
+  }
+
+  @Test
+  void aLoopHasOneBoundForItsArgumentsAndOneForItsReplies() {
+    Story story = echoing(50, 100_000);
+
+    for (int item = 0; item < 50; item++) {
+      story.endWrite(new Outcome.Succeeded(story.writes.getLast().call().args(), null));
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aResumePastTheBoundOnRepliesSendsNothing() {
+    Story story = echoing(5, 1);
+    story.endWrite(Story.success("'%s'".formatted("x".repeat(5 << 20))));
+    story.endWrite(Story.success("'%s'".formatted("x".repeat(5 << 20))));
+
+    story.ask(new Request.Resume(Story.key("a"), "test"));
+
+    assertThat(story.status("a:r1")).isEqualTo(Status.FAILED);
+    assertThat(story.writes).hasSize(2);
+  }
+}
