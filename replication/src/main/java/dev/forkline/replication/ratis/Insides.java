@@ -1,13 +1,20 @@
 package dev.forkline.replication.ratis;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.IOUtils;
 
-/** All that we do to private fields of Ratis 3.3.0. Every replica's start or stop exercises it. */
+/**
+ * All that we do to the private parts of Ratis 3.3.0. Every replica's start or stop exercises it.
+ */
 final class Insides {
   private Insides() {}
 
@@ -37,6 +44,27 @@ final class Insides {
       ((AwaitToRun) field(log, "cacheEviction").get(log)).close();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
+    }
+  }
+
+  /** Tells the rest of Ratis that an entry is about to be cut from its log. */
+  static void forget(RaftServer.Division division, LogEntryProto entry) throws IOException {
+    call(division, "notifyTruncatedLogEntry", entry);
+  }
+
+  private static Object call(Object holder, String name, Object... arguments) throws IOException {
+    try {
+      for (Method method : holder.getClass().getDeclaredMethods()) {
+        if (method.getName().equals(name) && method.getParameterCount() == arguments.length) {
+          method.setAccessible(true);
+          return method.invoke(holder, arguments);
+        }
+      }
+      throw new NoSuchMethodException(name);
+    } catch (InvocationTargetException e) {
+      throw IOUtils.asIOException(e.getCause());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: find what became of " + name, e);
     }
   }
 

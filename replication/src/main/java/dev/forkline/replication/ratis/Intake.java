@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** Hands a leader's requests to Ratis one at a time, and acknowledges only what is synced. */
 final class Intake {
@@ -46,7 +47,11 @@ final class Intake {
     checkAgreesWithCommitted(request);
     long end = request.getEntriesCount() - 1L;
     end += request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0;
-    var result = division.getRaftServer().appendEntriesAsync(withoutKnownEntries(request, end));
+    AppendEntriesRequestProto news = withoutKnownEntries(request, end);
+    if (overwrites(news) && !cutBefore(news)) {
+      return new Message.Busy();
+    }
+    var result = division.getRaftServer().appendEntriesAsync(news);
     writing = result;
     if (!finishes(result)) {
       return new Message.Busy();
@@ -54,6 +59,7 @@ final class Intake {
     AppendEntriesReplyProto reply = result.join();
     return switch (reply.getResult()) {
       case SUCCESS -> {
+        checkTookTheMembersOf(news);
         leaderCommit = request.getLeaderCommit();
         // Entries from our own time as leader can be in the log and not yet on the disk.
         yield new Message.Appended(Math.min(end, division.getRaftLog().getFlushIndex()));
@@ -61,6 +67,63 @@ final class Intake {
       case INCONSISTENCY -> new Message.Mismatch(reply.getNextIndex());
       case NOT_LEADER, UNRECOGNIZED -> new Message.Outdated(reply.getTerm());
     };
+  }
+
+  private boolean overwrites(AppendEntriesRequestProto news) {
+    return news.getEntriesCount() > 0
+        && news.getEntries(0).getIndex() < division.getRaftLog().getNextIndex();
+  }
+
+  /**
+   * Ratis takes up the members that a request names, and then, if it has to cut its log, forgets
+   * all that are named from there on, the new ones too. So the log is cut first, by itself.
+   *
+   * @return false if the disk is busy. Where nothing is cut, Ratis will refuse the request.
+   */
+  private boolean cutBefore(AppendEntriesRequestProto news) throws IOException {
+    long from = news.getEntries(0).getIndex();
+    var heartbeat =
+        news.toBuilder()
+            .clearEntries()
+            .setInitializing(true)
+            .setLeaderCommit(Math.min(news.getLeaderCommit(), from - 1));
+    var heard = division.getRaftServer().appendEntriesAsync(heartbeat.build());
+    writing = heard;
+    if (!finishes(heard)) {
+      return false;
+    }
+    RaftLog log = division.getRaftLog();
+    synchronized (division) { // Ratis changes its term and its role under this lock.
+      if (heard.join().getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+          && division.getInfo().getCurrentTerm() == news.getLeaderTerm()
+          && from > log.getLastCommittedIndex()) {
+        writing = cut(log, from);
+      }
+    }
+    return finishes(writing);
+  }
+
+  private Future<?> cut(RaftLog log, long from) {
+    try {
+      for (long index = from; index < log.getNextIndex(); index++) {
+        Insides.forget(division, log.get(index));
+      }
+      return log.truncate(from);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** A replica that counted by other members than its log's could lead beside the real leader. */
+  private void checkTookTheMembersOf(AppendEntriesRequestProto news) throws IOException {
+    long taken = division.getRaftConf().getLogEntryIndex();
+    for (LogEntryProto entry : news.getEntriesList()) {
+      if (entry.hasConfigurationEntry() && entry.getIndex() > taken) {
+        var e = new IOException("Ratis has forgotten the members of entry " + entry.getIndex());
+        owner.failed(e);
+        throw e;
+      }
+    }
   }
 
   /**
