@@ -21,6 +21,9 @@ final class Ledger implements Machine {
 
   static final int BULK_BYTES = 26 << 20;
 
+  /** A file of each snapshot that {@link #restore} does not read, as a store leaves its tables. */
+  static final String TABLE = "1.sst";
+
   final Log log;
   final AtomicInteger snapshotsRestored = new AtomicInteger();
   volatile long term = -1;
@@ -83,6 +86,7 @@ final class Ledger implements Machine {
   public void snapshot(Path directory) throws IOException {
     Files.createDirectory(directory);
     Files.createFile(directory.resolve("empty"));
+    Files.writeString(directory.resolve(TABLE), "table");
     link(bulk, directory.resolve("bulk"));
     duringSnapshot.run();
     var lines = new ArrayList<>(entries());

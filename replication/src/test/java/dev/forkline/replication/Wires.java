@@ -34,6 +34,10 @@ final class Wires {
               .anyMatch(peer -> peer.getId().toStringUtf8().equals(node));
     }
 
+    boolean isProbe() {
+      return request instanceof Message.Probe;
+    }
+
     boolean isRealVote() {
       return request instanceof Message.Vote vote && !vote.raft().getPreVote();
     }

@@ -33,6 +33,19 @@ public final class Snapshots {
     return dir.resolve("%019d".formatted(position.index()));
   }
 
+  /** Where the latest snapshot in a directory was taken, as far as a damaged one still shows. */
+  static Position end(Path dir) throws IOException {
+    for (Path snapshot : Disk.list(dir).reversed()) {
+      String name = snapshot.getFileName().toString();
+      if (name.matches("\\d{19}")) {
+        return Disk.read(Snapshot.manifestIn(snapshot), Manifest.class)
+            .map(Manifest::position)
+            .orElse(new Position(1, Long.parseLong(name)));
+      }
+    }
+    return Position.EMPTY;
+  }
+
   public @Nullable Snapshot latest() {
     return latest;
   }

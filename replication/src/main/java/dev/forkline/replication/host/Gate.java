@@ -9,6 +9,7 @@ import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Farewell;
 import dev.forkline.replication.recovery.KeptFarewells;
 import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
@@ -82,6 +83,9 @@ final class Gate {
     Trust trust = trust();
     long term = engine.term();
     Position last = engine.last();
+    // With the members, an empty replica would lead wiped ones to start the group afresh.
+    boolean bereft = last.equals(Position.EMPTY) && recovery.past().hasSetAside();
+    Roster roster = engine.provenRoster();
     return new Standing(
         self,
         recovery.incarnation(),
@@ -89,7 +93,7 @@ final class Gate {
         engine.leads(term),
         Math.max(term, Math.max(last.term(), recovery.floor())),
         last,
-        engine.provenRoster());
+        bereft ? Roster.UNKNOWN : roster);
   }
 
   /** A replica that has set its files aside cannot vote until it knows the members again. */

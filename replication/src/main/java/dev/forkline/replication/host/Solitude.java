@@ -4,7 +4,7 @@ import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.Member;
 import dev.forkline.replication.Witnesses;
 import dev.forkline.replication.disk.Tip;
-import dev.forkline.replication.recovery.Position;
+import dev.forkline.replication.recovery.Past;
 import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.wire.Message;
 import java.util.List;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Judges files that name their own node as the group's only member. Ratis would elect such a
  * replica without asking anyone, so this comes before Ratis starts.
  */
-record Solitude(String self, Peers peers, Witnesses witnesses, Tip tip, Position joinedAt) {
+record Solitude(String self, Peers peers, Witnesses witnesses, Tip tip, Past past) {
   /**
    * What the replica must still wait for; null if it is alone indeed.
    *
    * @throws CorruptSnapshotException if the files are old, to have them set aside
    */
   @Nullable String obstacle() throws CorruptSnapshotException, InterruptedException {
-    if (!tip.last().reaches(joinedAt)) {
+    if (!tip.last().reaches(past.joined()) || !past.allows(tip.last())) {
       throw outgrown();
     }
     return switch (witnesses.of(peers.group())) {
