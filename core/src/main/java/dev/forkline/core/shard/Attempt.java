@@ -28,6 +28,11 @@ final class Attempt {
   long repliedAt;
   long tookMillis;
 
+  /** No earlier than the moment at which its tool replied. A pause runs from here. */
+  long pausedAt;
+
+  @Nullable Pause pause;
+
   /** Its worker is out of touch. A result may still come, but nobody waits for it. */
   boolean lost;
 

@@ -122,6 +122,7 @@ final class Attempts {
     }
     ended.lease().end(outcome, tookMillis);
     ended.attempt().repliedAt = context.now();
+    ended.attempt().pausedAt = context.now();
     ended.attempt().tookMillis = tookMillis;
     HedgedPair pair = ended.attempt().pair;
     if (pair != null) {

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Handover;
@@ -39,6 +41,7 @@ final class Call implements Outlook.Call {
   private final CallLimits limits;
   private final Version version;
   private final CallRoom room;
+  private final RetryTime time = new RetryTime();
 
   /** Null unless its workflow may share the calls of this tool. */
   private @Nullable Sharer sharer;
@@ -56,12 +59,6 @@ final class Call implements Outlook.Call {
   private int failures;
   private int unsent;
   private int asksForRoom;
-  private long retryAt;
-
-  /** The end of the pause that the tool itself asked for. */
-  private long allowedAt;
-
-  private long retryUntil = Alarms.NEVER;
   private long freshFrom = Long.MIN_VALUE;
   private long adoptsFrom = Long.MAX_VALUE;
   private long keptFrom = Long.MAX_VALUE;
@@ -69,6 +66,9 @@ final class Call implements Outlook.Call {
 
   /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
   private @Nullable Attempt abandoned;
+
+  /** The attempt that got the longest pause. Its worker keeps that refusal for a new leader. */
+  private @Nullable Attempt refused;
 
   /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
   private boolean timedOut;
@@ -109,12 +109,15 @@ final class Call implements Outlook.Call {
     }
   }
 
-  /** Its step's turn has come: only attempts sent from {@code freshFrom} on can count. */
-  void takeTurn(long freshFrom) {
+  /**
+   * Its step's turn has come: only attempts sent from {@code freshFrom} on can count, and retries
+   * end by {@code endsBy}.
+   */
+  void takeTurn(long freshFrom, long endsBy) {
     if (!inTurn) {
       inTurn = true;
       this.freshFrom = Math.min(freshFrom, keptFrom);
-      retryAt = allowedAt;
+      time.takeTurn(endsBy);
       timedOut = false;
       timeouts = 0;
       if ((winner != null && winner.sentAt < this.freshFrom)
@@ -136,16 +139,27 @@ final class Call implements Outlook.Call {
     }
     // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
     // that.
+    long now = context.now();
     if (!reads.maySend(version)) {
+      time.stalledSince(Math.max(now, time.retryAt()));
       leaveQueue();
       return;
     }
-    if (timedOut && context.now() >= retryAt) {
-      askToRetry(context.now());
+    if (inTurn && refused != null) {
+      Pause pause = requireNonNull(refused.pause);
+      // By the earliest that it can have begun, so that a slow report fails no step.
+      if (pause.endsAt(refused.sentAt + refused.tookMillis) > time.until(now + retryMillisLeft())) {
+        giveUp(refused, pause.reason());
+        reads.wake();
+        return;
+      }
     }
-    if (context.now() < retryAt) {
+    if (time.takeIfDue(now) && timedOut) {
+      askToRetry(now);
+    }
+    if (now < time.retryAt()) {
       leaveQueue();
-      reads.wakeAt(retryAt);
+      reads.wakeAt(time.retryAt());
       return;
     }
     Sharer sharing = sharer;
@@ -163,8 +177,7 @@ final class Call implements Outlook.Call {
       if (!room.admits(inTurn, context.now())) {
         return;
       }
-      long waitedMillis = room.takeWaitedMillis();
-      retryUntil += retryUntil == Alarms.NEVER ? 0 : waitedMillis;
+      time.extend(room.takeWaitedMillis());
       ticket = context.queue(reads.target(tool, version), reads.startedAt(), this::require);
       queuedAt = context.now();
     }
@@ -175,8 +188,9 @@ final class Call implements Outlook.Call {
       Gate.Permit permit = ticket.use();
       ticket = null;
       if (!send(Attempt.Kind.CONFIRMED, false, permit)) {
-        retryAt = context.now() + Backoff.RECHECK_MILLIS;
-        reads.wakeAt(retryAt);
+        time.stalledSince(context.now());
+        time.waitUntil(context.now() + Backoff.RECHECK_MILLIS);
+        reads.wakeAt(time.retryAt());
       }
     }
     account();
@@ -191,28 +205,33 @@ final class Call implements Outlook.Call {
   }
 
   private void excuseQueueing() {
-    if (limits.excusesQueueing() && retryUntil != Alarms.NEVER && abandoned == null) {
-      retryUntil += context.now() - queuedAt;
+    if (limits.excusesQueueing() && abandoned == null) {
+      time.extend(context.now() - queuedAt);
     }
   }
 
   /** A retry that queues behind the attempt that it replaces would undo the step's time-out. */
   private void limitWaitBehindItself() {
-    if (abandoned != null && context.now() >= retryUntil) {
+    if (abandoned == null || !inTurn || abandoned.sentAt < freshFrom) {
+      return;
+    }
+    // If that attempt was not the serial run's, the serial run's own would have taken as long.
+    time.start(reads.turnAt() + Math.max(limits.timeoutMillis(), limits.retryForMillis()));
+    if (context.now() >= time.until()) {
       giveUp(abandoned, limits.timeoutReason());
       reads.wake();
-    } else if (abandoned != null) {
-      reads.wakeAt(retryUntil);
+    } else {
+      reads.wakeAt(time.until());
     }
   }
 
   /** The last attempt needs no leave, so a step fails no later and on no less evidence. */
   private void askToRetry(long now) {
-    if (now >= retryUntil
+    if (now >= time.until()
         || context.node.gate().takesRetry(reads.target(tool, version), now >= restedAt, now)) {
       timedOut = false;
     } else {
-      retryAt = Math.min(retryUntil, now + ASK_TO_RETRY_MILLIS);
+      time.pauseUntil(Math.min(time.until(), now + ASK_TO_RETRY_MILLIS));
     }
   }
 
@@ -323,6 +342,7 @@ final class Call implements Outlook.Call {
     if (retired || isSettled() || attempt.overdue) {
       return;
     }
+    heedPause(attempt, outcome);
     if (attempt.sentAt >= freshFrom) {
       switch (unlessTooSlow(attempt, outcome)) {
         case Outcome.Succeeded(Json real, _) -> {
@@ -330,12 +350,14 @@ final class Call implements Outlook.Call {
             win(attempt, real, null);
           }
         }
+        case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
-        case Outcome.NotApplied(String reason, long pause, _) -> retry(attempt, reason, pause);
-        case Outcome.Unknown(String reason, long pause) -> retry(attempt, reason, pause);
+        case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason);
+        case Outcome.Unknown(String reason, _) -> retry(attempt, reason);
         case Outcome.NotSent() -> {
           unsent++;
-          retryAt = context.now() + 1;
+          excuse(attempt);
+          time.waitUntil(context.now() + 1);
         }
       }
     }
@@ -345,10 +367,37 @@ final class Call implements Outlook.Call {
       }
       attempts.remove(attempt);
       attempt.settle(false, context.now());
-      reads.forget(attempt);
+      if (!attempt.equals(refused)) {
+        reads.forget(attempt);
+      }
     }
     account();
     reads.wake();
+  }
+
+  /** A {@code Retry-After} holds whichever attempt got it, and however early. */
+  private void heedPause(Attempt attempt, Outcome outcome) {
+    Pause pause = Pause.in(outcome);
+    if (pause != null && pause.endsAt(attempt.pausedAt) > time.allowedAt()) {
+      time.allowFrom(pause.endsAt(attempt.pausedAt));
+      forgetRefusal();
+      attempt.pause = pause;
+      refused = attempt;
+    }
+  }
+
+  private void forgetRefusal() {
+    if (refused != null && !attempts.contains(refused)) {
+      reads.forget(refused);
+    }
+    refused = null;
+  }
+
+  /** The attempt has told nothing of its tool, so the time since its order is the cluster's. */
+  private void excuse(Attempt wasted) {
+    if (inTurn && wasted.kind == Attempt.Kind.CONFIRMED && !wasted.lost && open() == 0) {
+      time.stalledSince(Math.max(wasted.sentAt, reads.turnAt()));
+    }
   }
 
   /** A report that the attempt was overdue may have been lost, or gone to an earlier leader. */
@@ -405,35 +454,37 @@ final class Call implements Outlook.Call {
   /** Until when it may wait for another workflow's call that it joins at this time. */
   long joinsUntil(long joinedAt) {
     long from = inTurn ? Math.max(joinedAt, reads.turnAt()) : joinedAt;
-    long outOfTime = retryUntil == Alarms.NEVER ? from + retryMillisLeft() : retryUntil;
-    return Math.min(joinedAt + limits.timeoutMillis(), outOfTime);
+    return Math.min(joinedAt + limits.timeoutMillis(), time.until(from + retryMillisLeft()));
   }
 
   private long retryMillisLeft() {
     return limits.retryForMillis() - (sharer == null ? 0 : sharer.lostMillis());
   }
 
-  private void retry(Attempt failed, String reason, long retryAfterMillis) {
+  private void retry(Attempt failed, String reason) {
     long now = context.now();
     failures++;
     setback = reason;
     // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
-    boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && open() == 0;
-    if (counts && retryUntil == Alarms.NEVER) {
-      retryUntil = Math.max(failed.sentAt, reads.turnAt()) + retryMillisLeft();
-    }
-    allowedAt = now + Math.min(retryAfterMillis, limits.retryForMillis());
+    boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && !failed.lost && open() == 0;
     if (inTurn && !counts) {
-      retryAt = allowedAt;
       return;
+    }
+    if (counts) {
+      long orderedAt = Math.max(failed.sentAt, reads.turnAt());
+      long begunAt = Math.max(orderedAt, now - failed.tookMillis);
+      time.extend(begunAt - orderedAt);
+      time.start(begunAt + retryMillisLeft());
     }
     timedOut = failed.tookMillis >= limits.timeoutMillis();
     if (timedOut) {
       restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
     }
-    retryAt = Backoff.retryAt(failed.id, failures, retryAfterMillis, now, retryUntil);
+    long retryAt = Backoff.retryAt(failed.id, failures, time.allowedAt() - now, now, time.until());
     if (retryAt == Alarms.NEVER) {
       giveUp(failed, reason);
+    } else {
+      time.pauseUntil(retryAt);
     }
   }
 
@@ -442,7 +493,11 @@ final class Call implements Outlook.Call {
   }
 
   void onLost(Attempt attempt) {
+    boolean onlyOne = inTurn && isAwaited(attempt) && open() == 1;
     attempt.lost = true;
+    if (onlyOne) {
+      time.stalledSince(Math.max(attempt.sentAt, reads.turnAt()));
+    }
     if (!retired) {
       account();
       reads.wake();
@@ -453,6 +508,7 @@ final class Call implements Outlook.Call {
   List<Attempt> retire(boolean used) {
     retired = true;
     stopSeeking();
+    forgetRefusal();
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
     for (Attempt attempt : attempts) {
@@ -468,7 +524,7 @@ final class Call implements Outlook.Call {
     }
   }
 
-  private void leaveQueue() {
+  void leaveQueue() {
     if (ticket != null) {
       ticket.giveUp();
       ticket = null;

@@ -34,6 +34,7 @@ final class ItemCalls {
     Call first = callOfItem.apply(0);
     // Their versions differ only in their arguments, so a new round or definition renames all.
     if (calls.isEmpty() || !calls.getFirst().equals(first)) {
+      calls.forEach(Call::leaveQueue);
       calls.clear();
       calls.add(first);
     }

@@ -52,7 +52,7 @@ final class Lookup extends EarlyReader {
     Call call = reads.call(step, prefix.version(step, NO_ARGS, 0));
     Reply reply = result(call);
     if (reply == null) {
-      call.takeTurn(Long.MIN_VALUE);
+      call.takeTurn(Long.MIN_VALUE, Alarms.NEVER);
       wakeAt(turnAt() + Request.Look.MAX_MILLIS);
     } else {
       end(_ -> true);

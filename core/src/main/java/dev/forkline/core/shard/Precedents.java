@@ -38,7 +38,7 @@ final class Precedents {
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,
             goesOn ? start() : null,
-            version.round() > 0 ? lastRound() : null)
+            polls && version.round() > 0 ? lastRound() : null)
         .filter(Objects::nonNull)
         .max(Comparator.comparingLong(Milestone::number))
         .orElse(null);

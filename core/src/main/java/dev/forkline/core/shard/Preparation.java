@@ -169,7 +169,7 @@ final class Preparation extends EarlyReader {
     for (Handover.Read read : handover.reads()) {
       Version theirs = read.version();
       Step step = prefix.runbook().steps().get(theirs.step());
-      Version ours = prefix.version(step, theirs.args(), 0);
+      Version ours = prefix.version(step, theirs.args(), theirs.round());
       if (ours.tool().equals(theirs.tool())) {
         reads.call(step, ours).receive(read, read.sentAt() - context.seat.skewMillis());
       }

@@ -3,10 +3,10 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.speculation.EqualItems;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Poll;
@@ -41,6 +41,10 @@ final class ReadTurn implements Turn {
   private final Step step;
   private final Demand.Calls demand;
   private final ItemCalls items;
+
+  /** For each item, how many earlier ones have its arguments. No poll has a list. */
+  private final int[] repeats;
+
   private @Nullable Call awaited;
   private int round;
   private long roundAt;
@@ -56,7 +60,9 @@ final class ReadTurn implements Turn {
     this.demand = demand;
     roundAt = entry.turnAt();
     run.reads().dropRefutedJobs(step, demand.items());
-    items = new ItemCalls(run.reads(), demand.items().size(), i -> call(demand.items().get(i)));
+    var equal = new EqualItems();
+    repeats = demand.items().stream().mapToInt(item -> equal.before(item.args())).toArray();
+    items = new ItemCalls(run.reads(), demand.items().size(), this::call);
   }
 
   @Override
@@ -110,13 +116,20 @@ final class ReadTurn implements Turn {
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
   }
 
-  private Call call(Invocation item) {
-    return run.reads().call(step, run.prefix().version(step, item.args(), round));
+  private Call call(int item) {
+    Json args = demand.items().get(item).args();
+    return run.reads().call(step, run.prefix().version(step, args, round + repeats[item]));
   }
 
   private void giveTurn(Call call, long freshFrom) {
     keepAdopted(call, freshFrom);
-    call.takeTurn(freshFrom);
+    call.takeTurn(freshFrom, Math.max(pollEnd(), entry.context().now()));
+  }
+
+  private long pollEnd() {
+    Poll poll = step.poll();
+    long cameAt = run.prefix().confirmedAt();
+    return poll == null ? Alarms.NEVER : entry.context().endOf(cameAt, cameAt + poll.forMillis());
   }
 
   private static Roster.Row row(Call ended) {
@@ -132,9 +145,9 @@ final class ReadTurn implements Turn {
   private void keepAdopted(Call call, long freshFrom) {
     long logged = run.prefix().confirmedAt();
     boolean first = step.index() == 0 && run.prefix().submission().preparedAt() == null;
-    long cameAt = first ? logged : Math.min(roundAt, entry.context().endOf(logged, logged));
-    if (step.poll() == null
-        && call.keepAdopted(first ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt))) {
+    long cameAt = first ? logged : Math.min(run.turnAt(), entry.context().endOf(logged, logged));
+    if (step.poll() != null
+        || call.keepAdopted(first ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt))) {
       entry = entry.since(cameAt);
     }
   }
@@ -167,7 +180,10 @@ final class ReadTurn implements Turn {
 
   private Verdict nextRound(Poll poll, List<Call> calls) {
     long next = entry.context().now() + poll.everyMillis();
-    if (next > entry.turnAt() + poll.forMillis()) {
+    // A reply that was slow on its way back says nothing of the rounds that were due meanwhile.
+    Call call = calls.getFirst();
+    long answeredAt = Math.max(roundAt, call.sentAt() + call.tookMillis());
+    if (answeredAt + poll.everyMillis() > pollEnd()) {
       return failed("its until condition was still false after " + (round + 1) + " tries", calls);
     }
     run.reads().retire(step.index(), calls);

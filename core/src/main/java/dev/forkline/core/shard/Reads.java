@@ -129,7 +129,7 @@ final class Reads {
         effect == ToolEffect.READ || (effect == ToolEffect.LIVE_READ && !early),
         "only a plain read starts early",
         want.version());
-    if (!isCurrent(step, want.version())) {
+    if (!isCurrent(want.version())) {
       return;
     }
     Call call = call(step, want.version());
@@ -144,13 +144,27 @@ final class Reads {
   }
 
   /** A call must use the definition that its name says, and the catalog can change at any time. */
-  private boolean isCurrent(Step step, Version version) {
+  private boolean isCurrent(Version version) {
+    Step step = prefix.runbook().steps().get(version.step());
     return prefix.tool(step).digest().equals(version.tool());
   }
 
   /** A read is sent only after its barrier is committed, whoever asks for it. */
   boolean maySend(Version version) {
-    return !attempts.isAdopting() && owner.awaitCommit(version.after());
+    return !attempts.isAdopting() && owner.awaitCommit(version.after()) && usesLatest(version);
+  }
+
+  /** Whether no change of its tool can have been answered. If one can, the owner looks again. */
+  private boolean usesLatest(Version version) {
+    if (!context.node.catalog().isCurrent()) {
+      wakeAt(context.now() + Backoff.RECHECK_MILLIS);
+      return false;
+    }
+    boolean current = isCurrent(version);
+    if (!current) {
+      wakeAt(context.now() + 1);
+    }
+    return current;
   }
 
   void dispatch(Attempt attempt, Step step, Tool tool) {
@@ -186,9 +200,9 @@ final class Reads {
     }
   }
 
-  /** The log may have stalled, and an operator have switched guessing off meanwhile. */
+  /** The log may have stalled, and an operator have changed the tool or switched guessing off. */
   private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
-    if (attempt.kind == Attempt.Kind.CONFIRMED || mayGuess(tool)) {
+    if (usesLatest(order.version()) && (attempt.kind == Attempt.Kind.CONFIRMED || mayGuess(tool))) {
       context.send(attempt.worker, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
@@ -216,7 +230,13 @@ final class Reads {
     }
     Step step = prefix.runbook().steps().get(version.step());
     Outcome outcome = held.outcome();
-    if (!isCurrent(step, version) || (outcome != null && !(outcome instanceof Outcome.Succeeded))) {
+    long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
+    Pause pause = outcome == null ? null : Pause.in(outcome);
+    boolean matters =
+        outcome == null
+            || outcome instanceof Outcome.Succeeded
+            || (pause != null && pause.endsAt(repliedBy) > context.now());
+    if (!matters || !isCurrent(version)) {
       return false;
     }
     Call call = call(step, version);
@@ -234,6 +254,7 @@ final class Reads {
     } else {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());
+      attempt.pausedAt = repliedBy;
       call.onEnded(attempt, outcome);
     }
     return true;

@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a planner may know of one workflow. */
@@ -34,6 +37,23 @@ public interface Outlook {
    * live read, every earlier step is one.
    */
   Version version(Step step, Json args);
+
+  /** The same for each of a step's items, in order. */
+  default Stream<Version> versions(Step step, List<Invocation> items) {
+    var equal = new EqualItems();
+    return items.stream()
+        .map(item -> version(step, item.args()))
+        .map(
+            it ->
+                new Version(
+                    it.workflow(),
+                    it.nonce(),
+                    it.step(),
+                    equal.before(it.args()),
+                    it.tool(),
+                    it.args(),
+                    it.after()));
+  }
 
   /** The call for a version; null if none was asked for. */
   @Nullable Call call(Version version);

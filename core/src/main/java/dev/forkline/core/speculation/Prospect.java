@@ -100,7 +100,7 @@ final class Prospect {
   }
 
   List<Version> versions(Outlook outlook) {
-    return items().stream().map(item -> outlook.version(step, item.args())).toList();
+    return outlook.versions(step, items()).toList();
   }
 
   /** Those of its calls that are open or have a result. */
@@ -109,8 +109,8 @@ final class Prospect {
       return List.of();
     }
     var calls = new ArrayList<Outlook.Call>(1);
-    for (Invocation item : items()) {
-      Outlook.Call call = outlook.call(outlook.version(step, item.args()));
+    for (Version version : versions(outlook)) {
+      Outlook.Call call = outlook.call(version);
       if (call != null && (call.open() > 0 || call.output() != null)) {
         calls.add(call);
       }

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
-import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Planner.Want;
 import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Ordering;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
@@ -85,10 +83,7 @@ final class RealPath {
   }
 
   private void want(Step step, Demand.Calls calls, List<Want> wants) {
-    for (Invocation item : calls.items()) {
-      Version version = outlook.version(step, item.args());
-      wants.add(new Want(version, true, null));
-    }
+    outlook.versions(step, calls.items()).forEach(it -> wants.add(new Want(it, true, null)));
   }
 
   private void fail(Step step) {

@@ -2,7 +2,6 @@ package dev.forkline.core.speculation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Demand;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Poll;
 import dev.forkline.runbook.Roster;
@@ -19,8 +18,8 @@ record Result(boolean asked, @Nullable JsonNode view, boolean failed) {
 
   static Result of(Outlook outlook, Step step, Demand.Calls demand, Scope scope) {
     var outputs = new ArrayList<Json>();
-    for (Invocation item : demand.items()) {
-      Outlook.Call call = outlook.call(outlook.version(step, item.args()));
+    for (var versions = outlook.versions(step, demand.items()).iterator(); versions.hasNext(); ) {
+      Outlook.Call call = outlook.call(versions.next());
       if (call == null) {
         return NOT_ASKED;
       }

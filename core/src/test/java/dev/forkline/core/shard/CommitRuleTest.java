@@ -189,7 +189,9 @@ class CommitRuleTest {
     story.pass(2999);
     assertThat(story.reads).hasSize(1);
     story.pass(2001);
-    story.end(story.reads.get(1), new Outcome.Unknown("500", 0));
+    story.report(
+        new FromWorker.ReadEnded(
+            story.reads.get(1).call().id(), new Outcome.Unknown("500", 0), 2000));
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }
 

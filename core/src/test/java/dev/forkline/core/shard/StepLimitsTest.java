@@ -23,7 +23,8 @@ class StepLimitsTest {
   private static long millisUntilItGivesUp(Story story) {
     long millis = 0;
     for (; story.writes.isEmpty() && story.status("a") == Status.RUNNING; millis += 100) {
-      story.end(story.reads.getLast(), ERROR);
+      // It was sent within the last 100 ms, and all of that was the tool's time.
+      story.report(new FromWorker.ReadEnded(story.reads.getLast().call().id(), ERROR, 100));
       story.pass(100);
     }
     return millis;

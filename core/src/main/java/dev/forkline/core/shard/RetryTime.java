@@ -1,0 +1,93 @@
+package dev.forkline.core.shard;
+
+/**
+ * When one read may next be sent, and until when it is retried.
+ *
+ * <p>The time is the serial run's. It starts as the tool begins on the first attempt that fails in
+ * the step's turn, and counts the tool's time and the pauses. Every delay of the cluster's own
+ * extends it, so a fault can make a step fail later, and never sooner.
+ */
+final class RetryTime {
+  private static final long NOT_DUE = Long.MAX_VALUE;
+
+  private long until = Alarms.NEVER;
+
+  /** The latest that it can be made to end at: a poll's {@code for}. */
+  private long latest = Alarms.NEVER;
+
+  /** The end of the pause that the tool itself asked for. */
+  private long allowedAt;
+
+  private long retryAt;
+
+  /** Since when only the cluster has kept the next attempt from leaving. */
+  private long dueAt = NOT_DUE;
+
+  boolean hasStarted() {
+    return until != Alarms.NEVER;
+  }
+
+  /** Does nothing once it has started. */
+  void start(long endsAt) {
+    until = until(endsAt);
+  }
+
+  long until() {
+    return until;
+  }
+
+  /** When it ends, or would if it were started to end at {@code endsAt}. */
+  long until(long endsAt) {
+    return hasStarted() ? until : Math.min(endsAt, latest);
+  }
+
+  /** The step's turn has come. No pause from before counts, unless the tool asked for it. */
+  void takeTurn(long endsBy) {
+    latest = endsBy;
+    retryAt = allowedAt;
+    dueAt = NOT_DUE;
+  }
+
+  void extend(long millis) {
+    until += until == Alarms.NEVER ? 0 : Math.max(0, millis);
+    latest += latest == Alarms.NEVER ? 0 : Math.max(0, millis);
+  }
+
+  /** The cluster has made no headway since this time, or since the next attempt is due. */
+  void stalledSince(long time) {
+    dueAt = Math.min(dueAt, time);
+  }
+
+  /** Whether the next attempt is due. If so, it leaves out how long the cluster took to see it. */
+  boolean takeIfDue(long now) {
+    if (now >= retryAt && dueAt != NOT_DUE) {
+      extend(now - dueAt);
+      dueAt = NOT_DUE;
+    }
+    return now >= retryAt;
+  }
+
+  long retryAt() {
+    return retryAt;
+  }
+
+  /** A pause that counts. It is never shorter than the tool's own. */
+  void pauseUntil(long time) {
+    retryAt = Math.max(time, allowedAt);
+    dueAt = retryAt;
+  }
+
+  /** A pause that only the cluster needs, and that so does not count. */
+  void waitUntil(long time) {
+    retryAt = Math.max(time, retryAt);
+  }
+
+  long allowedAt() {
+    return allowedAt;
+  }
+
+  void allowFrom(long time) {
+    allowedAt = Math.max(allowedAt, time);
+    retryAt = Math.max(retryAt, allowedAt);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
+
+/** A read that leaves after a change of its tool was answered uses that change. */
+class CurrentDefinitionTest {
+  private static final String MENDED = "http://127.0.0.1/mended";
+
+  private static String url(ToWorker.Read read) {
+    return read.call().tool().tree().path("url").asText();
+  }
+
+  @Test
+  void aNodeThatMayLackAChangeStartsNoReadUntilItIsCurrent() {
+    var story = new Story("steps: [{id: look, tool: logs}, {id: next, tool: owners}]");
+    story.stage.planning = false;
+    story.submit("a");
+    story.stage.stale = true;
+    story.stage.guess(Story.key("a"), "next", Story.json("{}"));
+    story.reply("look", "1");
+    story.pass(60_000);
+    assertThat(story.readsOf("next")).isEmpty();
+
+    story.stage.redefine("owners", "url", MENDED);
+    story.stage.stale = false;
+    story.pass(Backoff.RECHECK_MILLIS);
+    assertThat(story.readsOf("next")).extracting(read -> url(read)).containsExactly(MENDED);
+  }
+
+  @Test
+  void thatWaitUsesUpNoRetryTime() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.end(story.reads.getLast(), new Outcome.Unknown("HTTP 500", 0));
+    story.stage.stale = true;
+    story.pass(60_000);
+    story.stage.stale = false;
+    story.pass(Backoff.RECHECK_MILLIS);
+    story.end(story.reads.getLast(), new Outcome.Unknown("HTTP 500", 0));
+    story.pass(1_000);
+    story.reply("look", "1");
+
+    assertThat(story.reads).hasSize(3);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void readsThatQueueAtALimitGoToTheMendedUrl() {
+    var story =
+        new Story(
+            "steps: [{id: look, tool: scarce, for_each: [1, 2, 3], args: {n: '${{ item }}'}}]");
+    story.stage.planning = false;
+    story.permits.full = true;
+    story.submit("a");
+    story.stage.redefine("scarce", "url", MENDED);
+    story.permits.full = false;
+    story.admit();
+    story.pass(10);
+
+    assertThat(story.reads).extracting(read -> url(read)).containsExactly(MENDED, MENDED, MENDED);
+    assertThat(story.permits.open).isEqualTo(3);
+  }
+
+  @Test
+  void aReadThatWaitsForTheLogIsNotSentToTheOldUrl() {
+    var story = new Story("steps: [{id: look, tool: logs}, {id: next, tool: scarce}]");
+    story.submit("a");
+    story.replicating = false;
+    story.reply("look", "1");
+    story.stage.redefine("scarce", "url", MENDED);
+    story.replicating = true;
+    story.pass(10);
+
+    assertThat(story.readsOf("next")).extracting(read -> url(read)).containsExactly(MENDED);
+  }
+}

@@ -1,0 +1,190 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.sharing.Requirement;
+import dev.forkline.core.sharing.Seeker;
+import dev.forkline.core.sharing.SharedQuery;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Status;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A read's {@code retry_for} counts the tool's time and the pauses, and no delay of the cluster.
+ */
+class RetryTimeTest {
+  private static final Outcome ERROR = new Outcome.Unknown("HTTP 500", 0);
+
+  private static Outcome refusal(long retryAfterMillis) {
+    return new Outcome.NotApplied("HTTP 429", retryAfterMillis, true);
+  }
+
+  private static Story started(String steps) {
+    var story = new Story("steps: [" + steps + "]");
+    story.submit("a");
+    story.stage.planning = false;
+    return story;
+  }
+
+  @Test
+  void aStallOnTheWayToTheToolOrBackUsesNoneOfIt() {
+    var story = started("{id: look, tool: logs, retry_for: 1s}");
+    for (int attempts = 1; attempts <= 2; attempts++) {
+      assertThat(story.reads).hasSize(attempts);
+      story.pass(5_000);
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(400);
+    }
+    story.reply("look", "1");
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void theToolsOwnTimeDoes() {
+    var story = started("{id: look, tool: logs, retry_for: 1s}");
+    story.pass(5_000);
+    story.report(new FromWorker.ReadEnded(story.reads.getLast().call().id(), ERROR, 5_000));
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void anAttemptThatNeverLeftUsesNoneOfIt() {
+    var story = started("{id: look, tool: logs, retry_for: 1s}");
+    story.end(story.reads.getLast(), ERROR);
+    story.pass(5_000);
+    story.end(story.reads.getLast(), new Outcome.NotSent());
+    story.pass(1);
+    story.end(story.reads.getLast(), ERROR);
+    story.pass(400);
+    story.reply("look", "1");
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void anEarlyReadWhosePauseOutlastsItFailsAsItsTurnComes() {
+    var story = new Story("steps: [{id: slow, tool: owners}, {id: look, tool: logs}]");
+    story.submit("a");
+    story.stage.sure = true;
+    story.guess("a", "look", "{}");
+    story.end(story.readsOf("look").getLast(), refusal(3_600_000));
+    story.pass(2_000);
+    story.reply("slow", "1");
+
+    assertThat(story.get("a").steps()).hasSize(2);
+    assertThat(story.get("a").steps().getLast().error()).startsWith("HTTP 429");
+    assertThat(story.readsOf("look")).hasSize(1);
+  }
+
+  @Test
+  void aHedgesErrorDoesNotEndThePauseThatTheAttemptBesideItGot() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.reads.getFirst(), refusal(3_000));
+    story.end(story.reads.getLast(), ERROR);
+
+    story.pass(2_999);
+    assertThat(story.reads).hasSize(2);
+    story.pass(1);
+    assertThat(story.reads).hasSize(3);
+  }
+
+  @Test
+  void aRetryDoesNotWaitForLongBehindItsOwnEarlyAttempt() {
+    var story =
+        new Story(
+            "steps: [{id: slow, tool: logs}, {id: look, tool: owners, timeout: 6s, retry_for: 1s}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.permits.full = true;
+    story.pass(1_000);
+    story.reply("slow", "1");
+    story.pass(5_000);
+    story.report(new FromWorker.ReadOverdue(story.readsOf("look").getFirst().call().id()));
+    story.pass(999);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(1);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aNewLeaderKeepsAPauseThatNoLeaderHasHeardOf() {
+    var story = started("{id: look, tool: logs}");
+    ToWorker.Read read = story.reads.getFirst();
+    story.pass(1_000);
+    story.failOver(
+        new FromWorker.HeldRead(read.call().id(), read.version(), false, 1_000, refusal(3_000), 0));
+
+    story.pass(1_999);
+    assertThat(story.reads).hasSize(1);
+    story.pass(1);
+    assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  void aWaitForAnotherWorkflowsCallCountsOnce() {
+    var story = new Story("steps: [{id: look, tool: metrics, timeout: 5s, retry_for: 10s}]");
+    story.submit("a");
+    story.pass(30);
+    story.permits.full = true;
+    story.on(new Event.WorkerLost(Story.WORKER));
+    story.pass(30);
+    String tool = requireNonNull(story.stage.tool("default", "metrics")).digest();
+    var query = new SharedQuery("default", tool, Story.json("{}").digest());
+    var neighbour = new Seeker(story.commons, query, new Requirement(null, 0, 0, 0), () -> {});
+    assertThat(neighbour.offer(new CallId(7, 1, 1), 10_000, story.now())).isTrue();
+    story.pass(5_500);
+    story.end(story.reads.getFirst(), refusal(0));
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void aPreparedCallThatIsRefusedAfterTheSubmissionIsMadeAgain() {
+    var story = new Story("prepare: true\nsteps: [{id: look, tool: logs}]");
+    story.ask(
+        new Request.Prepare(
+            Story.key("a"), "story", Story.json("{}"), Mode.SPECULATIVE, Map.of(), 0));
+    story.pass(20_000);
+    story.submit("a");
+    story.end(story.reads.getFirst(), new Outcome.Rejected("HTTP 404", false));
+    story.pass(1);
+    assertThat(story.reads).hasSize(2);
+
+    story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 404", false));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aPollsRetriesEndWithItsFor() {
+    var story = started("{id: look, tool: owners, until: output.ok, every: 1s, for: 2s}");
+    for (int millis = 0; millis < 2_100; millis++) {
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(1);
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aReplyThatWasSlowToArriveDoesNotEndAPoll() {
+    var story = started("{id: look, tool: owners, until: output.ok, every: 1s, for: 2s}");
+    story.pass(5_000);
+    story.reply("look", "{'ok': false}");
+    story.pass(1_000);
+    story.reply("look", "{'ok': true}");
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+}
