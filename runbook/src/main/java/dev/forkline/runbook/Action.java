@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Ration;
@@ -22,7 +23,8 @@ sealed interface Action {
       @Nullable Template forEach,
       Template args,
       @Nullable Template sharedKey,
-      boolean continuesPerItem)
+      boolean continuesPerItem,
+      @Nullable String flaw)
       implements Action {
     /** Those of its list and its arguments. */
     Stream<Expression> expressions() {
@@ -33,6 +35,9 @@ sealed interface Action {
 
     @Override
     public Demand demand(ScopeBindings bindings) {
+      if (flaw != null && bindings.dialect() == Dialect.REVISED) {
+        throw new ExpressionException(flaw);
+      }
       if (forEach == null) {
         return new Demand.Calls(List.of(invocation(bindings)), false);
       }

@@ -3,7 +3,6 @@ package dev.forkline.runbook;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.Locale;
 
 /**
  * Where a tool's calls go, whatever the tool is called and whoever defined it.
@@ -14,12 +13,12 @@ import java.util.Locale;
 public record Address(String server, String path) {
   public static Address of(Tool tool) {
     URI url = tool.url();
-    int port = url.getPort() >= 0 ? url.getPort() : tool.usesTls() ? 443 : 80;
+    Destination to = Destination.of(url);
     var added = tool.endpoint().path();
     String rest =
         Arrays.asList(url.getRawPath(), added == null ? null : added.pieces(), tool.mcpTool())
             .toString();
-    String host = String.valueOf(url.getHost()).toLowerCase(Locale.ROOT);
-    return new Address(host + ":" + port, Json.of(TextNode.valueOf(rest)).digest());
+    return new Address(
+        to.authorityHost() + ":" + to.port(), Json.of(TextNode.valueOf(rest)).digest());
   }
 }

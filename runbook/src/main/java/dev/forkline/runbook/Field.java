@@ -43,6 +43,12 @@ public record Field(JsonNode node, JsonPointer at, String label, List<Mistake> m
     mistakes.add(new Mistake(at, cause, fix));
   }
 
+  /** Records a {@linkplain Mistake#isFlaw flaw}, and returns the error for whatever meets it. */
+  String flaw(String cause, String fix) {
+    mistakes.add(new Mistake(at, cause, fix, true));
+    return mistakes.getLast().explained();
+  }
+
   public Field required(String key, String fix) {
     if (node.isObject() && !node.has(key)) {
       reject(Wording.quote(key) + " is missing.", fix);

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.Placeholders;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,16 +34,21 @@ final class Inputs {
               "any", _ -> true));
 
   /** {@code fallback} is a missing node if the input is required. No choices means any value. */
-  private record Input(String type, JsonNode fallback, List<JsonNode> choices) {
+  private record Input(
+      String type, JsonNode fallback, List<JsonNode> choices, @Nullable String flaw) {
     /** What the value should have been, or null if it fits. */
-    @Nullable String unmet(JsonNode value) {
+    @Nullable String unmet(JsonNode value, Dialect dialect) {
       if (value.isNull() && fallback.isNull()) {
         return null;
       }
       if (!requireNonNull(TYPES.get(type)).test(value)) {
         return "of type " + type;
       }
-      return choices.isEmpty() || choices.contains(value) ? null : "one of " + choices;
+      boolean chosen =
+          dialect == Dialect.REVISED
+              ? choices.stream().anyMatch(choice -> Json.sameValue(choice, value))
+              : choices.contains(value);
+      return choices.isEmpty() || chosen ? null : "one of " + choices;
     }
   }
 
@@ -63,21 +70,38 @@ final class Inputs {
         new Input(
             Objects.toString(type.oneOf(List.copyOf(TYPES.keySet())), "any"),
             input.get("default").node(),
-            choices.stream().map(Field::node).toList());
+            choices.stream().map(Field::node).toList(),
+            flawOf(input.get("default")));
     Stream.concat(choices.stream(), Stream.of(input.get("default")))
         .forEach(
             value -> {
-              String unmet = read.unmet(value.node());
+              // By the original rules, since every release must be able to load it.
+              String unmet = read.unmet(value.node(), Dialect.ORIGINAL);
               value.expect(unmet == null, String.valueOf(unmet), "Change one or the other.");
             });
     return read;
+  }
+
+  private static @Nullable String flawOf(Field fallback) {
+    return holdsPlaceholder(fallback.node())
+        ? fallback.flaw(
+            "a ${{ }} in a default is not filled in.",
+            "Give default: null, and fall back where it is used, with input.?name.orValue(...).")
+        : null;
+  }
+
+  private static boolean holdsPlaceholder(JsonNode value) {
+    return value.isTextual()
+        ? Placeholders.readVariableIn(value.textValue())
+        : value.valueStream().anyMatch(Inputs::holdsPlaceholder);
   }
 
   Set<String> names() {
     return Collections.unmodifiableSet(inputs.keySet());
   }
 
-  Json apply(Json given) {
+  /** A workflow that has {@code begun} is refused nothing that either dialect accepts. */
+  Json apply(Json given, Dialect dialect, boolean begun) {
     if (given.size() > Limits.MAX_INPUT_BYTES) {
       throw new InvalidInputException(
           "the input is larger than the limit of " + Limits.MAX_INPUT_BYTES + " bytes.");
@@ -94,9 +118,14 @@ final class Inputs {
     inputs.forEach(
         (name, input) -> {
           JsonNode value = object.has(name) ? object.get(name) : input.fallback();
-          String unmet = input.unmet(value);
+          String unmet = input.unmet(value, dialect);
           if (value.isMissingNode()) {
             complaints.add("input " + Wording.quote(name) + " is required, and has no default.");
+          } else if (input.flaw() != null
+              && !object.has(name)
+              && dialect == Dialect.REVISED
+              && !begun) {
+            complaints.add("input " + Wording.quote(name) + " is not given, and " + input.flaw());
           } else if (unmet != null) {
             complaints.add(
                 "input "

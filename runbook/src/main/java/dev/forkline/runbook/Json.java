@@ -116,7 +116,11 @@ public final class Json {
 
   /** Whether both are one JSON value, whatever their keys' order. Here 1 and 1.0 are the same. */
   public boolean sameValue(Json other) {
-    return equals(other) || tree().equals(Json::compareScalars, other.tree());
+    return equals(other) || sameValue(tree(), other.tree());
+  }
+
+  static boolean sameValue(JsonNode one, JsonNode other) {
+    return one.equals(Json::compareScalars, other);
   }
 
   private static int compareScalars(JsonNode a, JsonNode b) {

@@ -1,10 +1,13 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.expression.Vocabulary;
 import java.net.URI;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -31,12 +34,9 @@ public final class NewerSyntax {
   private static final Set<String> BARE_EXPRESSIONS = words("if for_each until output outcome");
 
   private static final Pattern ONE_PART = Pattern.compile("[\\d.]+[a-z]+");
-  private static final Pattern FUNCTIONS =
-      name("json\\s*\\.|dyn\\s*\\(|math\\s*\\.\\s*(ceil|floor|round|trunc|is)");
-  private static final Pattern METHODS = Pattern.compile("\\.\\s*floor\\s*\\(");
-  private static final Pattern OF_AN_ITEM = name("index\\b");
-  private static final Pattern OF_A_REPLY = name("(args|headers)\\b");
-  private static final Pattern SECRETS = name("secrets\\b");
+  private static final Predicate<Vocabulary> OF_AN_ITEM = reading("index");
+  private static final Predicate<Vocabulary> OF_A_REPLY = reading("args").or(reading("headers"));
+  private static final Predicate<Vocabulary> SECRETS = reading("secrets");
 
   private NewerSyntax() {}
 
@@ -92,13 +92,21 @@ public final class NewerSyntax {
   private static boolean isNewer(String key, JsonNode value) {
     return DURATIONS.contains(key)
         ? !ONE_PART.matcher(value.asText()).matches()
-        : uses(key, value, FUNCTIONS) || uses(key, value, METHODS);
+        : uses(key, value, NewerSyntax::callsNewer);
   }
 
-  private static boolean uses(String key, JsonNode value, Pattern syntax) {
+  private static boolean callsNewer(Vocabulary names) {
+    return names.roots().contains("json")
+        || names.callsAny("dyn", "ceil", "floor", "round", "trunc", "isNaN", "isInf", "isFinite");
+  }
+
+  private static boolean uses(String key, JsonNode value, Predicate<Vocabulary> syntax) {
     if (value.isTextual()) {
-      int start = BARE_EXPRESSIONS.contains(key) ? 0 : value.textValue().indexOf("${{");
-      return start >= 0 && syntax.matcher(value.textValue()).find(start);
+      String text = value.textValue();
+      Stream<String> bare = when(BARE_EXPRESSIONS.contains(key), text);
+      return Stream.concat(bare, Placeholders.sourcesIn(text).stream())
+          .map(Vocabulary::of)
+          .anyMatch(syntax);
     }
     return value.isArray()
         ? value.valueStream().anyMatch(item -> uses("", item, syntax))
@@ -109,9 +117,8 @@ public final class NewerSyntax {
     return newer ? Stream.of(name) : Stream.of();
   }
 
-  /** At the start of a name, and not as a member of something else. */
-  private static Pattern name(String form) {
-    return Pattern.compile("(?<![\\w.?'\"])(" + form + ")");
+  private static Predicate<Vocabulary> reading(String variable) {
+    return names -> names.roots().contains(variable);
   }
 
   private static Set<String> words(String text) {

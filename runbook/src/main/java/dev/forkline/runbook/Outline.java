@@ -25,6 +25,7 @@ final class Outline {
   private static final List<String> FAILURE_MEMBERS = List.of("step", "reason");
 
   private final List<String> ids;
+  private final BitSet withRows = new BitSet();
   private final Map<String, Integer> indexes = new HashMap<>();
   private final Inputs inputs;
   private final Catalog catalog;
@@ -40,6 +41,7 @@ final class Outline {
     for (int i = 0; i < ids.size(); i++) {
       Field id = steps.get(i).required("id", "Give the step an id.");
       id.matching(Names.STEP_ID);
+      withRows.set(i, steps.get(i).node().path("on_item_error").asText().equals("continue"));
       if (indexes.putIfAbsent(ids.get(i), i) != null && id.present()) {
         id.reject("an earlier step already has this id.", "Rename one of them.");
       }
@@ -52,6 +54,11 @@ final class Outline {
 
   int indexOf(String id) {
     return indexes.getOrDefault(id, -1);
+  }
+
+  /** Whether a step's output is a {@link Roster}'s. */
+  boolean hasRows(int step) {
+    return withRows.get(step);
   }
 
   Set<String> toolsUsed() {

@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -126,7 +127,16 @@ public final class Runbook extends Definition {
    * @throws InvalidInputException if it does not fit the declared inputs, or is too large
    */
   public Json checkInput(Json input) {
-    return inputs.apply(input);
+    return inputs.apply(input, Dialect.REVISED, true);
+  }
+
+  /**
+   * Checks the input of a new workflow, which will run in this dialect.
+   *
+   * @throws InvalidInputException if it does not fit the declared inputs, or is too large
+   */
+  public void admit(Json input, Dialect dialect) {
+    var _ = inputs.apply(input, dialect, false);
   }
 
   /**

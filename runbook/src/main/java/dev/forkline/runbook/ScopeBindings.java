@@ -5,12 +5,16 @@ import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Budget;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.LazyView;
+import dev.forkline.runbook.json.Masks;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +68,34 @@ record ScopeBindings(
   @Override
   public @Nullable JsonNode member(Variable variable, String key) {
     return variable == Variable.STEPS ? view(outline.indexOf(key)) : null;
+  }
+
+  @Override
+  public Dialect dialect() {
+    return scope.dialect();
+  }
+
+  @Override
+  public boolean quotesMask(Access access) {
+    return switch (access.variable()) {
+      case FAILURE -> true;
+      case STEPS ->
+          access.member() == null
+              ? hasMaskedErrors()
+              : hasMaskedErrors(outline.indexOf(access.member()));
+      case ITEM -> hasMaskedErrors();
+      default -> false;
+    };
+  }
+
+  private boolean hasMaskedErrors() {
+    return IntStream.range(0, position).anyMatch(this::hasMaskedErrors);
+  }
+
+  private boolean hasMaskedErrors(int step) {
+    JsonNode rows = outline.hasRows(step) ? scope.view(step) : null;
+    return rows != null
+        && open(rows).valueStream().anyMatch(row -> Masks.isShownIn(row.path("error")));
   }
 
   private JsonNode view(int step) {

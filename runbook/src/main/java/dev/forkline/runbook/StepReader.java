@@ -137,12 +137,27 @@ final class StepReader {
     if (!list.present()) {
       step.forbid("means nothing without \"for_each\"", "on_item_error");
     }
-    return new Action.Call(
-        tool,
-        forEach,
-        reader.object(step.get("args")),
-        sharedKey(reader),
-        continuesAfter("on_item_error"));
+    Template args = reader.object(step.get("args"));
+    int mistakesBefore = step.mistakes().size();
+    Template key = sharedKey(reader);
+    String flaw = null;
+    if (key != null
+        && step.mistakes().size() == mistakesBefore
+        && readsItem(args)
+        && !readsItem(key)) {
+      flaw =
+          step.get("idempotency_key")
+              .flaw(
+                  "every item has the same \"idempotency_key\", so only the first would be sent.",
+                  "Put ${{ item }}, or the part of it that names it, in the key.");
+    }
+    return new Action.Call(tool, forEach, args, key, continuesAfter("on_item_error"), flaw);
+  }
+
+  private static boolean readsItem(Template template) {
+    return template
+        .accesses()
+        .anyMatch(it -> it.variable() == Variable.ITEM || it.variable() == Variable.INDEX);
   }
 
   private @Nullable Template sharedKey(TemplateReader reader) {

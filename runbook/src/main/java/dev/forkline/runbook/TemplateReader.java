@@ -99,13 +99,13 @@ final class TemplateReader {
       return null;
     }
     if (!node.asText().strip().startsWith(Placeholders.OPEN)) {
-      return compile(node.asText(), field);
+      return compile(node.asText(), true, field);
     }
     Placeholders parts = split(node.asText().strip(), field);
     boolean fits =
         parts != null
             && field.expect(parts.isOneValue(), "one expression", "Remove each ${{ and }}.");
-    return fits ? compile(requireNonNull(parts).sources().getFirst(), field) : null;
+    return fits ? compile(requireNonNull(parts).sources().getFirst(), true, field) : null;
   }
 
   /** A bare expression, as a template. */
@@ -130,7 +130,7 @@ final class TemplateReader {
     }
     List<Expression> expressions =
         parts.sources().stream()
-            .map(source -> compile(source, field))
+            .map(source -> compile(source, false, field))
             .filter(Objects::nonNull)
             .toList();
     if (expressions.size() < parts.sources().size()) {
@@ -151,7 +151,7 @@ final class TemplateReader {
     }
   }
 
-  private @Nullable Expression compile(String source, Field field) {
+  private @Nullable Expression compile(String source, boolean bare, Field field) {
     try {
       Expression expression = Expression.compile(source);
       for (Access access : expression.accesses()) {
@@ -167,7 +167,7 @@ final class TemplateReader {
               choices());
         }
       }
-      return expression;
+      return ExpressionTraps.checked(expression, bare, field);
     } catch (ExpressionException e) {
       field.reject(e.getMessage() + ".", fix(source, e.getMessage()));
       return null;

@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
@@ -37,6 +38,11 @@ public final class Fixtures {
     return Tool.of(source("kind: tool\nname: t\n" + fields));
   }
 
+  /** A definition that an earlier release accepted, and that no check has seen since. */
+  public static Json stored(String yaml) {
+    return Documents.readValue(new SourceFile("f.yaml", yaml.getBytes(UTF_8)));
+  }
+
   /** JSON in which single quotes stand for double ones. */
   public static Json json(String text) {
     return Json.parse(text.replace('\'', '"'));
@@ -44,7 +50,7 @@ public final class Fixtures {
 
   /** The scope after the first steps have given these outputs. */
   static Scope scope(Runbook runbook, String input, String... outputs) {
-    Scope scope = Scope.start(runbook, "inc-1", STARTED_AT, json(input));
+    Scope scope = Scope.start(runbook, "inc-1", STARTED_AT, json(input)).in(Dialect.REVISED);
     for (int step = 0; step < outputs.length; step++) {
       scope = scope.with(step, runbook.steps().get(step).view(json(outputs[step])));
     }

@@ -97,7 +97,13 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
       }
       node = next;
     }
-    return node;
+    // An optional input that was not given is kept as null.
+    boolean ungiven =
+        variable == Variable.INPUT
+            && hops.size() == 1
+            && node.isNull()
+            && bindings.dialect() == Dialect.REVISED;
+    return ungiven && (optional || purpose == Purpose.PRESENCE) ? MissingNode.getInstance() : node;
   }
 
   /** Says nothing of the node but its kind, since a view and a whole output agree on no more. */

@@ -1,6 +1,7 @@
 package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The variables' values for one evaluation. A lookup may throw {@link ExpressionException}. */
@@ -13,6 +14,30 @@ public interface Bindings {
    */
   default @Nullable JsonNode member(Variable variable, String key) {
     return null;
+  }
+
+  default Dialect dialect() {
+    return Dialect.ORIGINAL;
+  }
+
+  /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */
+  default boolean quotesMask(Access access) {
+    return false;
+  }
+
+  /** Values that are all at hand. */
+  static Bindings of(Dialect dialect, Function<Variable, JsonNode> values) {
+    return new Bindings() {
+      @Override
+      public JsonNode get(Variable variable) {
+        return values.apply(variable);
+      }
+
+      @Override
+      public Dialect dialect() {
+        return dialect;
+      }
+    };
   }
 
   /** Unless it is overridden, each expression has a budget of its own. */

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * node gets the same answer.
  */
 public final class Budget {
+  /** The account of the evaluation in progress. CEL hands a function nothing but its operands. */
+  static final ScopedValue<Budget> CURRENT = ScopedValue.newInstance();
+
   private long left = Limits.MAX_EXPRESSION_COST;
   private int treesLeft = (int) Limits.MAX_EXPRESSION_COST;
   private final @Nullable Ration ration = Ration.current();
@@ -21,6 +24,13 @@ public final class Budget {
     checkSolvent();
     if (ration != null) {
       ration.spend(cost);
+    }
+  }
+
+  /** Fails before a value is built that would be charged at least this, and so fail afterwards. */
+  void foresee(long cost) {
+    if (cost > left) {
+      spend(cost);
     }
   }
 

@@ -1,68 +1,17 @@
 package dev.forkline.runbook.expression;
 
 import dev.cel.common.values.CelByteString;
-import dev.cel.common.values.NullValue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Equality and order. NaN is neither equal to, less than nor greater than any number. */
+/** Order. NaN is neither equal to, less than nor greater than any number. */
 final class Comparisons {
   private Comparisons() {}
-
-  static boolean equal(Object a, Object b) {
-    if (a instanceof NullValue || b instanceof NullValue) {
-      return a.equals(b);
-    }
-    Masked.refuse(a);
-    Masked.refuse(b);
-    if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
-      return ordered("==", a, b, order -> order == 0);
-    }
-    return switch (a) {
-      case Collection<?> items -> b instanceof Collection<?> others && equalItems(items, others);
-      case Map<?, ?> map -> b instanceof Map<?, ?> other && equalMembers(map, other);
-      case Optional<?> maybe when maybe.isPresent() ->
-          b instanceof Optional<?> other && other.isPresent() && equal(maybe.get(), other.get());
-      default -> a.equals(b);
-    };
-  }
-
-  private static boolean equalItems(Collection<?> items, Collection<?> others) {
-    Iterator<?> other = others.iterator();
-    return items.size() == others.size()
-        && items.stream().allMatch(item -> equal(item, other.next()));
-  }
-
-  private static boolean equalMembers(Map<?, ?> map, Map<?, ?> other) {
-    return map.size() == other.size()
-        && map.entrySet().stream()
-            .allMatch(
-                member ->
-                    Selections.member(other, member.getKey())
-                        .filter(value -> equal(member.getValue(), value))
-                        .isPresent());
-  }
-
-  static boolean contains(Object container, Object value) {
-    return switch (Masked.refuse(container)) {
-      case Map<?, ?> map -> Selections.member(map, value).isPresent();
-      // An item that is equal settles it, whatever the masked ones are.
-      case Collection<?> items ->
-          items.stream().anyMatch(item -> !(item instanceof Masked) && equal(item, value))
-              || items.stream().anyMatch(item -> item instanceof Masked && equal(item, value));
-      default -> throw Functions.misfit("in");
-    };
-  }
 
   static boolean ordered(String operator, Object a, Object b, IntPredicate wanted) {
     boolean unordered =
@@ -115,23 +64,5 @@ final class Comparisons {
         .sorted((i, j) -> compare("sort", order.get(i), order.get(j)))
         .map(unsorted::get)
         .toList();
-  }
-
-  static List<?> distinct(Collection<?> items) {
-    var seen = new HashSet<Object>();
-    return items.stream().filter(item -> seen.add(identity(item))).toList();
-  }
-
-  private static Object identity(Object value) {
-    return switch (value) {
-      case Collection<?> items -> items.stream().map(Comparisons::identity).toList();
-      case Map<?, ?> map -> {
-        var members = new HashMap<Object, Object>();
-        map.forEach((key, member) -> members.put(identity(key), identity(member)));
-        yield members;
-      }
-      case Optional<?> maybe -> maybe.map(Comparisons::identity);
-      default -> Numbers.isNumber(value) ? Numbers.identity(value) : value;
-    };
   }
 }

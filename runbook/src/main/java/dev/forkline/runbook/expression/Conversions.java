@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.time.Duration;
@@ -44,17 +45,19 @@ final class Conversions {
   }
 
   static Object decode(Object text) {
-    return decode(textOf("json.decode", text), "the text");
+    return new Decoder().decode(textOf("json.decode", text), "the text");
   }
 
   /** One value for each line that is not blank. */
   static List<Object> decodeLines(Object text) {
     var values = new ArrayList<Object>();
+    var decoder = new Decoder();
     int number = 0;
-    for (String line : textOf("json.decodeLines", text).lines().toList()) {
+    for (var lines = textOf("json.decodeLines", text).lines().iterator(); lines.hasNext(); ) {
+      String line = lines.next();
       number++;
       if (!line.isBlank()) {
-        values.add(decode(line, "line " + number));
+        values.add(decoder.decode(line, "line " + number));
       }
     }
     return values;
@@ -67,11 +70,19 @@ final class Conversions {
     throw Functions.misfit(function);
   }
 
-  private static Object decode(String text, String what) {
-    try {
-      return Values.toCel(Usage.whole().read(JsonText.checked(text.getBytes(UTF_8))));
-    } catch (IllegalArgumentException e) {
-      throw new ExpressionException(what + " cannot be read: " + e.getMessage());
+  /** Counts its values before it builds them, since each takes many times its text. */
+  private static final class Decoder {
+    private long values;
+
+    Object decode(String text, String what) {
+      try {
+        byte[] json = JsonText.checked(text.getBytes(UTF_8));
+        values += JsonScan.valuesRead(Usage.whole(), json);
+        Budget.CURRENT.get().foresee(Tariff.ELEMENT * values);
+        return Values.toCel(Usage.whole().read(json));
+      } catch (IllegalArgumentException e) {
+        throw new ExpressionException(what + " cannot be read: " + e.getMessage());
+      }
     }
   }
 

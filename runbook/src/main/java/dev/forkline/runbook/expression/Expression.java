@@ -1,6 +1,7 @@
 package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.runtime.CelEvaluationException;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One compiled CEL expression. Immutable, and safe to share between threads. */
@@ -23,11 +25,31 @@ public final class Expression {
   private final String source;
   private final List<Access> accesses;
 
+  /** Why it cannot mean what it says, if it cannot. */
+  private final @Nullable String flaw;
+
   /** Null for a bare path, which is the commonest expression and needs no interpreter. */
   private final @Nullable Program program;
 
   /** The tariff is made first, because it refuses what would be too costly to plan. */
-  private record Program(Tariff tariff, MaskWatch masks, CelRuntime.Program cel) {}
+  private record Program(
+      Tariff tariff,
+      MaskWatch masks,
+      CelRuntime.Program revised,
+      Supplier<CelRuntime.Program> original) {
+    static Program of(Hoisting hoisting) {
+      return new Program(
+          new Tariff(hoisting.rewritten()),
+          new MaskWatch(hoisting.rewritten()),
+          Language.plan(Linker.link(hoisting, Dialect.REVISED), Dialect.REVISED),
+          Suppliers.memoize(
+              () -> Language.plan(Linker.link(hoisting, Dialect.ORIGINAL), Dialect.ORIGINAL)));
+    }
+
+    CelRuntime.Program in(Dialect dialect) {
+      return dialect == Dialect.REVISED ? revised : original.get();
+    }
+  }
 
   /**
    * Carries a failure to fetch a value, as from a damaged disk, past CEL. That would take it for
@@ -44,23 +66,26 @@ public final class Expression {
     }
   }
 
-  Expression(String source, Hoisting hoisting) {
+  private Expression(
+      String source, List<Access> accesses, @Nullable Program program, @Nullable String flaw) {
     this.source = source;
-    this.accesses = hoisting.accesses();
-    this.program =
-        hoisting.isOnePath()
-            ? null
-            : new Program(
-                new Tariff(hoisting.rewritten()),
-                new MaskWatch(hoisting.rewritten()),
-                Language.plan(hoisting.rewritten()));
+    this.accesses = accesses;
+    this.program = program;
+    this.flaw = flaw;
+  }
+
+  Expression(String source, Hoisting hoisting) {
+    this(source, hoisting.accesses(), hoisting.isOnePath() ? null : Program.of(hoisting), null);
   }
 
   /** The expression that is just this path. */
   Expression(Access path) {
-    source = path.toString();
-    accesses = List.of(path);
-    program = null;
+    this(path.toString(), List.of(path), null, null);
+  }
+
+  /** The same, but in the revised dialect it fails for this reason. */
+  public Expression flawed(String why) {
+    return new Expression(source, accesses, program, why);
   }
 
   /** Throws an {@link ExpressionException} if the source is not valid CEL. */
@@ -104,6 +129,9 @@ public final class Expression {
   }
 
   private JsonNode evaluate(Bindings bindings, Function<Object, JsonNode> toJson) {
+    if (flaw != null && bindings.dialect() == Dialect.REVISED) {
+      throw failure(flaw);
+    }
     try {
       return program == null
           ? bindings.budget().hold(bindings.budget().read(accesses.getFirst().follow(bindings)))
@@ -136,8 +164,8 @@ public final class Expression {
     var evaluation = new Evaluation(bindings, program.tariff().new Meter(budget), program.masks());
     try {
       Object value =
-          ScopedValue.where(ExtractAll.BUDGET, budget)
-              .call(() -> program.cel().trace(evaluation::resolve, evaluation));
+          ScopedValue.where(Budget.CURRENT, budget)
+              .call(() -> program.in(bindings.dialect()).trace(evaluation::resolve, evaluation));
       budget.checkSolvent(); // An || can swallow the meter's error.
       return value;
     } catch (CelEvaluationException e) {
@@ -158,6 +186,7 @@ public final class Expression {
     private final Tariff.Meter meter;
     private final MaskWatch masks;
     private boolean hasMasks;
+    private boolean quotesMasks;
 
     Evaluation(Bindings bindings, Tariff.Meter meter, MaskWatch masks) {
       this.bindings = bindings;
@@ -174,6 +203,10 @@ public final class Expression {
       if (value == null) {
         JsonNode end = bindings.budget().read(follow(accesses.get(slot)));
         hasMasks |= Masks.find(end) != null;
+        quotesMasks |=
+            bindings.dialect() == Dialect.REVISED
+                && Masks.isShownIn(end)
+                && bindings.quotesMask(accesses.get(slot));
         value = operand(accesses.get(slot), end);
         // One expression may read, one after another, more outputs than the heap holds as trees.
         slots[slot] = TreeSize.isWithin(end, MAX_PINNED_SIZE) ? value : new SoftReference<>(value);
@@ -196,6 +229,9 @@ public final class Expression {
       meter.callback(node, value);
       if (hasMasks) {
         masks.check(node, value);
+      }
+      if (quotesMasks) {
+        masks.checkQuotation(node, value);
       }
     }
   }

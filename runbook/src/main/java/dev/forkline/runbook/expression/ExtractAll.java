@@ -19,9 +19,6 @@ import java.util.Set;
  * each match. The {@link Tariff} cannot foresee that, and the library's function cannot be stopped.
  */
 final class ExtractAll {
-  /** The account of the evaluation in progress. CEL hands a function nothing but its operands. */
-  static final ScopedValue<Budget> BUDGET = ScopedValue.newInstance();
-
   private static final String NAME = "regex.extractAll";
   private static final String OVERLOAD = "regex_extractAll_metered";
 
@@ -54,6 +51,7 @@ final class ExtractAll {
       String match = next.group(group);
       if (match != null) {
         found.add(match);
+        Budget.CURRENT.get().foresee((long) Tariff.ELEMENT * found.size());
       }
     }
     return found;
@@ -68,7 +66,7 @@ final class ExtractAll {
   }
 
   private static final class MeteredText implements CharSequence {
-    private final Budget budget = BUDGET.get();
+    private final Budget budget = Budget.CURRENT.get();
     private final String text;
     private final long pricePerRead;
     private long prepaidReads;

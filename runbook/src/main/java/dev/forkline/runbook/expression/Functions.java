@@ -11,24 +11,15 @@ import static dev.cel.common.types.SimpleType.INT;
 import static dev.cel.common.types.SimpleType.STRING;
 import static dev.cel.common.types.SimpleType.TIMESTAMP;
 
-import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelFunctionDecl;
-import dev.cel.common.CelMutableAst;
-import dev.cel.common.ast.CelConstant;
-import dev.cel.common.ast.CelExpr.ExprKind.Kind;
-import dev.cel.common.ast.CelMutableExpr;
-import dev.cel.common.ast.CelMutableExpr.CelMutableCall;
-import dev.cel.common.ast.CelMutableExprConverter;
-import dev.cel.common.ast.CelReference;
-import dev.cel.common.navigation.CelNavigableMutableAst;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
+import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelFunctionBinding;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +28,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions that Forkline adds to CEL, and those that it runs in the library's place.
@@ -47,21 +39,26 @@ import java.util.function.UnaryOperator;
  */
 final class Functions {
   static final String PREFIX = "forkline:";
-  private static final String HAS = "has";
+  static final String HAS = "has";
+
+  /** {@code input[?name]}. */
+  static final String GIVEN = "given";
+
+  /** Marks a function that takes another's place in the revised dialect. */
+  private static final String REVISED = "revised:";
 
   private static final Map<String, CelFunctionBinding> BINDINGS = new LinkedHashMap<>();
   private static final List<CelFunctionDecl> DECLARATIONS = new ArrayList<>();
 
   static {
-    binary("_==_", Comparisons::equal);
-    binary("_!=_", (a, b) -> !Comparisons.equal(a, b));
-    binary("@in", (value, container) -> Comparisons.contains(container, value));
+    equality("", Equality.ORIGINAL);
+    equality(REVISED, Equality.REVISED);
     order("<", order -> order < 0);
     order("<=", order -> order <= 0);
     order(">", order -> order > 0);
     order(">=", order -> order >= 0);
     unary("reverse", Functions::reverse);
-    unary("distinct", items -> Comparisons.distinct(list("distinct", items)));
+
     unary("sort", items -> Comparisons.sortBy(list("sort", items), list("sort", items)));
     binary(
         "@sortByAssociatedKeys",
@@ -72,6 +69,16 @@ final class Functions {
     binary("_?._", Selections::find);
     binary(HAS, (container, key) -> Selections.find(container, key).isPresent());
 
+    binary(
+        GIVEN,
+        (input, name) ->
+            Selections.find(input, name).filter(value -> !(value instanceof NullValue)));
+    unary(REVISED + "join", items -> Texts.join(list("join", items), ""));
+    binary(REVISED + "join", (items, glue) -> Texts.join(list("join", items), glue));
+    for (int operands = 2; operands <= 3; operands++) {
+      bind(REVISED + "indexOf", operands, Texts::indexOf);
+      bind(REVISED + "lastIndexOf", operands, Texts::lastIndexOf);
+    }
     extreme("math.@max", "math.greatest", 1);
     extreme("math.@min", "math.least", -1);
     rounding("math.ceil", RoundingMode.CEILING);
@@ -111,33 +118,13 @@ final class Functions {
     return new ExpressionException("'" + function + "' does not apply to values of these types");
   }
 
-  /** The checked expression, with its calls pointed at these functions. Each node keeps its id. */
-  static CelAbstractSyntaxTree link(CelAbstractSyntaxTree checked) {
-    CelMutableAst ast = CelMutableAst.fromCelAst(checked);
-    var references = new HashMap<>(checked.getReferenceMap());
-    List<CelMutableExpr> nodes =
-        CelNavigableMutableAst.fromAst(ast).getRoot().allNodes().map(node -> node.expr()).toList();
-    long id = nodes.stream().mapToLong(CelMutableExpr::id).max().orElseThrow();
-    for (CelMutableExpr node : nodes) {
-      if (node.getKind() == Kind.SELECT && node.select().testOnly()) {
-        var key = CelMutableExpr.ofConstant(++id, CelConstant.ofValue(node.select().field()));
-        node.setCall(CelMutableCall.create(HAS, node.select().operand(), key));
-      }
-      if (node.getKind() == Kind.CALL) {
-        CelMutableCall call = node.call();
-        int operands = call.args().size() + (call.target().isPresent() ? 1 : 0);
-        String overload = overload(call.function(), operands);
-        if (BINDINGS.containsKey(overload)) {
-          call.setFunction(overload);
-          references.put(node.id(), CelReference.newBuilder().addOverloadIds(overload).build());
-        }
-      }
+  /** The name of our own code for a call, or null if the library's serves. */
+  static @Nullable String find(String function, int operands, Dialect dialect) {
+    String revised = overload(REVISED + function, operands);
+    if (dialect == Dialect.REVISED && BINDINGS.containsKey(revised)) {
+      return revised;
     }
-    return CelAbstractSyntaxTree.newCheckedAst(
-        CelMutableExprConverter.fromMutableExpr(ast.expr()),
-        checked.getSource(),
-        references,
-        checked.getTypeMap());
+    return BINDINGS.containsKey(overload(function, operands)) ? overload(function, operands) : null;
   }
 
   private static String overload(String function, int operands) {
@@ -170,13 +157,30 @@ final class Functions {
     binary("_" + operator + "_", (a, b) -> Comparisons.ordered(operator, a, b, wanted));
   }
 
+  private static void equality(String mark, Equality rules) {
+    binary(mark + "_==_", rules::equal);
+    binary(mark + "_!=_", (a, b) -> !rules.equal(a, b));
+    binary(mark + "@in", (value, container) -> rules.contains(container, value));
+    unary(mark + "distinct", items -> rules.distinct(list("distinct", items)));
+  }
+
   private static void extreme(String function, String name, int sign) {
-    unary(
-        function,
-        all ->
-            Comparisons.extreme(
-                name, all instanceof Collection<?> list ? list : List.of(all), sign));
-    binary(function, (a, b) -> Comparisons.extreme(name, List.of(a, b), sign));
+    ofAll(function, values -> Comparisons.extreme(name, values, sign));
+    ofAll(REVISED + function, values -> Comparisons.extreme(name, withoutText(name, values), sign));
+  }
+
+  private static void ofAll(String function, Function<Collection<?>, Object> body) {
+    unary(function, all -> body.apply(all instanceof Collection<?> list ? list : List.of(all)));
+    binary(function, (a, b) -> body.apply(List.of(a, b)));
+  }
+
+  /** Prometheus gives its samples as text, and by its letters "9" is greater than "120". */
+  private static Collection<?> withoutText(String function, Collection<?> values) {
+    if (values.stream().anyMatch(String.class::isInstance)) {
+      throw new ExpressionException(
+          "'" + function + "' does not apply to text; convert it with double() or timestamp()");
+    }
+    return values;
   }
 
   /** The library declares this and the tests below for fractions only. */

@@ -1,14 +1,14 @@
 package dev.forkline.runbook.expression;
 
+import com.google.common.base.Suppliers;
 import dev.cel.common.CelAbstractSyntaxTree;
-import dev.cel.common.CelFunctionDecl;
 import dev.cel.common.CelMutableAst;
 import dev.cel.common.CelOptions;
-import dev.cel.common.CelOverloadDecl;
 import dev.cel.common.CelValidationException;
 import dev.cel.common.CelValidationResult;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelMutableExpr;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.navigation.CelNavigableMutableAst;
 import dev.cel.common.types.SimpleType;
 import dev.cel.compiler.CelCompiler;
@@ -20,8 +20,6 @@ import dev.cel.extensions.CelListsExtensions;
 import dev.cel.extensions.CelRegexExtensions;
 import dev.cel.parser.CelStandardMacro;
 import dev.cel.runtime.CelEvaluationException;
-import dev.cel.runtime.CelFunctionBinding;
-import dev.cel.runtime.CelFunctionOverload;
 import dev.cel.runtime.CelRuntime;
 import dev.cel.runtime.CelRuntimeBuilder;
 import dev.cel.runtime.CelRuntimeFactory;
@@ -31,6 +29,8 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Forkline's dialect of CEL: its options, libraries and variables. Set up on first use. */
 final class Language {
@@ -51,7 +51,9 @@ final class Language {
   private static final Set<String> STRICTLY_TYPED = Set.of("_==_", "_!=_", "_?_:_", "@in");
 
   private static final CelCompiler COMPILER;
-  private static final CelRuntime RUNTIME;
+  private static final CelRuntime RUNTIME = runtime(Dialect.REVISED);
+  private static final Supplier<CelRuntime> ORIGINAL_RUNTIME =
+      Suppliers.memoize(() -> runtime(Dialect.ORIGINAL));
 
   private static final Checkers CHECKERS;
 
@@ -60,68 +62,42 @@ final class Language {
         CelCompilerFactory.standardCelCompilerBuilder()
             .setOptions(OPTIONS)
             .setStandardMacros(CelStandardMacro.STANDARD_MACROS);
-    CelRuntimeBuilder runtime = CelRuntimeFactory.plannerRuntimeBuilder().setOptions(OPTIONS);
+
     for (Variable variable : Variable.values()) {
       compiler.addVar(variable.word(), SimpleType.DYN);
     }
-    for (CelCompilerLibrary library : libraries()) {
-      compiler.addLibraries(library);
-      if (library instanceof CelRuntimeLibrary functions) {
-        runtime.addLibraries(functions);
-      }
-    }
+    compiler.addLibraries(libraries());
     var own = new ArrayList<>(List.of(ExtractAll.declaration()));
-    runtime.addFunctionBindings(ExtractAll.bindings());
     own.addAll(Functions.declarations());
-    runtime.addFunctionBindings(Functions.bindings());
-    mixArithmetic(own, runtime, "_+_", (a, b) -> a + b);
-    mixArithmetic(own, runtime, "_-_", (a, b) -> a - b);
-    mixArithmetic(own, runtime, "_*_", (a, b) -> a * b);
-    mixArithmetic(own, runtime, "_/_", (a, b) -> a / b);
+    own.addAll(Arithmetic.declarations());
     COMPILER = compiler.addFunctionDeclarations(own).build();
     CHECKERS = new Checkers(OPTIONS, libraries(), own);
-    RUNTIME = runtime.build();
   }
 
   private Language() {}
 
+  private static CelRuntime runtime(Dialect dialect) {
+    CelRuntimeBuilder runtime = CelRuntimeFactory.plannerRuntimeBuilder().setOptions(OPTIONS);
+    for (CelCompilerLibrary library : libraries()) {
+      if (library instanceof CelRuntimeLibrary functions) {
+        runtime.addLibraries(functions);
+      }
+    }
+    runtime.addFunctionBindings(ExtractAll.bindings()).addFunctionBindings(Functions.bindings());
+    Arithmetic.bind(runtime, dialect);
+    return runtime.build();
+  }
+
   /** Leaves out lists.range and regex.replace, which can fill the heap in a single call. */
   private static List<CelCompilerLibrary> libraries() {
     return List.of(
-        CelExtensions.optional(),
+        CelExtensions.optional(2),
         CelExtensions.strings(),
-        CelExtensions.math(),
+        CelExtensions.math(2),
         CelExtensions.bindings(),
         CelExtensions.encoders(OPTIONS),
         CelExtensions.lists(EnumSet.complementOf(EnumSet.of(CelListsExtensions.Function.RANGE))),
         CelExtensions.regex(CelRegexExtensions.Function.EXTRACT));
-  }
-
-  /**
-   * Many tools write the fraction 2.0 as 2. In plain CEL, {@code ratio * 100.0} would then fail on
-   * just the day when the ratio is whole.
-   */
-  private static void mixArithmetic(
-      List<CelFunctionDecl> declarations,
-      CelRuntimeBuilder runtime,
-      String operator,
-      CelFunctionOverload.Binary<Double, Double> apply) {
-    String intFirst = operator + "int_double";
-    String intSecond = operator + "double_int";
-    declarations.add(
-        CelFunctionDecl.newFunctionDeclaration(
-            operator,
-            CelOverloadDecl.newGlobalOverload(
-                intFirst, SimpleType.DOUBLE, SimpleType.INT, SimpleType.DOUBLE),
-            CelOverloadDecl.newGlobalOverload(
-                intSecond, SimpleType.DOUBLE, SimpleType.DOUBLE, SimpleType.INT)));
-    runtime.addFunctionBindings(
-        CelFunctionBinding.fromOverloads(
-            operator,
-            CelFunctionBinding.from(
-                intFirst, Long.class, Double.class, (a, b) -> apply.apply(a.doubleValue(), b)),
-            CelFunctionBinding.from(
-                intSecond, Double.class, Long.class, (a, b) -> apply.apply(a, b.doubleValue()))));
   }
 
   static CelAbstractSyntaxTree check(String source) {
@@ -157,9 +133,21 @@ final class Language {
     return ast.toParsedAst();
   }
 
-  static CelRuntime.Program plan(CelAbstractSyntaxTree checked) {
+  /** The parts of a source as it was written, or none if it does not parse. */
+  static Stream<CelExpr> nodesOf(String source) {
     try {
-      return RUNTIME.createProgram(Functions.link(checked));
+      return CelNavigableAst.fromAst(COMPILER.parse(source).getAst())
+          .getRoot()
+          .allNodes()
+          .map(node -> node.expr());
+    } catch (CelValidationException e) {
+      return Stream.of();
+    }
+  }
+
+  static CelRuntime.Program plan(CelAbstractSyntaxTree linked, Dialect dialect) {
+    try {
+      return (dialect == Dialect.REVISED ? RUNTIME : ORIGINAL_RUNTIME.get()).createProgram(linked);
     } catch (CelEvaluationException e) {
       throw new ExpressionException(String.valueOf(e.getMessage()));
     }

@@ -4,7 +4,9 @@ import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.navigation.CelNavigableAst;
+import dev.forkline.runbook.json.Masks;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -47,6 +49,11 @@ final class MaskWatch {
           "optional.ofNonZeroValue",
           "@sortByAssociatedKeys");
 
+  /** They put a text into another, and take nothing out of it. */
+  private static final Set<String> QUOTERS =
+      Set.of("join", "format", "string", "json.encode", "strings.quote");
+
+  private final Set<Long> takenApart = new HashSet<>();
   private final Set<Long> read = new HashSet<>();
   private final Set<Long> readWithin = new HashSet<>();
 
@@ -59,8 +66,14 @@ final class MaskWatch {
       node.map().entries().forEach(entry -> read.add(entry.key().id()));
     } else if (node.getKind() == Kind.CALL && !CARRIERS.contains(node.call().function())) {
       Set<Long> operands = SHALLOW.contains(node.call().function()) ? read : readWithin;
-      Stream.concat(node.call().target().stream(), node.call().args().stream())
-          .forEach(operand -> operands.add(operand.id()));
+      List<Long> ids =
+          Stream.concat(node.call().target().stream(), node.call().args().stream())
+              .map(CelExpr::id)
+              .toList();
+      operands.addAll(ids);
+      if (!SHALLOW.contains(node.call().function()) && !QUOTERS.contains(node.call().function())) {
+        takenApart.addAll(ids);
+      }
     }
   }
 
@@ -71,6 +84,15 @@ final class MaskWatch {
     }
     if (readWithin.contains(node.id())) {
       Masked.refuseWithin(value);
+    }
+  }
+
+  /** An error that shows a mask may be told to a person, but nothing may be worked out from it. */
+  void checkQuotation(CelExpr node, Object value) {
+    if (value instanceof String text
+        && takenApart.contains(node.id())
+        && text.contains(Masks.TEXT)) {
+      throw Masked.refusal();
     }
   }
 }

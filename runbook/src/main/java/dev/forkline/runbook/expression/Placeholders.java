@@ -28,6 +28,20 @@ public record Placeholders(List<String> pieces, List<String> sources) {
     return new Placeholders(pieces, sources);
   }
 
+  /** What stands in each placeholder of a text, or nothing if one is never closed. */
+  public static List<String> sourcesIn(String text) {
+    try {
+      return in(text).sources();
+    } catch (ExpressionException unclosed) {
+      return List.of();
+    }
+  }
+
+  /** Whether a text that is used as it stands has a placeholder that was meant to be filled. */
+  public static boolean readVariableIn(String text) {
+    return sourcesIn(text).stream().anyMatch(source -> Vocabulary.of(source).hasVariable());
+  }
+
   /** Whether the text is one placeholder and nothing else. */
   public boolean isOneValue() {
     return sources.size() == 1 && pieces.stream().allMatch(String::isEmpty);
@@ -38,8 +52,8 @@ public record Placeholders(List<String> pieces, List<String> sources) {
     int depth = 0;
     for (int i = from; i < text.length(); i++) {
       char c = text.charAt(i);
-      if (c == '"' || c == '\'') {
-        i = endOfString(text, i);
+      if (Lexemes.isQuote(c)) {
+        i = Lexemes.endOfString(text, i);
       } else if (c == '{') {
         depth++;
       } else if (c == '}' && depth > 0) {
@@ -50,17 +64,5 @@ public record Placeholders(List<String> pieces, List<String> sources) {
     }
     throw new ExpressionException(
         "a ${{ has no closing }}, or a quote or brace inside it is left open");
-  }
-
-  /** The index of the last character of the CEL string that opens at {@code open}. */
-  private static int endOfString(String text, int open) {
-    String single = text.substring(open, open + 1);
-    String quote = text.startsWith(single.repeat(3), open) ? single.repeat(3) : single;
-    boolean raw = Character.toLowerCase(text.charAt(open - 1)) == 'r';
-    int i = open + quote.length();
-    while (i < text.length() && !text.startsWith(quote, i)) {
-      i += !raw && text.charAt(i) == '\\' ? 2 : 1;
-    }
-    return i + quote.length() - 1;
   }
 }

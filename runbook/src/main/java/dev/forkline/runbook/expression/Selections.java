@@ -47,7 +47,7 @@ final class Selections {
         if (key instanceof String text && Masks.mayHide(masked, text)) {
           throw Masked.refusal();
         }
-      } else if (Numbers.isNumber(key) && Comparisons.equal(member.getKey(), key)) {
+      } else if (Numbers.isNumber(key) && Equality.ORIGINAL.equal(member.getKey(), key)) {
         return Optional.of(member.getValue());
       }
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -29,7 +30,11 @@ final class Tariff {
 
   private static final Set<String> REGEXES = Set.of("matches", "regex.extract", "regex.extractAll");
   private static final Set<String> PRODUCTS =
-      Set.of("replace", "join", "split", "contains", "indexOf", "lastIndexOf", "duration");
+      Set.of(
+          "replace", "join", "split", "contains", "indexOf", "lastIndexOf", "duration", "format");
+
+  /** No value this deep can be kept, and a much deeper one would overflow a stack that walks it. */
+  private static final int MAX_DEPTH = 2 * Limits.MAX_JSON_DEPTH;
 
   /**
    * Nodes that hand on a loop's growing list, which would be counted n times, and the objects of
@@ -104,7 +109,7 @@ final class Tariff {
 
   /** The account of one evaluation. */
   final class Meter implements CelEvaluationListener {
-    private final Map<Long, Long> lengths = new HashMap<>();
+    private final Map<Long, Object> operands = new HashMap<>();
     private final Budget budget;
 
     Meter(Budget budget) {
@@ -116,20 +121,24 @@ final class Tariff {
       if (free.contains(node.id())) {
         return;
       }
-      charge(value);
+      charge(value, 0);
       Product product = products.get(node.id());
       if (product != null) {
-        lengths.put(node.id(), length(value));
+        operands.put(node.id(), value);
         if (product.operands().getLast() == node.id()) {
-          budget.spend(cost(product, value));
+          List<Object> values =
+              product.operands().stream()
+                  .map(id -> Objects.requireNonNullElse(operands.remove(id), ""))
+                  .toList();
+          budget.spend(cost(product, values));
+          budget.foresee(Forecast.leastCostOf(product.function(), values));
         }
       }
     }
 
-    private long cost(Product call, Object lastOperand) {
-      long[] sizes =
-          call.operands().stream().mapToLong(id -> lengths.getOrDefault(id, 0L)).toArray();
-      Object pattern = call.regex() == null ? lastOperand : call.regex();
+    private static long cost(Product call, List<Object> values) {
+      long[] sizes = values.stream().mapToLong(Meter::length).toArray();
+      Object pattern = call.regex() == null ? values.getLast() : call.regex();
       if (REGEXES.contains(call.function()) && pattern instanceof String regex) {
         if (call.regex() == null) {
           Regexes.check(regex);
@@ -141,6 +150,7 @@ final class Tariff {
       return switch (call.function()) {
         case "duration" ->
             sizes[0] * sizes[0] / ELEMENT; // Its parser copies the rest at each unit.
+        case "format" -> 0;
         case "join" -> sizes[0] * sizes[1];
         case "replace" ->
             sizes[0] * sizes[1] / ELEMENT + (sizes[0] / Math.max(1, sizes[1]) + 1) * sizes[2];
@@ -157,15 +167,19 @@ final class Tariff {
       };
     }
 
-    private void charge(Object value) {
+    private void charge(Object value, int depth) {
       budget.spend(ELEMENT + length(value));
+      if (depth > MAX_DEPTH) {
+        throw new ExpressionException(
+            "it builds a value that is nested more than " + Limits.MAX_JSON_DEPTH + " levels deep");
+      }
       switch (value) {
-        case Collection<?> items -> items.forEach(this::charge);
+        case Collection<?> items -> items.forEach(item -> charge(item, depth + 1));
         case Map<?, ?> map -> {
-          map.keySet().forEach(this::charge);
-          map.values().forEach(this::charge);
+          map.keySet().forEach(key -> charge(key, depth + 1));
+          map.values().forEach(member -> charge(member, depth + 1));
         }
-        case Optional<?> optional -> optional.ifPresent(this::charge);
+        case Optional<?> optional -> optional.ifPresent(held -> charge(held, depth + 1));
         default -> {}
       }
     }

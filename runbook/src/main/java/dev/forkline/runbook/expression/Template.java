@@ -10,6 +10,7 @@ import dev.forkline.runbook.json.JsonText;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A JSON value with expressions in it. */
 public sealed interface Template {
@@ -31,10 +32,13 @@ public sealed interface Template {
     };
   }
 
+  default Stream<Access> accesses() {
+    return expressions().stream().flatMap(each -> each.accesses().stream());
+  }
+
   /** What it reads of a variable, which has no parts if it reads nothing. */
   default Usage usage(Variable variable) {
-    return expressions().stream()
-        .flatMap(each -> each.accesses().stream())
+    return accesses()
         .filter(access -> access.variable() == variable)
         .map(Access::usage)
         .reduce(Usage.kind(), Usage::and);

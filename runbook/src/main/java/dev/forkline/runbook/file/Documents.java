@@ -9,6 +9,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.StaleTime;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
@@ -90,7 +91,7 @@ public final class Documents {
   }
 
   /**
-   * Reads a file that holds one value, such as a workflow's input.
+   * Reads a file that holds one value, such as a node's config.
    *
    * @throws InvalidFileException with every problem
    */
@@ -104,8 +105,21 @@ public final class Documents {
    * @throws InvalidFileException with every problem
    */
   public static <T> T readValue(SourceFile file, String label, Function<Field, T> reader) {
+    return readValue(Parsed.from(file), label, reader);
+  }
+
+  /**
+   * Reads a workflow's input.
+   *
+   * @throws InvalidFileException with every problem
+   */
+  public static Json readInput(SourceFile file) {
+    return readValue(Parsed.fromInput(file), "the file", field -> Json.of(field.node()));
+  }
+
+  private static <T> T readValue(Parsed file, String label, Function<Field, T> reader) {
     var problems = new ArrayList<Problem>();
-    Draft draft = only(Parsed.from(file), problems);
+    Draft draft = only(file, problems);
     if (draft == null) {
       throw new InvalidFileException(problems);
     }
@@ -222,7 +236,9 @@ public final class Documents {
     for (Document document : List.copyOf(documents)) {
       Draft draft = defined.get(label(Document.Kind.RUNBOOK, document.name()));
       if (draft != null && document.kind() == Document.Kind.RUNBOOK) {
-        for (Mistake mistake : UnusedArgs.in(document.source(), tools)) {
+        var mistakes = new ArrayList<>(UnusedArgs.in(document.source(), tools));
+        mistakes.addAll(StaleTime.in(document.source(), tools));
+        for (Mistake mistake : mistakes) {
           problems.add(draft.problem(mistake));
           documents.remove(document);
         }

@@ -26,7 +26,7 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
    * @param jsonExpected says of text that is not JSON whether it was meant to be, or may be YAML's
    *     flow style
    */
-  private static Parsed from(SourceFile file, Predicate<String> jsonExpected) {
+  private static Parsed from(SourceFile file, Predicate<String> jsonExpected, boolean allFreeText) {
     String text;
     try {
       text = decode(file.bytes());
@@ -40,16 +40,25 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
         return json;
       }
     }
-    return parse(file.name(), text, YamlSyntax::read);
+    return parse(file.name(), text, (yaml, to) -> YamlSyntax.read(yaml, to, allFreeText));
   }
 
   static Parsed from(SourceFile file) {
-    return from(file, _ -> file.name().toLowerCase(Locale.ROOT).endsWith(".json"));
+    return from(file, _ -> isNamedJson(file), false);
+  }
+
+  /** Any value in an input may be free text. */
+  static Parsed fromInput(SourceFile file) {
+    return from(file, _ -> isNamedJson(file), true);
+  }
+
+  private static boolean isNamedJson(SourceFile file) {
+    return file.name().toLowerCase(Locale.ROOT).endsWith(".json");
   }
 
   /** A body has no name to tell by. If its first key is in double quotes, it is held to JSON. */
   static Parsed fromBody(SourceFile body) {
-    return from(body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt());
+    return from(body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt(), false);
   }
 
   private static Parsed parse(String file, String text, BiConsumer<String, TreeBuilder> syntax) {

@@ -38,15 +38,16 @@ final class YamlSyntax {
   private final Map<String, TreeBuilder.Sized> anchors = new HashMap<>();
   private final Deque<NodeEvent> open = new ArrayDeque<>();
 
-  private YamlSyntax(String text, TreeBuilder to) {
+  private YamlSyntax(String text, TreeBuilder to, boolean allFreeText) {
     this.text = text;
     this.lines = text.lines().toList();
     this.to = to;
-    traps = new YamlTraps(to);
+    traps = new YamlTraps(to, allFreeText);
   }
 
-  static void read(String text, TreeBuilder to) {
-    new YamlSyntax(text, to).read();
+  /** {@code allFreeText} is for a value that has no fields of its own, such as an input. */
+  static void read(String text, TreeBuilder to, boolean allFreeText) {
+    new YamlSyntax(text, to, allFreeText).read();
   }
 
   private void read() {
@@ -133,7 +134,9 @@ final class YamlSyntax {
     }
     scalar.getAnchor().ifPresent(anchor -> traps.checkAnchor(anchor.getValue(), line));
     traps.checkEscapes(scalar, line);
+    traps.checkFolds(scalar, line);
     if (scalar.isFolded() || scalar.isLiteral()) {
+      traps.checkBlock(scalar, line);
       return TextNode.valueOf(block(scalar.getValue()));
     }
     if (!scalar.isPlain() || scalar.getTag().isPresent()) {

@@ -1,6 +1,12 @@
 package dev.forkline.runbook.file;
 
+import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.expression.Lexemes;
+import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.expression.Vocabulary;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.snakeyaml.engine.v2.events.ScalarEvent;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 
@@ -9,15 +15,21 @@ final class YamlTraps {
   static final String QUOTE_IT = "Put the whole value in quotes.";
 
   /** {@code channel: #ops} and {@code text: see #42}, where the comment was surely not meant. */
-  private static final Pattern LOST_VALUE = Pattern.compile(" +#[^\\s#].*");
+  private static final Pattern LOST_VALUE = Pattern.compile("(?s)[ \\t]+#[^\\s#].*");
 
-  private static final Pattern LOST_NUMBER = Pattern.compile(" #\\d.*");
+  private static final Pattern LOST_NUMBER = Pattern.compile("(?s) #\\d.*");
 
-  /** {@code text: tell #ops}, in one of the places whose text is sent to a tool or a person. */
-  private static final Pattern LOST_WORD = Pattern.compile(" #[^\\s#].*");
+  /** {@code key: ticket #${{ input.ticket }}}, wherever it stands. */
+  private static final Pattern LOST_PLACEHOLDER = Pattern.compile("(?s)[ \\t]+#+ ?\\$\\{\\{.*");
 
-  private static final Pattern SENT =
-      Pattern.compile("(?s).*/(args|approval/message|query|body|form)(/.*)?");
+  /** {@code text: tell #ops}, which counts in {@link #FREE_TEXT}. */
+  private static final Pattern LOST_WORD = Pattern.compile("(?s)[ \\t]#+[^\\s#].*");
+
+  /** The places whose value may be any text. An anchor under {@code x-} may be used in any. */
+  private static final Pattern FREE_TEXT =
+      Pattern.compile(
+          "(?s).*/(args|message|reason|idempotency_key|for_each|output|default|enum|query|body|form"
+              + "|headers|next|params|client_id|input|replies/.+|expect|x-[^/]*)(/.*)?");
 
   /** The start of {@code {msg="disk: full"}}, which YAML cuts at the colon. */
   private static final Pattern MATCHER = Pattern.compile("[=~] ?[\"'`]");
@@ -25,9 +37,60 @@ final class YamlTraps {
   private static final Pattern ANCHOR = Pattern.compile("[\\p{L}\\p{N}_./-]+");
 
   private final TreeBuilder to;
+  private final boolean allFreeText;
 
-  YamlTraps(TreeBuilder to) {
+  YamlTraps(TreeBuilder to, boolean allFreeText) {
     this.to = to;
+    this.allFreeText = allFreeText;
+  }
+
+  /** {@code op: >} and {@code latency: >5}. */
+  void checkBlock(ScalarEvent block, int line) {
+    if (block.getValue().isEmpty() && !isDescription()) {
+      to.slip(line, "YAML reads > or | as the start of a block, and this one is empty.", QUOTE_IT);
+    }
+  }
+
+  /**
+   * A {@code //} comment ends with its line, and only a {@code |} block keeps the ends of lines.
+   */
+  void checkFolds(ScalarEvent scalar, int line) {
+    String text = scalar.getValue();
+    if (scalar.isLiteral() || !text.contains("//") || isDescription()) {
+      return;
+    }
+    List<String> lines = written(scalar).lines().map(YamlTraps::unescaped).toList();
+    if (lines.size() > 1
+        && Stream.concat(Stream.of(text), Placeholders.sourcesIn(text).stream())
+            .anyMatch(source -> hasCommentAcross(source, lines))) {
+      to.slip(
+          line,
+          "YAML joins these lines into one, so the // comment would hide the lines after it.",
+          "Write the value as a | block, or remove the comment.");
+    }
+  }
+
+  private static boolean hasCommentAcross(String source, List<String> lines) {
+    return source.length() <= Limits.MAX_EXPRESSION_CHARS
+        && Lexemes.of(source).comments().stream()
+            .flatMap(comment -> Stream.of(unescaped(comment).split("//")))
+            .map(String::strip)
+            .anyMatch(words -> lines.stream().noneMatch(each -> each.contains(words)))
+        && Vocabulary.of(source).hasVariable();
+  }
+
+  /** Without the characters that YAML's quotes spell in another way. */
+  private static String unescaped(String text) {
+    return text.replaceAll("['\"\\\\]", "");
+  }
+
+  private boolean isDescription() {
+    String place = to.pointer().toString();
+    return place.endsWith("/description") && !isFreeText(place);
+  }
+
+  private boolean isFreeText(String place) {
+    return allFreeText || FREE_TEXT.matcher(place).matches();
   }
 
   void checkKeyInBraces(ScalarEvent key, int line) {
@@ -78,7 +141,7 @@ final class YamlTraps {
       to.slip(
           line,
           "in double quotes, YAML reads \\b as a backspace.",
-          "Put the value in single quotes, which keep each backslash.");
+          "Put the value in single quotes, which keep each backslash. In an expression, also write r'...'.");
     }
   }
 
@@ -91,9 +154,8 @@ final class YamlTraps {
   void checkComment(ScalarEvent plain, boolean isText, int line) {
     String rest = plain.getEndMark().map(YamlTraps::restOfLine).orElse("");
     if ((plain.getValue().isEmpty() ? LOST_VALUE : LOST_NUMBER).matcher(rest).matches()
-        || (isText
-            && LOST_WORD.matcher(rest).matches()
-            && SENT.matcher(to.pointer().toString()).matches())) {
+        || LOST_PLACEHOLDER.matcher(rest).matches()
+        || (isText && LOST_WORD.matcher(rest).matches() && isFreeText(to.pointer().toString()))) {
       to.slip(
           line,
           "YAML drops everything from # on, as a comment.",
@@ -105,10 +167,11 @@ final class YamlTraps {
   private static String restOfLine(Mark mark) {
     int[] buffer = mark.getBuffer();
     int end = mark.getPointer();
-    while (end < buffer.length && (buffer[end] == ' ' || buffer[end] == '#')) {
+    while (end < buffer.length
+        && (buffer[end] == ' ' || buffer[end] == '\t' || buffer[end] == '#')) {
       end++;
     }
-    end = Math.min(buffer.length, end + 1);
+    end = Math.min(buffer.length, end + Placeholders.OPEN.length());
     return new String(buffer, mark.getPointer(), end - mark.getPointer());
   }
 }

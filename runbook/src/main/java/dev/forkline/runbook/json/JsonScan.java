@@ -68,7 +68,7 @@ public final class JsonScan {
     long values = 1;
     if (parser.currentToken().isStructStart()) {
       for (int i = 0; !parser.nextToken().isStructEnd(); i++) {
-        String key = Integer.toString(i);
+        String key = usage.isWhole() ? "" : Integer.toString(i);
         if (parser.currentToken() == JsonToken.FIELD_NAME) {
           key = parser.currentName();
           parser.nextToken();

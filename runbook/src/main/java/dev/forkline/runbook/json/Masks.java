@@ -91,6 +91,13 @@ public final class Masks {
     return null;
   }
 
+  /** Whether any string in the value shows a mask, marked or not, as an error's quotation does. */
+  public static boolean isShownIn(JsonNode node) {
+    return node.isTextual()
+        ? node.textValue().contains(TEXT)
+        : node.isContainerNode() && node.valueStream().anyMatch(Masks::isShownIn);
+  }
+
   /** The value less its masked parts. A list ends at the first, so that no item moves. */
   public static JsonNode omit(JsonNode node) {
     if (find(node) == null) {

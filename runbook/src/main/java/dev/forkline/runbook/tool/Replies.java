@@ -12,6 +12,8 @@ import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
@@ -28,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param mask takes the secrets out of a body, or of the headers
  * @param maxValues how many values of a body over 4 MiB an expression may read
  */
-public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxValues) {
+public record Replies(
+    Tool tool, Dialect dialect, Json args, UnaryOperator<Json> mask, long maxValues) {
   /**
    * The step's output from a successful reply: its body, or what the tool's {@code output} picks.
    */
@@ -191,17 +194,22 @@ public record Replies(Tool tool, Json args, UnaryOperator<Json> mask, long maxVa
     return expression
         .value()
         .render(
-            wanted ->
-                values.computeIfAbsent(
-                    wanted,
-                    variable ->
-                        switch (variable) {
-                          case STATUS -> IntNode.valueOf(reply.status());
-                          case ARGS -> args.tree();
-                          case HEADERS -> seen.apply(headers(expression, reply)).tree();
-                          default ->
-                              body(Objects.requireNonNull(expression.body()), reply.body(), seen);
-                        }));
+            Bindings.of(
+                dialect,
+                wanted ->
+                    values.computeIfAbsent(
+                        wanted,
+                        variable ->
+                            switch (variable) {
+                              case STATUS -> IntNode.valueOf(reply.status());
+                              case ARGS -> args.tree();
+                              case HEADERS -> seen.apply(headers(expression, reply)).tree();
+                              default ->
+                                  body(
+                                      Objects.requireNonNull(expression.body()),
+                                      reply.body(),
+                                      seen);
+                            })));
   }
 
   private JsonNode body(Usage usage, Payload body, UnaryOperator<Json> seen) {

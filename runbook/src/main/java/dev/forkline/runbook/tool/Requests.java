@@ -12,8 +12,11 @@ import dev.forkline.runbook.Endpoint.Body;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.nio.charset.Charset;
 import java.util.Map;
@@ -39,34 +42,52 @@ public final class Requests {
    */
   public static Request build(
       Tool tool,
+      Dialect dialect,
       Json args,
       @Nullable String idempotencyKey,
       Function<String, @Nullable String> secrets)
       throws RequestException {
-    return build(tool, args, idempotencyKey, NullNode.getInstance(), secrets);
+    return build(tool, dialect, args, idempotencyKey, NullNode.getInstance(), secrets);
+  }
+
+  /** The same, in the original dialect. */
+  public static Request build(
+      Tool tool,
+      Json args,
+      @Nullable String idempotencyKey,
+      Function<String, @Nullable String> secrets)
+      throws RequestException {
+    return build(tool, Dialect.ORIGINAL, args, idempotencyKey, secrets);
   }
 
   /** The same, for a request about a job. */
   public static Request build(
       Tool tool,
+      Dialect dialect,
       Json args,
       @Nullable String idempotencyKey,
       JsonNode jobId,
       Function<String, @Nullable String> secrets)
       throws RequestException {
     Endpoint endpoint = tool.endpoint();
-    Bindings bindings = bindings(endpoint, args, idempotencyKey, jobId, secrets);
+    Bindings bindings =
+        Bindings.of(dialect, values(endpoint, args, idempotencyKey, jobId, secrets));
+    // A filter that is left out makes "delete none of these" into "delete all".
+    boolean needsItems = dialect == Dialect.REVISED && tool.effect() == ToolEffect.WRITE;
     try {
+      if (dialect == Dialect.REVISED && tool.flaw() != null) {
+        throw new IllegalArgumentException(tool.flaw());
+      }
       Map<String, String> headers = headers(endpoint, bindings);
-      byte[] body = body(endpoint.body(), args, bindings, headers);
-      return new Request(endpoint.method(), target(endpoint, bindings), headers, body);
+      byte[] body = body(endpoint.body(), args, bindings, headers, needsItems);
+      return new Request(endpoint.method(), target(endpoint, bindings, needsItems), headers, body);
     } catch (ExpressionException | IllegalArgumentException e) {
       throw new RequestException(
           "cannot make the request for " + tool + ": " + e.getMessage(), false);
     }
   }
 
-  private static Bindings bindings(
+  private static Function<Variable, JsonNode> values(
       Endpoint endpoint,
       Json args,
       @Nullable String idempotencyKey,
@@ -93,7 +114,7 @@ public final class Requests {
         };
   }
 
-  private static String target(Endpoint endpoint, Bindings bindings) {
+  private static String target(Endpoint endpoint, Bindings bindings, boolean needsItems) {
     String path = endpoint.url().getRawPath();
     if (endpoint.path() != null) {
       path =
@@ -105,7 +126,7 @@ public final class Requests {
                 Objects.toString(endpoint.url().getRawQuery(), ""),
                 endpoint.query() == null
                     ? ""
-                    : Escaping.parameters("query", endpoint.query().render(bindings)))
+                    : Escaping.parameters("query", endpoint.query().render(bindings), needsItems))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
@@ -126,7 +147,8 @@ public final class Requests {
     return headers;
   }
 
-  private static byte[] body(Body body, Json args, Bindings bindings, Map<String, String> headers) {
+  private static byte[] body(
+      Body body, Json args, Bindings bindings, Map<String, String> headers, boolean needsItems) {
     return switch (body) {
       case Body.None() -> new byte[0];
       case Body.Args() -> {
@@ -142,7 +164,7 @@ public final class Requests {
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield Escaping.parameters("form", fields.render(bindings)).getBytes(UTF_8);
+        yield Escaping.parameters("form", fields.render(bindings), needsItems).getBytes(UTF_8);
       }
     };
   }

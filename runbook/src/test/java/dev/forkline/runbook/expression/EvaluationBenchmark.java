@@ -61,7 +61,7 @@ public final class EvaluationBenchmark {
     time("step with a condition", () -> steps.get(2).evaluate(scope));
     time("the condition alone", () -> steps.get(2).skipped(scope));
 
-    CelRuntime.Program plain = Language.plan(Language.check(CONDITION));
+    CelRuntime.Program plain = Language.plan(Language.check(CONDITION), Dialect.REVISED);
     JsonNode tree = output.tree();
     Object converted = Values.toCel(tree);
     Object convertedView = Values.toCel(requireNonNull(scope.view(0)));

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.Usage;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -31,7 +32,7 @@ class CallsTest {
       Map.of("TOKEN", "hunter2", "BROKEN", "hunter2\nx");
 
   private static Request request(String fields, Json args) throws RequestException {
-    return Requests.build(tool(WRITE + fields), args, "key-1", SECRETS::get);
+    return Requests.build(tool(WRITE + fields), Dialect.REVISED, args, "key-1", SECRETS::get);
   }
 
   @Test
@@ -69,11 +70,13 @@ class CallsTest {
       Object source =
           json.getMethod("parse", String.class).invoke(null, tool(WRITE).source().toString());
       Object plain = tool.getMethod("of", json).invoke(null, source);
+      Class<?> dialect = loader.loadClass(Dialect.class.getName());
+      Object revised = dialect.getField("REVISED").get(null);
       Object request =
           loader
               .loadClass(Requests.class.getName())
-              .getMethod("build", tool, json, String.class, Function.class)
-              .invoke(null, plain, source, null, null);
+              .getMethod("build", tool, dialect, json, String.class, Function.class)
+              .invoke(null, plain, revised, source, null, null);
       Class<?> media = loader.loadClass(MediaType.class.getName());
       Class<?> payload = loader.loadClass(Payload.class.getName());
       Class<?> reply = loader.loadClass(ToolReply.class.getName());
@@ -89,7 +92,7 @@ class CallsTest {
               .getMethod("output", reply)
               .invoke(
                   replies.getConstructors()[0].newInstance(
-                      plain, source, UnaryOperator.identity(), 0),
+                      plain, revised, source, UnaryOperator.identity(), 0),
                   reply.getConstructors()[0].newInstance(200, null, body, seven));
       assertThat(request + " " + output).isEqualTo("POST request " + Evaluated.of(Json.parse("7")));
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.expression.Dialect;
 import java.nio.charset.Charset;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ class RepliesTest {
   private static Replies of(String fields) {
     return new Replies(
         tool("effect: write\nurl: http://127.0.0.1:1/\n" + fields),
+        Dialect.REVISED,
         json("{'a':1}"),
         UnaryOperator.identity(),
         100);

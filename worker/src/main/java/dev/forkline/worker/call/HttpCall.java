@@ -193,7 +193,8 @@ final class HttpCall {
       Request following;
       if (next instanceof ObjectNode changes) {
         Json args = Json.of(((ObjectNode) verdicts.args().tree()).setAll(changes));
-        verdicts = new Verdicts(verdicts.tool(), args, false, verdicts.keyring());
+        verdicts =
+            new Verdicts(verdicts.tool(), verdicts.dialect(), args, false, verdicts.keyring());
         following = maker.requestFor(args);
       } else {
         following = Links.follow(request, next.textValue(), home());

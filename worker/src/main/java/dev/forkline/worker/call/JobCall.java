@@ -14,6 +14,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.tool.Requests;
 import dev.forkline.runbook.tool.ToolReply;
@@ -132,14 +133,15 @@ final class JobCall implements JobMachine.Shell {
       // A result may echo a secret of any earlier request, so those share a keyring. But a cancel
       // may be open beside a poll, and a keyring is for one thread at a time.
       Keyring used = request == JobRequest.CANCEL ? newKeyring() : keyring;
+      Dialect dialect = Dialect.of(call.rules());
       means
           .sender()
           .accept(
               new CallPart(
                   call,
                   room,
-                  new Verdicts(asked, call.args(), false, used),
-                  args -> Requests.build(asked, args, key, id, used::get),
+                  new Verdicts(asked, dialect, call.args(), false, used),
+                  args -> Requests.build(asked, dialect, args, key, id, used::get),
                   request == JobRequest.FETCH ? Verdicts::success : this::read,
                   sendBy,
                   timeoutAt),

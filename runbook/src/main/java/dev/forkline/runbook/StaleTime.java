@@ -1,0 +1,59 @@
+package dev.forkline.runbook;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import dev.forkline.runbook.expression.Variable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a read that must be fresh, but asks about {@code workflow.started_at} in a runbook that may
+ * be prepared. That time is then up to a minute old, however late the read is sent.
+ */
+public final class StaleTime {
+  private static final long PREPARED_MILLIS = 60_000;
+
+  private StaleTime() {}
+
+  /** Whether this runbook must not be prepared, though it may have been stored as allowing it. */
+  public static boolean isIn(Function<Step, Tool> tools, Runbook runbook) {
+    return runbook.steps().stream()
+        .anyMatch(step -> step.tool() != null && isIn(step, tools.apply(step)));
+  }
+
+  /** {@code source} must be valid. {@code tools} gives null for one that is not known. */
+  public static List<Mistake> in(Json source, Function<String, @Nullable Tool> tools) {
+    Runbook runbook = Runbook.of(source);
+    var mistakes = new ArrayList<Mistake>();
+    for (Step step : runbook.mayBePrepared() ? runbook.steps() : List.<Step>of()) {
+      Tool tool = step.tool() == null ? null : tools.apply(step.tool());
+      if (tool != null && isIn(step, tool)) {
+        mistakes.add(
+            new Mistake(
+                JsonPointer.compile("/steps/" + step.index() + "/args"),
+                "the "
+                    + tool
+                    + " must answer afresh, but with \"prepare\" workflow.started_at may be a minute old.",
+                "Leave the time to the tool, or remove \"prepare\"."));
+      }
+    }
+    return mistakes;
+  }
+
+  private static boolean isIn(Step step, Tool tool) {
+    boolean fresh =
+        tool.effect() == ToolEffect.LIVE_READ
+            || (tool.effect() == ToolEffect.READ && tool.freshForMillis() < PREPARED_MILLIS);
+    return fresh
+        && requireNonNull(step.call())
+            .expressions()
+            .flatMap(each -> each.accesses().stream())
+            .anyMatch(
+                access ->
+                    access.variable() == Variable.WORKFLOW
+                        && access.usage().part("started_at") != null);
+  }
+}
