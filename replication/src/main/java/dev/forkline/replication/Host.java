@@ -2,6 +2,7 @@ package dev.forkline.replication;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,20 @@ public interface Host extends AutoCloseable {
    *
    * @param members the group's members, after the change that left this node out has completed
    */
-  void remove(int group, List<Member> members) throws IOException;
+  default void remove(int group, List<Member> members) throws IOException {
+    Member.check(members);
+    removeIf(group, () -> members);
+  }
+
+  /**
+   * Stops this node's replica, and only then asks whether it has left, since the group could take a
+   * running one back before it was deleted. Without that proof it runs on, having forgotten
+   * nothing. It blocks, but holds up no other group.
+   *
+   * @param proof gives the group's members, or none unless this node has left. It may block.
+   * @return whether the replica was deleted
+   */
+  boolean removeIf(int group, Supplier<List<Member>> proof) throws IOException;
 
   /** From now on, reaches this node at this address, whatever the groups' logs say. */
   void setAddress(Member member);

@@ -25,6 +25,11 @@ public interface Witnesses {
     return false;
   }
 
+  /** Whether this node is known to be a member of a group that is not moving. Must not block. */
+  default boolean belongsHere(int group) {
+    return false;
+  }
+
   /** What is known of a group, apart from this node's files. */
   sealed interface Answer {}
 

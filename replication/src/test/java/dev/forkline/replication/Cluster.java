@@ -43,6 +43,7 @@ final class Cluster implements AutoCloseable {
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
   final List<String> replaced = new CopyOnWriteArrayList<>();
   final Map<String, Path> disks = new ConcurrentHashMap<>();
+  final List<String> placed = new CopyOnWriteArrayList<>();
   volatile int format = 2;
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
@@ -99,6 +100,11 @@ final class Cluster implements AutoCloseable {
       @Override
       public boolean hasLeft(int group, String other) {
         return replaced.contains(other);
+      }
+
+      @Override
+      public boolean belongsHere(int group) {
+        return placed.contains(node);
       }
     };
   }

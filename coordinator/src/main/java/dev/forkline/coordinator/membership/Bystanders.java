@@ -70,6 +70,14 @@ public final class Bystanders implements Witnesses {
     return topology != null && !topology.group(group).isHeldBy(node);
   }
 
+  @Override
+  public boolean belongsHere(int group) {
+    Topology topology = metadata.isCurrent() ? metadata.topology() : null;
+    return topology != null
+        && !topology.group(group).moving()
+        && topology.group(group).members().contains(mesh.self());
+  }
+
   private Answer ofShard(int shard) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
     if (topology == null) {

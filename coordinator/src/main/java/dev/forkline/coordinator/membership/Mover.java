@@ -18,7 +18,6 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
-import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -49,20 +48,17 @@ public final class Mover implements AutoCloseable {
   private static final long MAX_LAG_ENTRIES = 8;
   private static final long PAUSE_AFTER_FAILURE_MILLIS = 2_000;
 
-  /** A newcomer can be sent a replica before its copy says why, but not by more than a lease. */
-  private static final long STRAY_MILLIS = 6_000;
-
   private final Host host;
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final IntUnaryOperator liveWorkflows;
   private final Invitations invitations;
   private final Health health;
+  private final Strays strays;
   private final BooleanSupplier mayLead;
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
   private final Map<Integer, String> heirs = new HashMap<>();
-  private final Map<Integer, Long> straySince = new HashMap<>();
   private final Map<String, Member> addresses = new HashMap<>();
   private long nextHandOverAt = Long.MIN_VALUE;
 
@@ -82,6 +78,12 @@ public final class Mover implements AutoCloseable {
     this.host = host;
     this.mesh = mesh;
     this.metadata = metadata;
+    strays =
+        new Strays(
+            mesh.self(),
+            host,
+            new Departures(mesh, metadata)::successors,
+            drop -> Thread.ofPlatform().daemon().name("stray").start(drop));
   }
 
   public void start() {
@@ -112,12 +114,12 @@ public final class Mover implements AutoCloseable {
           }
         }
         if (current) {
-          dropIfStray(log.group(), topology);
+          strays.check(status, topology, ClusterClock.monotonicMillis());
         } else {
-          straySince.clear();
+          strays.forget();
         }
       }
-    } catch (IOException | RuntimeException e) {
+    } catch (RuntimeException e) {
       LOG.warn("Could not move a replica, and will try again", e);
     }
   }
@@ -237,17 +239,5 @@ public final class Mover implements AutoCloseable {
               return completedFuture(null);
             },
             CompletableFuture.delayedExecutor(PAUSE_AFTER_FAILURE_MILLIS, MILLISECONDS)));
-  }
-
-  private void dropIfStray(int group, Topology topology) throws IOException {
-    long now = ClusterClock.monotonicMillis();
-    Assignment wanted = topology.group(group);
-    if (wanted.isHeldBy(mesh.self()) || wanted.moving()) {
-      straySince.remove(group);
-    } else if (now - straySince.computeIfAbsent(group, _ -> now) > STRAY_MILLIS) {
-      straySince.remove(group);
-      host.remove(group, topology.members(group));
-      LOG.info("{} has left this node", Topology.nameOf(group));
-    }
   }
 }

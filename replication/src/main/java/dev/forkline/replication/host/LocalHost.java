@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -104,13 +105,20 @@ public final class LocalHost implements Host {
     Optional<Tombstone> left = dir.tombstone();
     if (request instanceof Message.Probe(Standing asker, boolean invite)
         && (invite || asker.introduces(config.nodeId()))
-        && left.map(tombstone -> !tombstone.last().reaches(asker.last())).orElse(true)
+        && (left.isEmpty() || isWantedBack(dir.group(), left.get(), asker, invite))
         && !closed
         && !replicas.containsKey(dir.group())) {
       dir.join(asker);
       open(dir);
     }
     return new Message.Absent(left.map(Tombstone::members).orElse(List.of()));
+  }
+
+  /** A quiet group's log may end just where this node's did. */
+  private boolean isWantedBack(int group, Tombstone left, Standing asker, boolean invite) {
+    return !left.last().reaches(asker.last())
+        || (invite && asker.last().equals(left.last()))
+        || config.witnesses().belongsHere(group);
   }
 
   @Override
@@ -136,17 +144,31 @@ public final class LocalHost implements Host {
   }
 
   @Override
-  public synchronized void remove(int group, List<Member> members) throws IOException {
-    Member.check(members);
-    if (names(members)) {
-      throw new IllegalArgumentException(config.nodeId() + " is still one of " + members);
+  public boolean removeIf(int group, Supplier<List<Member>> proof) throws IOException {
+    Replica replica = replicas.get(group);
+    if (replica == null) {
+      return false;
     }
-    Replica replica = replicas.remove(group);
-    if (replica != null) {
-      replica.supervisor().stop();
-      replica.close(true);
-      dirOf(group).remove(new Tombstone(members, replica.supervisor().lastHeld()));
+    replica.supervisor().suspend();
+    try {
+      List<Member> members = proof.get();
+      if (names(members)) {
+        throw new IllegalArgumentException(config.nodeId() + " is still one of " + members);
+      }
+      return !members.isEmpty() && delete(replica, members);
+    } finally {
+      replica.supervisor().resume();
     }
+  }
+
+  private synchronized boolean delete(Replica replica, List<Member> members) throws IOException {
+    if (!replicas.remove(replica.group(), replica)) {
+      return false;
+    }
+    replica.supervisor().stop();
+    replica.close(true);
+    dirOf(replica.group()).remove(new Tombstone(members, replica.supervisor().lastHeld()));
+    return true;
   }
 
   private boolean names(List<Member> members) {
