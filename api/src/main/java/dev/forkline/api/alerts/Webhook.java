@@ -39,13 +39,15 @@ public final class Webhook {
     var results = new AlertResults();
     AlertStream.read(
         exchange.upload(),
-        batch ->
-            batch.alerts().stream()
-                .gather(
-                    Gatherers.mapConcurrent(
-                        AlertStream.BATCH_ALERTS,
-                        alert -> outcome(exchange, alert, batch.groupLabels())))
-                .forEach(results::add));
+        batch -> {
+          exchange.readmit(); // One delivery can go on for ever.
+          batch.alerts().stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      AlertStream.BATCH_ALERTS,
+                      alert -> outcome(exchange, alert, batch.groupLabels())))
+              .forEach(results::add);
+        });
     return results.answer();
   }
 

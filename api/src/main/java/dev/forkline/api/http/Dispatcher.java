@@ -5,6 +5,7 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
@@ -55,7 +56,10 @@ final class Dispatcher {
           route.access() == Access.NONE
               ? null
               : gatekeeper.admit(authorization, route.access(), namespace);
-      Runnable admission = () -> gatekeeper.admit(authorization, route.access(), namespace);
+      Runnable admission =
+          token == null
+              ? () -> {}
+              : () -> gatekeeper.admit(authorization, route.access(), namespace);
       Upload upload =
           route.upload() ? bodies.upload(request, route.maxBodyBytes(), answered) : null;
       CompletableFuture<byte[]> whole =
@@ -94,10 +98,24 @@ final class Dispatcher {
   }
 
   private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {
+    if (route.method().equals(HttpMethod.GET)) {
+      return whileAdmitted(route.handler().handle(exchange), exchange);
+    }
+    exchange.readmit(); // A client can hold its body back until its token has been revoked.
     return exchange.bodyBytes().length <= MAX_INLINE_BODY_BYTES
         ? route.handler().handle(exchange)
         : CompletableFuture.completedFuture(exchange)
             .thenComposeAsync(route.handler()::handle, Thread::startVirtualThread);
+  }
+
+  /** A read can wait for a leader, and then show what was committed after a revocation. */
+  private static CompletableFuture<Answer> whileAdmitted(
+      CompletableFuture<Answer> read, Exchange exchange) {
+    return read.thenApply(
+        answer -> {
+          exchange.readmit();
+          return answer;
+        });
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.runbook.Names;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
@@ -119,7 +120,13 @@ public final class Exchange {
 
   /** Changes the catalog in the token's name, blocking. Returns whether something was made. */
   public boolean change(Change change) {
-    return Catalogs.accepted(coordinator.change(command(change)).join());
+    Command command = command(change);
+    readmit(); // After the command is dated, so that a later token of this name is the younger.
+    Verdict verdict = coordinator.change(command).join();
+    if (verdict instanceof Verdict.Refused) {
+      readmit();
+    }
+    return Catalogs.accepted(verdict);
   }
 
   /** Adds to the audit trail without waiting, so that emergencies need no metadata leader. */
@@ -129,7 +136,8 @@ public final class Exchange {
   }
 
   private Command command(Change change) {
-    return Command.of(token().name(), coordinator.now(), change);
+    // The clock of the node that made the token may be a little ahead of this one's.
+    return Command.of(token().name(), Math.max(coordinator.now(), token().at()), change);
   }
 
   /** Gives up on a long wait when the client goes away or this node stops. */
@@ -141,7 +149,8 @@ public final class Exchange {
    * Starts a stream of server-sent events, or adds to it. Completes once the client has taken them.
    */
   public CompletableFuture<?> send(List<ServerEvent> events, PieceSource source) {
-    return responder.stream(200, ServerEvent.TYPE, ServerEvent.render(events).stretches(), source);
+    return responder.stream(
+        200, ServerEvent.TYPE, ServerEvent.render(events).stretches(), source, admission);
   }
 
   /** Answers with a view that may hold stand-ins. If it does, it is streamed. */
@@ -149,7 +158,7 @@ public final class Exchange {
     Deque<AnswerText.Stretch> text = Wire.write(view, new AnswerText()).stretches();
     return text.size() == 1
         ? CompletableFuture.completedFuture(new Answer.Rendered(status, text.getFirst().text()))
-        : responder.stream(status, Responder.JSON, text, source);
+        : responder.stream(status, Responder.JSON, text, source, admission);
   }
 
   /** The body of a 200 that is too large to hold. Writing blocks while the client is behind. */
@@ -163,6 +172,7 @@ public final class Exchange {
 
           @Override
           public void write(byte[] bytes, int from, int length) {
+            readmit();
             responder.stream(200, type, Buffer.buffer(length).appendBytes(bytes, from, length))
                 .join();
           }

@@ -75,9 +75,17 @@ final class Responder {
     }
   }
 
-  /** Adds a text, with its gaps filled, to an answer of unknown length. */
+  /**
+   * Adds a text, with its gaps filled, to an answer of unknown length.
+   *
+   * @param admission throws if the client may have no further part
+   */
   CompletableFuture<Answer> stream(
-      int status, String type, Deque<AnswerText.Stretch> text, PieceSource source) {
+      int status,
+      String type,
+      Deque<AnswerText.Stretch> text,
+      PieceSource source,
+      Runnable admission) {
     if (text.size() > 1) {
       context.runOnContext(
           _ -> {
@@ -87,7 +95,12 @@ final class Responder {
           });
     }
     midway = true;
-    return AnswerPump.send(text, source, part -> stream(status, type, part))
+    return AnswerPump.send(
+            text,
+            source,
+            part ->
+                CompletableFuture.runAsync(admission, Runnable::run)
+                    .thenCompose(_ -> stream(status, type, part)))
         .thenApply(
             end -> {
               midway = false;

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
@@ -156,9 +157,8 @@ public final class Bulk {
   }
 
   private static Item send(Exchange exchange, Request request) {
-    return exchange
-        .coordinator()
-        .ask(request)
+    return CompletableFuture.runAsync(exchange::readmit, Runnable::run)
+        .thenCompose(_ -> exchange.coordinator().ask(request))
         .thenApply(reply -> Item.of(Replies.found(reply)))
         .exceptionally(failure -> Item.refused(request.key(), failure))
         .join();

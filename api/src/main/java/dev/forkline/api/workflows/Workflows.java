@@ -93,7 +93,7 @@ public final class Workflows {
         .park(exchange.coordinator().ask(get))
         .thenCompose(
             reply -> {
-              exchange.readmit();
+              exchange.readmit(); // Even a refusal tells something of the workflow.
               return show(exchange, reply);
             });
   }
