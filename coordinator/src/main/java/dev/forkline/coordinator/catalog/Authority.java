@@ -28,6 +28,9 @@ public record Authority(CatalogState catalog) {
 
   /** Why the sender may not do this, or null if it may. */
   public @Nullable String objection(Command command) {
+    if (hasLostItsToken(command)) {
+      return "Token %s has been revoked.".formatted(command.by());
+    }
     Stream<? extends Control> touched =
         switch (command.change()) {
           case Change.HoldWrites(var level, _) -> holdsAt(level);
@@ -57,6 +60,19 @@ public record Authority(CatalogState catalog) {
                         control.level(),
                         control.by()))
         .orElse(null);
+  }
+
+  /**
+   * A command can wait on a node or a link while its token is revoked, and its name taken again.
+   * What only records or undoes something needs no token, nor does the repeat of a logged command.
+   */
+  private boolean hasLostItsToken(Command command) {
+    return !command.by().equals(Token.ROOT)
+        && token(command.by()).filter(token -> token.at() <= command.at()).isEmpty()
+        && !(command.change() instanceof Change.Note
+            || command.change() instanceof Change.ReopenNamespace
+            || command.change() instanceof Change.RememberAlerts)
+        && AuditTrail.of(catalog.audit()).of(command) == null;
   }
 
   private boolean isWrite(Change.PutTool put) {
@@ -97,7 +113,7 @@ public record Authority(CatalogState catalog) {
     return requireNonNullElse(setting.budget(), Guessing.DEFAULT_BUDGET);
   }
 
-  /** A token that was revoked while its request was on the way has no more rights than a tenant. */
+  /** A token that has gone has no more rights than a tenant. */
   private boolean isByTenant(Command command) {
     return !command.by().equals(Token.ROOT)
         && token(command.by()).map(token -> token.namespace() != null).orElse(true);

@@ -1,0 +1,52 @@
+package dev.forkline.coordinator.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Commands that reach the metadata leader after their token has been revoked. */
+class RevokedCommandsTest {
+  private static final Change NEW_ADMIN =
+      new Change.CreateToken(Token.hash("spare"), "spare", null, Role.ADMIN);
+
+  private CatalogState state = CatalogState.initial();
+  private long now;
+
+  @Test
+  void itIsRefusedEvenOnceItsNameIsTakenAgain() {
+    createOps();
+    Command late = Command.of("ops", ++now, NEW_ADMIN);
+    assertThat(objection(late)).isNull();
+
+    apply(Token.ROOT, new Change.RevokeToken("ops", null));
+    assertThat(objection(late)).contains("revoked");
+
+    createOps();
+    assertThat(objection(late)).contains("revoked");
+    assertThat(objection(Command.of("ops", now, NEW_ADMIN))).isNull();
+  }
+
+  @Test
+  void aTokenThatRevokedItselfMayHearSoAgainAndLeaveANote() {
+    createOps();
+    Command farewell = apply("ops", new Change.RevokeToken("ops", null));
+
+    assertThat(objection(farewell)).isNull();
+    assertThat(objection(Command.of("ops", now, new Change.Note(null, "cancelled")))).isNull();
+  }
+
+  private void createOps() {
+    apply(Token.ROOT, new Change.CreateToken(Token.hash("ops" + now), "ops", null, Role.ADMIN));
+  }
+
+  private Command apply(String by, Change change) {
+    Command command = Command.of(by, ++now, change);
+    state = state.apply(command).state();
+    return command;
+  }
+
+  private @Nullable String objection(Command command) {
+    return new Authority(state).objection(command);
+  }
+}
