@@ -42,10 +42,16 @@ public final class ApiNode implements AutoCloseable {
         config,
         Coordinator::start,
         Tracing.fromEnvironment(config.id()),
-        ApiLimits.Patience.DEFAULT);
+        ApiLimits.Patience.DEFAULT,
+        ApiLimits.Memory.DEFAULT);
   }
 
-  ApiNode(NodeConfig config, Starter starter, Tracing tracing, ApiLimits.Patience patience)
+  ApiNode(
+      NodeConfig config,
+      Starter starter,
+      Tracing tracing,
+      ApiLimits.Patience patience,
+      ApiLimits.Memory memory)
       throws IOException {
     if (!(config.duties() instanceof NodeConfig.Coordinator duties)) {
       throw new IllegalArgumentException(
@@ -71,7 +77,7 @@ public final class ApiNode implements AutoCloseable {
     try {
       server =
           Server.start(
-              new Server.Settings(duties.api(), config.tls(), patience),
+              new Server.Settings(duties.api(), config.tls(), patience, memory),
               coordinator,
               new Gatekeeper(coordinator, config.token()),
               routes,

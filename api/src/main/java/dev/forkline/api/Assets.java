@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,10 +23,17 @@ final class Assets {
           "png", "image/png",
           "yaml", "application/yaml");
 
+  private static final Map<String, Answer> READ = new ConcurrentHashMap<>();
+
   private Assets() {}
 
-  /** One file, directly in the directory. */
-  static Answer serve(String directory, String file) {
+  /** One file, directly in the directory. All who ask share one copy, as they need no token. */
+  static CompletableFuture<Answer> serve(String directory, String file) {
+    return CompletableFuture.completedFuture(
+        READ.computeIfAbsent(directory + file, _ -> read(directory, file)));
+  }
+
+  private static Answer read(String directory, String file) {
     Matcher name = FILE.matcher(file);
     String type = name.matches() ? TYPES.get(name.group(1)) : null;
     try (InputStream in =

@@ -147,12 +147,8 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, "/metrics", CLUSTER_READ, blocking(metrics::scrape)),
         Route.of(GET, "/healthz", NONE, Cluster::health),
         Route.of(GET, "/readyz", NONE, blocking(Cluster::readiness)),
-        Route.of(GET, "/openapi.yaml", NONE, blocking(_ -> Assets.serve("/", "openapi.yaml"))),
-        Route.of(GET, "/", NONE, blocking(_ -> Assets.serve("/console/", "index.html"))),
-        Route.of(
-            GET,
-            "/console/{file}",
-            NONE,
-            blocking(e -> Assets.serve("/console/", e.path("file")))));
+        Route.of(GET, "/openapi.yaml", NONE, _ -> Assets.serve("/", "openapi.yaml")),
+        Route.of(GET, "/", NONE, _ -> Assets.serve("/console/", "index.html")),
+        Route.of(GET, "/console/{file}", NONE, e -> Assets.serve("/console/", e.path("file"))));
   }
 }

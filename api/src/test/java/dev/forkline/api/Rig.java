@@ -64,6 +64,10 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(Tracing tracing, ApiLimits.Patience patience) {
+    this(tracing, patience, ApiLimits.Memory.DEFAULT);
+  }
+
+  Rig(Tracing tracing, ApiLimits.Patience patience, ApiLimits.Memory memory) {
     try {
       directory = Files.createTempDirectory("forkline-api");
       int link = FreePorts.one();
@@ -74,7 +78,7 @@ final class Rig implements AutoCloseable {
                   .formatted(port, link, replication));
       var contact = new Contact("c0", "default", "127.0.0.1:" + link, "127.0.0.1:" + replication);
       Coordinator.found(config, new Founding("test", List.of(contact), 2, 1));
-      node = new ApiNode(config, this::startCoordinator, tracing, patience);
+      node = new ApiNode(config, this::startCoordinator, tracing, patience, memory);
       worker =
           Worker.start(
               "w0",

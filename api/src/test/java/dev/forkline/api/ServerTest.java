@@ -206,9 +206,11 @@ class ServerTest {
                 Access.NONE,
                 exchange -> {
                   parked.countDown();
-                  return exchange.park(awaited);
+                  return exchange.park(() -> awaited);
                 }));
-    var settings = new Server.Settings(new Address("127.0.0.1", port), tls, patience);
+    var settings =
+        new Server.Settings(
+            new Address("127.0.0.1", port), tls, patience, ApiLimits.Memory.DEFAULT);
     return Server.start(
         settings, coordinator, new Gatekeeper(coordinator, Rig.ROOT_TOKEN), routes, (_, _) -> {});
   }

@@ -22,6 +22,17 @@ public final class ApiLimits {
   private ApiLimits() {}
 
   /**
+   * How much of the heap clients may fill.
+   *
+   * @param unreadBytes with answers that they have not taken
+   * @param openBytes with open requests, and again with long polls and event streams
+   */
+  public record Memory(long unreadBytes, long openBytes) {
+    public static final Memory DEFAULT =
+        new Memory(Runtime.getRuntime().maxMemory() / 8, Runtime.getRuntime().maxMemory() / 6);
+  }
+
+  /**
    * How long a client may take.
    *
    * @param firstHeaders from connecting to the end of the first request's headers

@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.util.AttributeKey;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.impl.HttpServerConnection;
 import java.util.concurrent.ScheduledFuture;
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Closes a connection that has had no request to answer for too long. A time-out on silence would
  * not do: a long poll is silent, and a client that sends a byte now and then is not. Only the
- * connection's event loop uses it.
+ * connection's event loop uses it, but any thread may hang up.
  */
 final class ConnectionWatch {
   private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf("forkline.watch");
@@ -19,20 +20,22 @@ final class ConnectionWatch {
   private static final int STREAMING_SEND_BUFFER_BYTES = 192 << 10;
 
   private final Channel channel;
+  private final Backlog.Account unread;
   private final long idleNanos;
   private final long periodNanos;
   private int open;
   private long deadline;
 
-  private ConnectionWatch(Channel channel, ApiLimits.Patience patience) {
+  private ConnectionWatch(Channel channel, ApiLimits.Patience patience, Backlog backlog) {
     this.channel = channel;
+    unread = backlog.open(this::hangUp);
     idleNanos = patience.idle().toNanos();
     periodNanos = patience.firstHeaders().toNanos();
     deadline = System.nanoTime() + periodNanos;
   }
 
-  static ConnectionWatch attach(Channel channel, ApiLimits.Patience patience) {
-    var watch = new ConnectionWatch(channel, patience);
+  static ConnectionWatch attach(Channel channel, ApiLimits.Patience patience, Backlog backlog) {
+    var watch = new ConnectionWatch(channel, patience, backlog);
     channel.attr(KEY).set(watch);
     return watch;
   }
@@ -42,7 +45,7 @@ final class ConnectionWatch {
         channel
             .eventLoop()
             .scheduleAtFixedRate(this::check, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    channel.closeFuture().addListener(_ -> checks.cancel(false));
+    channel.closeFuture().addListener(_ -> checks.cancel(false)).addListener(_ -> unread.close());
   }
 
   static ConnectionWatch of(HttpServerRequest request) {
@@ -51,6 +54,14 @@ final class ConnectionWatch {
         .channel()
         .attr(KEY)
         .get();
+  }
+
+  /** Counts bytes against this client until it has taken them, or its stream has ended. */
+  void holdUntil(Future<?> over, long bytes) {
+    if (!over.isComplete()) {
+      Runnable giveBack = unread.hold(bytes);
+      over.onComplete(_ -> giveBack.run());
+    }
   }
 
   void begin() {

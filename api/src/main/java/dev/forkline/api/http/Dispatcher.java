@@ -1,8 +1,11 @@
 package dev.forkline.api.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
@@ -11,6 +14,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its route to its answer: token, body, handler. */
 final class Dispatcher {
@@ -22,17 +26,19 @@ final class Dispatcher {
   private final ApiLimits.Patience patience;
   private final Parking parking;
   private final BodyReader bodies;
+  private final OpenRequests open;
   private final Server.Listener listener;
 
   Dispatcher(
       Coordinator coordinator,
       Gatekeeper gatekeeper,
-      ApiLimits.Patience patience,
+      Server.Settings settings,
       Parking parking,
       Server.Listener listener) {
     this.coordinator = coordinator;
     this.gatekeeper = gatekeeper;
-    this.patience = patience;
+    patience = settings.patience();
+    open = new OpenRequests(settings.memory().openBytes());
     this.parking = parking;
     this.listener = listener;
     bodies = new BodyReader(patience.body());
@@ -60,6 +66,10 @@ final class Dispatcher {
           token == null
               ? () -> {}
               : () -> gatekeeper.admit(authorization, route.access(), namespace);
+      OpenRequests.Seat seat = token == null ? null : open.seat(holder(token, namespace), request);
+      if (seat != null) {
+        answered.whenComplete((_, _) -> seat.leave());
+      }
       Upload upload =
           route.upload() ? bodies.upload(request, route.maxBodyBytes(), answered) : null;
       CompletableFuture<byte[]> whole =
@@ -72,7 +82,7 @@ final class Dispatcher {
                   handle(
                       route,
                       new Exchange(
-                          coordinator, routing, admission, token, body, upload, responder)));
+                          coordinator, routing, admission, token, seat, body, upload, responder)));
     } catch (RuntimeException refusal) {
       answer = CompletableFuture.failedFuture(refusal);
     }
@@ -87,6 +97,17 @@ final class Dispatcher {
                 discardRest(routing.vertx(), request, status);
               });
         });
+  }
+
+  /** Answers a request that has no route. */
+  void refuse(RoutingContext routing, ProblemException problem) {
+    Responder.refuse(routing.request(), problem);
+    discardRest(routing.vertx(), routing.request(), problem.status());
+  }
+
+  /** Whose share of the node a request uses. A tenant has one, whatever path it asks for. */
+  private static String holder(Token token, @Nullable String namespace) {
+    return requireNonNullElse(token.namespace(), requireNonNullElse(namespace, ""));
   }
 
   /** When the answer leaves, since a long poll may have come before the sickness or the cure. */
@@ -127,16 +148,21 @@ final class Dispatcher {
       return;
     }
 
+    Promise<Void> over = Promise.promise();
+    ConnectionWatch.of(request).holdUntil(over.future(), OpenRequests.textBytes(request));
     long timer =
         vertx.setTimer(
             status == 408 ? 100 : patience.body().toMillis(),
             _ -> {
+              over.tryComplete();
               if (request.version() == HttpVersion.HTTP_2) {
                 request.response().reset();
               } else {
                 ConnectionWatch.of(request).hangUp();
               }
             });
-    request.endHandler(_ -> vertx.cancelTimer(timer));
+    over.future().onComplete(_ -> vertx.cancelTimer(timer));
+    request.endHandler(_ -> over.tryComplete());
+    request.exceptionHandler(_ -> over.tryComplete());
   }
 }

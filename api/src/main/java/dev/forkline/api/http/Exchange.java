@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class Exchange {
   private final RoutingContext routing;
   private final Runnable admission;
   private final @Nullable Token token;
+  private final OpenRequests.@Nullable Seat seat;
   private final byte[] body;
   private final @Nullable Upload upload;
   private final Responder responder;
@@ -42,6 +44,7 @@ public final class Exchange {
       RoutingContext routing,
       Runnable admission,
       @Nullable Token token,
+      OpenRequests.@Nullable Seat seat,
       byte[] body,
       @Nullable Upload upload,
       Responder responder) {
@@ -49,6 +52,7 @@ public final class Exchange {
     this.routing = routing;
     this.admission = admission;
     this.token = token;
+    this.seat = seat;
     this.body = body;
     this.upload = upload;
     this.responder = responder;
@@ -140,9 +144,15 @@ public final class Exchange {
     return Command.of(token().name(), Math.max(coordinator.now(), token().at()), change);
   }
 
-  /** Gives up on a long wait when the client goes away or this node stops. */
-  public <T> CompletableFuture<T> park(CompletableFuture<T> wait) {
-    return responder.park(wait);
+  /**
+   * Begins a long wait, unless the node has too many. Gives up on it when the client goes away or
+   * this node stops.
+   */
+  public <T> CompletableFuture<T> park(Supplier<CompletableFuture<T>> wait) {
+    if (seat != null) {
+      seat.beginToWait();
+    }
+    return responder.park(wait.get());
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import static java.util.Objects.requireNonNull;
 
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Responder {
   static final String JSON = "application/json";
 
+  private static final Buffer NOTHING = Buffer.buffer();
   private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
@@ -29,6 +31,7 @@ final class Responder {
 
   private final Context context = requireNonNull(Vertx.currentContext());
   private final Thread loop = Thread.currentThread();
+  private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final ConnectionWatch watch;
   private final Parking parking;
@@ -46,6 +49,7 @@ final class Responder {
   private boolean ended;
 
   Responder(HttpServerRequest request, Parking parking, LongSupplier busySeconds, Duration idle) {
+    this.request = request;
     this.busySeconds = busySeconds;
     this.parking = parking;
     this.idle = idle;
@@ -126,8 +130,7 @@ final class Responder {
                 .setChunked(true)
                 .putHeader(HttpHeaders.CONTENT_TYPE, type);
           }
-          response
-              .write(part)
+          counted(request, response.write(part), part)
               .timeout(idle.toMillis(), TimeUnit.MILLISECONDS)
               .onComplete(_ -> taken.complete(true), _ -> taken.cancel(false));
         });
@@ -149,7 +152,7 @@ final class Responder {
           if (response.headWritten()) {
             endStream(failure == null);
           } else if (failure != null) {
-            refuse(response, failure, busySeconds);
+            refuse(request, failure, busySeconds);
           } else {
             write(requireNonNull(answer));
           }
@@ -170,7 +173,7 @@ final class Responder {
     // Events have a last one of their own. A file that is cut short must not look complete.
     boolean events = ServerEvent.TYPE.equals(response.headers().get(HttpHeaders.CONTENT_TYPE));
     if (whole || (events && !midway)) {
-      response.end();
+      counted(request, response.end(), NOTHING);
     } else {
       response.reset();
     }
@@ -178,24 +181,25 @@ final class Responder {
 
   private void write(Answer answer) {
     switch (answer) {
-      case Answer.Document(var status, var view) -> end(response, status, JSON, Wire.render(view));
-      case Answer.Rendered(var status, var json) -> end(response, status, JSON, json);
-      case Answer.Content(var type, var bytes) ->
-          response
-              .putHeader(HttpHeaders.CONTENT_TYPE, type)
-              .putHeader("content-security-policy", POLICY)
-              .putHeader("referrer-policy", "no-referrer")
-              .end(Buffer.buffer(bytes));
-      case Answer.Empty() -> response.setStatusCode(204).end();
+      case Answer.Document(var status, var view) -> end(request, status, JSON, Wire.render(view));
+      case Answer.Rendered(var status, var json) -> end(request, status, JSON, json);
+      case Answer.Content(var type, var bytes) -> {
+        response
+            .putHeader("content-security-policy", POLICY)
+            .putHeader("referrer-policy", "no-referrer");
+        end(request, 200, type, AnswerText.wrap(bytes));
+      }
+      case Answer.Empty() -> counted(request, response.setStatusCode(204).end(), NOTHING);
     }
   }
 
-  static void refuse(HttpServerResponse response, Throwable failure) {
-    refuse(response, failure, () -> 1);
+  static void refuse(HttpServerRequest request, Throwable failure) {
+    refuse(request, failure, () -> 1);
   }
 
   private static void refuse(
-      HttpServerResponse response, Throwable failure, LongSupplier busySeconds) {
+      HttpServerRequest request, Throwable failure, LongSupplier busySeconds) {
+    HttpServerResponse response = request.response();
     ProblemException problem = ProblemException.behind(failure);
     if (problem == null) {
       LOG.error("A request met a bug. The node goes on; please report this.", failure);
@@ -208,10 +212,17 @@ final class Responder {
       case 503 -> response.putHeader(HttpHeaders.RETRY_AFTER, "1");
       default -> {}
     }
-    end(response, problem.status(), "application/problem+json", Wire.render(problem.document()));
+    end(request, problem.status(), "application/problem+json", Wire.render(problem.document()));
   }
 
-  private static void end(HttpServerResponse response, int status, String type, Buffer text) {
-    response.setStatusCode(status).putHeader(HttpHeaders.CONTENT_TYPE, type).end(text);
+  private static void end(HttpServerRequest request, int status, String type, Buffer text) {
+    var response = request.response().setStatusCode(status);
+    counted(request, response.putHeader(HttpHeaders.CONTENT_TYPE, type).end(text), text);
+  }
+
+  /** Every write goes through here, so that nothing waits for a client uncounted. */
+  private static Future<Void> counted(HttpServerRequest request, Future<Void> sent, Buffer text) {
+    ConnectionWatch.of(request).holdUntil(sent, text.length() + OpenRequests.textBytes(request));
+    return sent;
   }
 }

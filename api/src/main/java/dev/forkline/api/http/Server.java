@@ -42,7 +42,11 @@ public final class Server implements AutoCloseable {
   }
 
   /** Where and how to listen. */
-  public record Settings(Address address, @Nullable TlsFiles tls, ApiLimits.Patience patience) {}
+  public record Settings(
+      Address address,
+      @Nullable TlsFiles tls,
+      ApiLimits.Patience patience,
+      ApiLimits.Memory memory) {}
 
   private final Vertx vertx;
   private final Duration drain;
@@ -50,8 +54,8 @@ public final class Server implements AutoCloseable {
   private final Parking parking = new Parking();
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
-  private Server(ApiLimits.Patience patience) {
-    drain = patience.drain();
+  private Server(Settings settings) {
+    drain = settings.patience().drain();
     var options =
         new VertxOptions()
             .setEventLoopPoolSize(LOOPS)
@@ -60,7 +64,9 @@ public final class Server implements AutoCloseable {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    vertx = Vertx.builder().with(options).withTransport(new WatchedTransport(patience)).build();
+    var transport =
+        new WatchedTransport(settings.patience(), new Backlog(settings.memory().unreadBytes()));
+    vertx = Vertx.builder().with(options).withTransport(transport).build();
   }
 
   /** Returns once it listens. Routes are tried in order. */
@@ -71,9 +77,8 @@ public final class Server implements AutoCloseable {
       List<Route> routes,
       Listener listener)
       throws IOException {
-    var server = new Server(settings.patience());
-    var dispatcher =
-        new Dispatcher(coordinator, gatekeeper, settings.patience(), server.parking, listener);
+    var server = new Server(settings);
+    var dispatcher = new Dispatcher(coordinator, gatekeeper, settings, server.parking, listener);
     Router router = server.router(routes, dispatcher);
     Supplier<Deployable> onEachLoop = () -> _ -> server.listen(settings, router);
     try {
@@ -107,9 +112,7 @@ public final class Server implements AutoCloseable {
             (status, detail) ->
                 router.errorHandler(
                     status,
-                    routing ->
-                        Responder.refuse(
-                            routing.response(), new ProblemException(status, detail))));
+                    routing -> dispatcher.refuse(routing, new ProblemException(status, detail))));
     return router;
   }
 
@@ -163,7 +166,7 @@ public final class Server implements AutoCloseable {
                   431, "Headers may have at most " + ApiLimits.MAX_HEADER_BYTES + " bytes.");
           default -> ProblemException.invalid("This is not an HTTP request.");
         };
-    Responder.refuse(request.response(), problem);
+    Responder.refuse(request, problem);
     request.connection().close();
   }
 

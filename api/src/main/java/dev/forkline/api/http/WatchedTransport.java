@@ -31,9 +31,11 @@ final class WatchedTransport extends NioTransport implements Transport {
   private static final int READ_BYTES_PER_TURN = 16 << 10;
 
   private final ApiLimits.Patience patience;
+  private final Backlog backlog;
   private final AtomicInteger connections = new AtomicInteger();
 
-  WatchedTransport(ApiLimits.Patience patience) {
+  WatchedTransport(ApiLimits.Patience patience, Backlog backlog) {
+    this.backlog = backlog;
     this.patience = patience;
   }
 
@@ -58,7 +60,7 @@ final class WatchedTransport extends NioTransport implements Transport {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
-      var watch = ConnectionWatch.attach(channel, patience);
+      var watch = ConnectionWatch.attach(channel, patience, backlog);
       context.fireChannelRead(channel); // Gives it its event loop.
       if (!channel.isOpen()) {
         return; // A server that is stopping closes it instead.

@@ -59,7 +59,7 @@ public final class EventStream {
             requireNonNullElse(shown, Status.RUNNING),
             sent);
     exchange
-        .park(exchange.coordinator().ask(get))
+        .park(() -> exchange.coordinator().ask(get))
         .thenCompose(reply -> relay(Replies.found(reply)))
         .whenComplete(
             (_, failure) -> {

@@ -90,7 +90,7 @@ public final class Workflows {
       return ask(exchange, get);
     }
     return exchange
-        .park(exchange.coordinator().ask(get))
+        .park(() -> exchange.coordinator().ask(get))
         .thenCompose(
             reply -> {
               exchange.readmit(); // Even a refusal tells something of the workflow.

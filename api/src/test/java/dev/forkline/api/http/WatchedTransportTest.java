@@ -15,7 +15,8 @@ class WatchedTransportTest {
   @Test
   void aConnectionThatAStoppingServerTurnsAwayIsNoError() {
     var bootstrap = new ServerBootstrap();
-    new WatchedTransport(ApiLimits.Patience.DEFAULT).configure(new TcpConfig(), false, bootstrap);
+    new WatchedTransport(ApiLimits.Patience.DEFAULT, new Backlog(1))
+        .configure(new TcpConfig(), false, bootstrap);
     var withNoLoopLeft =
         new ChannelInboundHandlerAdapter() {
           @Override

@@ -1,0 +1,68 @@
+package dev.forkline.api.http;
+
+import io.vertx.core.http.HttpServerRequest;
+import java.util.Map;
+
+/**
+ * The requests that a node has admitted and not answered. Those that wait on purpose are counted
+ * apart, so that they never keep out a submission.
+ */
+final class OpenRequests {
+  /** About what a request costs on this node and at its leader, beside its text. */
+  private static final int REQUEST_BYTES = 3 << 10;
+
+  private static final int HEADER_BYTES = 64;
+
+  private final Seats working;
+  private final Seats waiting;
+
+  /** {@code maxBytes} is for each of the two kinds. */
+  OpenRequests(long maxBytes) {
+    working = new Seats(maxBytes, "This node has too many open requests. Ask another.");
+    waiting =
+        new Seats(maxBytes, "This node has too many long polls and event streams. Ask another.");
+  }
+
+  /** One request's place. Any thread may use it. */
+  final class Seat {
+    private final String holder;
+    private final long bytes;
+    private Runnable giveBack;
+    private boolean mayMove = true;
+
+    private Seat(String holder, long bytes) {
+      this.holder = holder;
+      this.bytes = bytes;
+      giveBack = working.take(holder, bytes);
+    }
+
+    /** Counts it as waiting from now on, or throws a 503. */
+    synchronized void beginToWait() {
+      if (mayMove) {
+        Runnable next = waiting.take(holder, bytes);
+        leave();
+        giveBack = next;
+      }
+    }
+
+    synchronized void leave() {
+      giveBack.run();
+      giveBack = () -> {};
+      mayMove = false;
+    }
+  }
+
+  /** Throws a 503 if there is no room for this holder. */
+  Seat seat(String holder, HttpServerRequest request) {
+    return new Seat(holder, REQUEST_BYTES + textBytes(request));
+  }
+
+  /** What a request's URL and headers take for as long as its stream is open. */
+  static long textBytes(HttpServerRequest request) {
+    long bytes = request.uri() == null ? 0 : request.uri().length();
+    for (Map.Entry<String, String> header : request.headers()) {
+      bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return bytes;
+  }
+}
