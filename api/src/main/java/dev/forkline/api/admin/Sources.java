@@ -1,5 +1,6 @@
 package dev.forkline.api.admin;
 
+import dev.forkline.api.http.ParsingTurns;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
@@ -16,7 +17,8 @@ final class Sources {
   private Sources() {}
 
   static Json read(Document.Kind kind, String name, byte[] body, Namespace in) {
-    Reading reading = Documents.readBody(kind, name, body, in.effects(), in::tool);
+    Reading reading =
+        ParsingTurns.take(body, () -> Documents.readBody(kind, name, body, in.effects(), in::tool));
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }

@@ -1,11 +1,16 @@
 package dev.forkline.api.alerts;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.http.Upload;
 import java.io.CharConversionException;
@@ -13,16 +18,34 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Reads a delivery in batches. Alertmanager never retries a delivery that is refused as too large,
- * so there is no such size.
+ * so there is no such size. Of each alert it keeps only the texts that {@link Alert} reads.
  */
 final class AlertStream {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  /** Stands for an alert that is past its limit. */
+  static final JsonNode TOO_LARGE = JsonNodeFactory.instance.missingNode();
+
   static final int BATCH_ALERTS = 200;
   private static final int BATCH_BYTES = 1 << 20;
+  private static final int MAX_ALERT_BYTES = ApiLimits.MAX_LARGE_BODY_BYTES;
+
+  /**
+   * More than the parser reads ahead, so that an alert with a clipped string is surely too large.
+   */
+  private static final int MAX_STRING_BYTES = MAX_ALERT_BYTES + (64 << 10);
+
+  /** About what a label costs in memory, beside its text. */
+  private static final int LABEL_BYTES = 200;
+
+  private static final Set<String> TEXTS =
+      Set.of("status", "fingerprint", "startsAt", "generatorURL");
+  private static final Set<String> MAPS = Set.of("labels", "annotations");
+  private static final JsonFactory JSON =
+      JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
 
   /**
    * Some of a delivery's alerts.
@@ -33,18 +56,21 @@ final class AlertStream {
   record Batch(List<JsonNode> alerts, JsonNode groupLabels) {}
 
   private final Upload body;
+  private final JsonParser parser;
   private final Consumer<Batch> taker;
   private final List<JsonNode> alerts = new ArrayList<>();
-  private JsonNode groupLabels = MissingNode.getInstance();
+  private JsonNode groupLabels = TOO_LARGE;
+  private long heldBefore;
 
-  private AlertStream(Upload body, Consumer<Batch> taker) {
+  private AlertStream(Upload body, JsonParser parser, Consumer<Batch> taker) {
     this.body = body;
+    this.parser = parser;
     this.taker = taker;
   }
 
   static void read(Upload body, Consumer<Batch> taker) {
-    try (JsonParser parser = JSON.createParser(body)) {
-      new AlertStream(body, taker).readDelivery(parser);
+    try (JsonParser parser = JSON.createParser(new ClippedStrings(body, MAX_STRING_BYTES))) {
+      new AlertStream(body, parser, taker).readDelivery();
     } catch (JsonProcessingException e) {
       throw ProblemException.invalid("The body cannot be read: " + e.getOriginalMessage());
     } catch (CharConversionException e) {
@@ -54,17 +80,17 @@ final class AlertStream {
     }
   }
 
-  private void readDelivery(JsonParser parser) throws IOException {
+  private void readDelivery() throws IOException {
     boolean listed = false;
     if (parser.nextToken() == JsonToken.START_OBJECT) {
       for (String field; (field = parser.nextFieldName()) != null; ) {
         if (parser.nextToken() == JsonToken.START_ARRAY && field.equals("alerts")) {
           listed = true;
-          readAlerts(parser);
+          readAlerts();
         } else if (field.equals("groupLabels")) {
-          groupLabels = JSON.readTree(parser);
+          groupLabels = readTexts();
         } else {
-          parser.skipChildren();
+          skip();
         }
       }
     }
@@ -74,13 +100,78 @@ final class AlertStream {
     handOver();
   }
 
-  private void readAlerts(JsonParser parser) throws IOException {
+  private void readAlerts() throws IOException {
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (alerts.size() == BATCH_ALERTS || body.heldBytes() > BATCH_BYTES) {
         handOver();
       }
-      alerts.add(JSON.readTree(parser));
+      heldBefore = body.heldBytes();
+      alerts.add(readAlert());
     }
+  }
+
+  private JsonNode readAlert() throws IOException {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      return readText();
+    }
+    ObjectNode alert = JsonNodeFactory.instance.objectNode();
+    for (String field; (field = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      if (TEXTS.contains(field)) {
+        alert.set(field, readText());
+      } else if (MAPS.contains(field)) {
+        alert.set(field, readTexts());
+      } else {
+        skip();
+      }
+    }
+    return isTooLarge() ? TOO_LARGE : alert;
+  }
+
+  private JsonNode readTexts() throws IOException {
+    if (!parser.hasToken(JsonToken.START_OBJECT)) {
+      return readText();
+    }
+    ObjectNode texts = JsonNodeFactory.instance.objectNode();
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      if (isTooLarge()) {
+        skip();
+      } else {
+        body.hold(LABEL_BYTES + name.length());
+        texts.set(name, readText());
+      }
+    }
+    return texts;
+  }
+
+  /** Anything but a string or null is a mistake, which a small value shows as well as a large. */
+  private JsonNode readText() throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_NULL)) {
+      return NullNode.getInstance();
+    }
+    if (parser.hasToken(JsonToken.VALUE_STRING) && !isTooLarge()) {
+      body.keep(true);
+      long before = body.heldBytes();
+      String text = parser.getText();
+      // The parser may have read it ahead, while nothing was kept.
+      body.hold((int) Math.max(0, text.length() - (body.heldBytes() - before)));
+      return TextNode.valueOf(text);
+    }
+    skip();
+    return BooleanNode.FALSE;
+  }
+
+  /**
+   * The parser passes over a string only on its way to the next token, so this lasts until then.
+   */
+  private void skip() throws IOException {
+    body.keep(false);
+    parser.skipChildren();
+  }
+
+  private boolean isTooLarge() {
+    return body.heldBytes() - heldBefore > MAX_ALERT_BYTES;
   }
 
   private void handOver() {

@@ -52,6 +52,9 @@ public final class Webhook {
   }
 
   private Outcome outcome(Exchange exchange, JsonNode text, JsonNode groupLabels) {
+    if (text.equals(AlertStream.TOO_LARGE)) {
+      return new AlertResults.Unfit("An alert may have at most 15 MiB and 50,000 labels.");
+    }
     Alert alert;
     try {
       alert = Alert.read(Fields.of("alerts[]", text), groupLabels.equals(text.get("labels")));

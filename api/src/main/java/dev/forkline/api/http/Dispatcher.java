@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its route to its answer: token, body, handler. */
 final class Dispatcher {
-  /** Parsing more than this would hold up the other requests of an event loop. */
-  private static final int MAX_INLINE_BODY_BYTES = 64 << 10;
-
   private final Coordinator coordinator;
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
@@ -123,7 +120,7 @@ final class Dispatcher {
       return whileAdmitted(route.handler().handle(exchange), exchange);
     }
     exchange.readmit(); // A client can hold its body back until its token has been revoked.
-    return exchange.bodyBytes().length <= MAX_INLINE_BODY_BYTES
+    return exchange.bodyBytes().length <= ParsingTurns.MAX_INLINE_BYTES
         ? route.handler().handle(exchange)
         : CompletableFuture.completedFuture(exchange)
             .thenComposeAsync(route.handler()::handle, Thread::startVirtualThread);

@@ -99,7 +99,20 @@ public final class Exchange {
   }
 
   public Fields body() {
-    return Fields.ofBody(body);
+    return read(BodyTree.Value.NONE);
+  }
+
+  /** A body with one field that may hold a large value, for {@link Fields#json}. */
+  public Fields body(String largeField, int maxBytes) {
+    return read(new BodyTree.Value(largeField, maxBytes));
+  }
+
+  private Fields read(BodyTree.Value large) {
+    Fields fields = Fields.ofBody(body, large);
+    if (body.length > ParsingTurns.MAX_INLINE_BYTES) {
+      readmit(); // It may have waited for its turn.
+    }
+    return fields;
   }
 
   public byte[] bodyBytes() {

@@ -3,6 +3,7 @@ package dev.forkline.api.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import dev.forkline.runbook.Durations;
 import dev.forkline.runbook.Json;
 import io.vertx.core.MultiMap;
@@ -29,18 +30,8 @@ public final class Fields {
     this.query = query;
   }
 
-  /** An empty body counts as an empty object. */
-  static Fields ofBody(byte[] body) {
-    JsonNode tree;
-    try {
-      tree = body.length == 0 ? JsonNodeFactory.instance.objectNode() : Json.parse(body).tree();
-    } catch (IllegalArgumentException e) {
-      throw ProblemException.invalid("The body cannot be read: " + e.getMessage());
-    }
-    if (!tree.isObject()) {
-      throw ProblemException.invalid("The body must be a JSON object.");
-    }
-    return new Fields(tree, "", false);
+  static Fields ofBody(byte[] body, BodyTree.Value large) {
+    return new Fields(BodyTree.of(body, large), "", false);
   }
 
   /** An object inside a body that is read in parts. {@code name} says where, for messages. */
@@ -162,12 +153,11 @@ public final class Fields {
 
   /** Any value, null included, in canonical form. */
   public Json json(String name, Json fallback, int maxBytes) {
-    try {
-      return object.has(name) ? Json.of(object.get(name), maxBytes) : fallback;
-    } catch (IllegalArgumentException e) {
-      throw new ProblemException(
-          413, "\"%s\" may have at most %d bytes as JSON.".formatted(name, maxBytes));
-    }
+    return switch (object.get(name)) {
+      case null -> fallback;
+      case POJONode measured -> (Json) measured.getPojo();
+      case JsonNode tree -> new BodyTree.Value(name, maxBytes).of(tree);
+    };
   }
 
   /** An object whose values are strings; empty if it is left out. */

@@ -24,7 +24,7 @@ public record Route(
 
   /** For a handler that reads an {@link Upload}. The limit is on what it holds at once. */
   public Route withUpload() {
-    return new Route(method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, true);
+    return new Route(method, path, access, handler, 3 * ApiLimits.MAX_LARGE_BODY_BYTES, true);
   }
 
   @Override

@@ -25,6 +25,7 @@ public final class Upload extends InputStream {
   private final Duration patience;
   private volatile CompletableFuture<Buffer> next = new CompletableFuture<>();
   private Buffer part = Buffer.buffer();
+  private boolean keeping = true;
   private int at;
   private long waitedNanos;
 
@@ -43,6 +44,16 @@ public final class Upload extends InputStream {
     return share.bytes();
   }
 
+  /** Counts memory that the handler holds beyond the text. */
+  public void hold(int bytes) {
+    share.take(bytes);
+  }
+
+  /** Says whether the handler keeps what it reads from now on. At first it does. */
+  public void keep(boolean kept) {
+    keeping = kept;
+  }
+
   /** Says that nothing read so far is held any more. */
   public void forget() {
     share.giveBack();
@@ -55,15 +66,23 @@ public final class Upload extends InputStream {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Any other empty part is not the end.
   public int read(byte[] into, int from, int length) {
+    int count = readUncounted(into, from, length);
+    if (keeping && count > 0) {
+      share.take(count);
+    }
+    return count;
+  }
+
+  /** For bytes that are thrown away at once. */
+  @SuppressWarnings("ReferenceEquality") // Any other empty part is not the end.
+  public int readUncounted(byte[] into, int from, int length) {
     while (at == part.length()) {
       if (part == END) {
         return -1;
       }
       part = fetch();
       at = 0;
-      share.take(part.length());
     }
     int count = Math.min(length, part.length() - at);
     part.getBytes(at, at + count, into, from);
@@ -89,6 +108,11 @@ public final class Upload extends InputStream {
   /** Lets whatever is left of the body flow away. */
   void abandon() {
     forget();
-    context.runOnContext(_ -> request.resume());
+    context.runOnContext(
+        _ -> {
+          if (!request.isEnded()) {
+            request.resume();
+          }
+        });
   }
 }

@@ -59,7 +59,10 @@ public final class Workflows {
 
   private static Request.Submit submission(Exchange exchange, @Nullable String traceParent) {
     WorkflowKey key = key(exchange);
-    Fields body = exchange.body().only("runbook", "input", "mode", "dry_run", "priority");
+    Fields body =
+        exchange
+            .body("input", Limits.MAX_INPUT_BYTES)
+            .only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
     if (priority != Priority.NORMAL && exchange.coordinator().catalog().format() < Formats.SECOND) {
       throw new ProblemException(503, Formats.needsUpgrade("A priority"));
@@ -117,7 +120,9 @@ public final class Workflows {
 
   public static CompletableFuture<Answer> resolve(Exchange exchange) {
     Fields body =
-        exchange.body().only("step", "attempt", "outcome", "output", "force", "send_rest");
+        exchange
+            .body("output", Limits.MAX_OUTPUT_BYTES)
+            .only("step", "attempt", "outcome", "output", "force", "send_rest");
     return ask(exchange, Settlement.read(body).of(key(exchange), body, exchange));
   }
 

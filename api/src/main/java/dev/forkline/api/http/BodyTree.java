@@ -1,0 +1,113 @@
+package dev.forkline.api.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Makes the tree of a JSON body, once it has seen that the tree will be within the limits. */
+final class BodyTree {
+  /** The one field of a body that may be large. It is kept as canonical text. */
+  record Value(String name, int maxBytes) {
+    static final Value NONE = new Value("", ApiLimits.MAX_SMALL_BODY_BYTES);
+
+    Json of(JsonNode tree) {
+      try {
+        return Json.of(tree, maxBytes);
+      } catch (IllegalArgumentException e) {
+        throw tooLarge();
+      }
+    }
+
+    private ProblemException tooLarge() {
+      return new ProblemException(
+          413, "\"%s\" may have at most %d bytes as JSON.".formatted(name, maxBytes));
+    }
+  }
+
+  /** Users choose the keys, so no table keeps them. */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNameLength(ApiLimits.MAX_LARGE_BODY_BYTES).build())
+          .build();
+
+  private BodyTree() {}
+
+  /** An empty body counts as an empty object. */
+  static ObjectNode of(byte[] body, Value large) {
+    return body.length == 0
+        ? JsonNodeFactory.instance.objectNode()
+        : ParsingTurns.take(body, () -> parse(body, large));
+  }
+
+  private static ObjectNode parse(byte[] body, Value large) {
+    Json text;
+    try {
+      text = Json.parse(body);
+    } catch (IllegalArgumentException e) {
+      throw ProblemException.invalid("The body cannot be read: " + e.getMessage());
+    }
+    if (text.bytes()[0] != '{') {
+      throw ProblemException.invalid("The body must be a JSON object.");
+    }
+    if (text.size() > ApiLimits.MAX_SMALL_BODY_BYTES) {
+      measure(text, large);
+    }
+    var tree = (ObjectNode) text.tree();
+    if (tree.hasNonNull(large.name())) {
+      tree.putPOJO(large.name(), large.of(tree.get(large.name())));
+    }
+    return tree;
+  }
+
+  private static void measure(Json body, Value large) {
+    long inValue = 0;
+    long elsewhere = 0;
+    try (JsonParser parser = PARSERS.createParser(body.bytes())) {
+      parser.nextToken();
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        if (name.equals(large.name())) {
+          inValue += leastBytesOfNext(parser);
+        } else {
+          elsewhere += name.length() + 3 + leastBytesOfNext(parser);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (inValue > large.maxBytes()) {
+      throw large.tooLarge();
+    }
+    if (elsewhere > ApiLimits.MAX_SMALL_BODY_BYTES) {
+      throw new ProblemException(
+          413,
+          "Apart from \"%s\", the body may have at most %d bytes."
+              .formatted(large.name(), ApiLimits.MAX_SMALL_BODY_BYTES));
+    }
+  }
+
+  /** Never more than its canonical text has, however it was written. */
+  private static long leastBytesOfNext(JsonParser parser) throws IOException {
+    long bytes = 0;
+    int depth = 0;
+    do {
+      JsonToken token = parser.nextToken();
+      depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+      bytes +=
+          switch (token) {
+            case FIELD_NAME -> parser.currentName().length() + 3;
+            case VALUE_STRING -> parser.getTextLength() + 2;
+            default -> 1;
+          };
+    } while (depth > 0);
+    return bytes;
+  }
+}
