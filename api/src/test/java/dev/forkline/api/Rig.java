@@ -7,10 +7,12 @@ import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.Founding;
+import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Restore;
 import dev.forkline.testkit.FreePorts;
 import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
@@ -48,6 +50,9 @@ final class Rig implements AutoCloseable {
   volatile Function<Request, @Nullable Reply> leader = _ -> null;
 
   volatile boolean catalogIsBehind;
+
+  /** Makes the API take the cluster for a restored one. */
+  volatile @Nullable Restore restore;
 
   private final Path directory;
   private final Worker worker;
@@ -134,6 +139,12 @@ final class Rig implements AutoCloseable {
               if (method.getName().equals("catalogIsCurrent")) {
                 return !catalogIsBehind; // The only node misses no change, even if its lease
                 // lapses.
+              }
+              Restore restored = restore;
+              if (restored != null && method.getName().equals("catalog")) {
+                var copy = new LocalCatalog(real.catalog()::format, () -> true);
+                copy.update(real.catalog().state().restoredBy(restored));
+                return copy;
               }
               Reply reply =
                   method.getName().equals("ask") ? leader.apply((Request) arguments[0]) : null;

@@ -8,6 +8,9 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Restore;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +20,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WebhookTest {
   private static final Rig RIG = Rig.shared();
@@ -45,6 +50,7 @@ class WebhookTest {
   void restoreTheLeader() {
     RIG.leader = _ -> null;
     RIG.catalogIsBehind = false;
+    RIG.restore = null;
   }
 
   @Test
@@ -149,6 +155,78 @@ class WebhookTest {
     assertThat(team.get("/workflows").expect(200).get("workflows")).hasSize(2);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"RUNNING", "FAILED"})
+  void aFiringWhoseWorkflowABackupMissedRunsAsAPossibleRepeat(Status remembered) {
+    String namespace = team.base().substring(team.base().lastIndexOf('/') + 1);
+    var key = new WorkflowKey(namespace, "c6eadffa33fcdf37");
+    long startsAt = 1704099600123L;
+    var missing = new Firing.Response("triage", "triage." + key.id() + "." + startsAt, remembered);
+    RIG.coordinator().ask(new Request.AlertFires(key, startsAt, 0)).join();
+    RIG.coordinator().ask(new Request.AlertAnswered(key, startsAt, missing)).join();
+    RIG.restore = new Restore("restore", RIG.coordinator().now());
+    var possibleRepeat = new AtomicBoolean();
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.Submit submit) {
+            possibleRepeat.set(submit.possibleRepeat() != null);
+          }
+          return null;
+        };
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
+
+    assertThat(possibleRepeat).isTrue();
+    team.get("/workflows/" + missing.workflow()).expect(200);
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void aReroutedAlertDoesNotRunAgainOnceItsWorkflowHasBeenResumedToItsEnd() {
+    team.put("/tools/echo", "effect: read\nurl: " + RIG.tools.url("/refuses")).expect(200);
+    routeAllTo("other");
+    String failed = workflowOfDelivery("failed");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+    team.post("/workflows/" + failed + "/resume", "").expect(201);
+    assertThat(team.settled(failed + ":r1").get("status").asText()).isEqualTo("failed");
+    team.put("/tools/echo", "effect: read\nurl: " + RIG.tools.url("/echo")).expect(200);
+    team.post("/workflows/" + failed + ":r1/resume", "").expect(201);
+    assertThat(team.settled(failed + ":r2").get("status").asText()).isEqualTo("completed");
+
+    routeAllTo("triage");
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void aRouteThatReturnsToAMendedRunbookRunsItOnce() {
+    for (String runbook : List.of("usual", "spare")) {
+      team.put("/runbooks/" + runbook, "steps: [{id: stop, end: failed, reason: x}]").expect(201);
+      routeAllTo(runbook);
+      workflowOfDelivery("failed");
+    }
+    team.put("/runbooks/usual", "steps: [{id: wake, tool: page}]").expect(200);
+    routeAllTo("usual");
+
+    assertThat(workflowOfDelivery("completed")).isEqualTo("usual.c6eadffa33fcdf37.1704099600123.2");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
+  @Test
+  void aDoubledDeliveryDoesNotRunARunbookAgainThatHasJustFailed() {
+    for (String runbook : List.of("usual", "spare")) {
+      team.put("/runbooks/" + runbook, "steps: [{id: stop, end: failed, reason: x}]").expect(201);
+    }
+    routeAllTo("usual");
+    workflowOfDelivery("failed");
+    routeAllTo("spare");
+    // The other delivery read the firing before this one's workflow was noted.
+    RIG.leader = request -> request instanceof Request.AlertAnswered ? new Reply.Heard(null) : null;
+    workflowOfDelivery("failed");
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("repeat");
+  }
+
   @Test
   void aReroutedAlertWaitsForAWorkflowThatIsOpenAndRespectsACancel() {
     team.put("/runbooks/slow", "steps: [{id: nap, wait: 1h}]").expect(201);
@@ -228,6 +306,12 @@ class WebhookTest {
                     "{'routes': [{'runbook': 'other', 'input': {'a': 'label.x'}}]}")
                 .detail(400))
         .contains("routes[0].input.a");
+  }
+
+  private String workflowOfDelivery(String end) {
+    String id = deliver(errors(MONDAY, "")).expect(200).at("/alerts/0/workflow").asText();
+    assertThat(team.settled(id).get("status").asText()).isEqualTo(end);
+    return id;
   }
 
   private void routeAllTo(String runbook) {

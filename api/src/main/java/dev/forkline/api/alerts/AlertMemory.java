@@ -1,11 +1,11 @@
 package dev.forkline.api.alerts;
 
-import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +20,11 @@ final class AlertMemory {
    *
    * @param startsAt the first of the start times under which it has been delivered
    * @param response its workflow, with the status that that has now
+   * @param answeredAt when that workflow started
+   * @param possibleRepeat whether the cluster of a backup may have answered it, unknown to this one
    */
-  record Known(long startsAt, Firing.@Nullable Response response) {}
+  record Known(
+      long startsAt, Firing.@Nullable Response response, long answeredAt, boolean possibleRepeat) {}
 
   private final Coordinator coordinator;
   private final CatalogAlerts catalogAlerts;
@@ -46,13 +49,27 @@ final class AlertMemory {
             ? stored
             : catalogAlerts.responseTo(
                 key.namespace(), alert, coordinator.catalog().state().alerts());
-    if (response != null && !response.status().isEnded()) {
-      response = new Firing.Response(response.runbook(), response.workflow(), statusOf(response));
-      if (!response.equals(stored)) {
-        answered(startsAt, response);
-      }
+    Restore restore = coordinator.catalog().restore();
+    boolean beforeRestore =
+        restore != null
+            && (startsAt < restore.at()
+                || (firing != null && firing.firstHeardAt() < restore.at()));
+    // A failure is not final, since the workflow can be resumed.
+    if (response == null || (response.status().isEnded() && response.status() != Status.FAILED)) {
+      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore);
     }
-    return new Known(startsAt, response);
+    Fate fate = Fate.of(coordinator, new WorkflowKey(key.namespace(), response.workflow()));
+    if (fate == null && beforeRestore) {
+      // A backup copies its shards in turn, so it can hold the response without the workflow.
+      return new Known(startsAt, null, Fate.LONG_AGO, true);
+    }
+    // If its id has gone before any repeat saw how it ended, it may have paged nobody.
+    Fate last = fate == null ? new Fate(Status.FAILED, Fate.LONG_AGO) : fate;
+    response = new Firing.Response(response.runbook(), response.workflow(), last.status());
+    if (!response.equals(stored)) {
+      answered(startsAt, response);
+    }
+    return new Known(startsAt, response, last.startedAt(), beforeRestore);
   }
 
   void resolved() {
@@ -63,26 +80,7 @@ final class AlertMemory {
     tell(new Request.AlertAnswered(key, startsAt, response));
   }
 
-  private Status statusOf(Firing.Response response) {
-    var workflow = new WorkflowKey(key.namespace(), response.workflow());
-    var withoutSteps = new Request.Get(workflow, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
-    return switch (ask(withoutSteps)) {
-      case Reply.Found found -> found.progress().status();
-      case Reply.Expired(var status) -> status;
-      // Its id has gone before any repeat saw how it ended, so it may have paged nobody.
-      default -> Status.FAILED;
-    };
-  }
-
   private @Nullable Firing tell(Request news) {
-    return inShards ? ((Reply.Heard) ask(news)).firing() : null;
-  }
-
-  private Reply ask(Request request) {
-    Reply reply = coordinator.ask(request).join();
-    if (reply instanceof Reply.Refused(var cause, var message) && cause != Reply.Cause.NOT_FOUND) {
-      throw new ProblemException(503, message);
-    }
-    return reply;
+    return inShards ? ((Reply.Heard) Fate.ask(coordinator, news)).firing() : null;
   }
 }

@@ -15,7 +15,6 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
-import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Runbook;
@@ -92,11 +91,33 @@ public final class Webhook {
         && (response.runbook().equals(route.runbook()) || response.status() != Status.FAILED)) {
       return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
     }
-    String id = alert.workflowId(route.runbook(), known.startsAt());
+    String id = idFor(exchange, alert.workflowId(route.runbook(), known.startsAt()), known);
     boolean started =
-        start(exchange, new WorkflowKey(exchange.namespace(), id), route, alert, known.startsAt());
+        start(
+            exchange,
+            new WorkflowKey(exchange.namespace(), id),
+            route,
+            alert,
+            known.possibleRepeat());
     memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
     return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, id);
+  }
+
+  /**
+   * A route may return to a runbook that has failed for this firing, whose id is then numbered. A
+   * workflow that began after the firing's last is the work of another delivery, however it ended.
+   */
+  private static String idFor(Exchange exchange, String first, AlertMemory.Known known) {
+    String id = first;
+    for (int number = 2; known.response() != null; id = first + "." + number++) {
+      Fate earlier = Fate.of(exchange.coordinator(), new WorkflowKey(exchange.namespace(), id));
+      if (earlier == null
+          || earlier.status() != Status.FAILED
+          || earlier.startedAt() > known.answeredAt()) {
+        break;
+      }
+    }
+    return id;
   }
 
   /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
@@ -109,7 +130,7 @@ public final class Webhook {
 
   /** Returns whether the workflow is new. */
   private boolean start(
-      Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert, long startsAt) {
+      Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert, boolean possibleRepeat) {
     Program program = exchange.coordinator().catalog().program(key.namespace(), route.runbook());
     if (program == null) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
@@ -124,9 +145,7 @@ public final class Webhook {
                 exchange.token().name(),
                 tracing.begin(key, exchange.header("traceparent")))
             .withPriority(Priority.of(route.priority()));
-    // The cluster of the backup may have answered this firing, and this one cannot know.
-    Restore restore = exchange.coordinator().catalog().restore();
-    if (restore != null && startsAt < restore.at()) {
+    if (possibleRepeat) {
       submit = submit.asPossibleRepeat();
     }
     submit =

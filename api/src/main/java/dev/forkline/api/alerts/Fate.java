@@ -1,0 +1,51 @@
+package dev.forkline.api.alerts;
+
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has become of an alert's workflow.
+ *
+ * @param status that of its last resume, if it has any
+ */
+record Fate(Status status, long startedAt) {
+  /** Stands for the start of a workflow whose history has gone. */
+  static final long LONG_AGO = Long.MIN_VALUE;
+
+  /** Null if there is no such workflow. It blocks. */
+  static @Nullable Fate of(Coordinator coordinator, WorkflowKey workflow) {
+    Fate fate = alone(coordinator, workflow);
+    for (int resumes = 1; fate != null && fate.status == Status.FAILED; resumes++) {
+      var next = new WorkflowKey(workflow.namespace(), workflow.id() + ":r" + resumes);
+      Fate resumed = alone(coordinator, next);
+      if (resumed == null) {
+        break;
+      }
+      fate = new Fate(resumed.status, fate.startedAt);
+    }
+    return fate;
+  }
+
+  private static @Nullable Fate alone(Coordinator coordinator, WorkflowKey workflow) {
+    var withoutSteps = new Request.Get(workflow, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
+    return switch (ask(coordinator, withoutSteps)) {
+      case Reply.Found found -> new Fate(found.progress().status(), found.submission().startedAt());
+      case Reply.Expired(var status) -> new Fate(status, LONG_AGO);
+      default -> null;
+    };
+  }
+
+  /** Any refusal but "not found" becomes a 503, which Alertmanager retries. */
+  static Reply ask(Coordinator coordinator, Request request) {
+    Reply reply = coordinator.ask(request).join();
+    if (reply instanceof Reply.Refused(var cause, var message) && cause != Reply.Cause.NOT_FOUND) {
+      throw new ProblemException(503, message);
+    }
+    return reply;
+  }
+}
