@@ -1297,6 +1297,10 @@ components:
               description: For a write in doubt, JSON pointers to what is read of its output later. The empty one is the output itself.
               type: array
               items: {type: string}
+            needed_by_sharers:
+              description: The same for a write with a shared key, as far as other steps that give its tool a key read more.
+              type: array
+              items: {type: string}
         retrying:
           description: While the next step's call has failed and is tried again. A new leader may count afresh.
           type: object
@@ -1468,7 +1472,7 @@ components:
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
         outcome: {enum: [applied, not_applied]}
         output: {default: null}
-        force: {type: boolean}
+        force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output lacks what is read of it later."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     BulkItem:
       type: object
@@ -1480,8 +1484,10 @@ components:
         status: {$ref: "#/components/schemas/Status"}
         step: {type: string, description: The step in doubt. Resolving needs it.}
         attempt: {type: integer, description: The attempt in doubt. Resolving needs it.}
+        shared_from: {$ref: "#/components/schemas/WorkflowId", description: The workflow whose write is in doubt. Resolving needs it in the list too.}
         restored: {const: true}
         error: {type: string, description: Why this one was refused.}
+        unavailable: {const: true, description: "The error is no refusal, and the change may have been made."}
     BulkResult:
       type: object
       required: [preview, workflows, more]
@@ -1489,6 +1495,7 @@ components:
         preview: {type: boolean}
         workflows: {type: array, items: {$ref: "#/components/schemas/BulkItem"}}
         more: {type: boolean, description: More may fit the filter than a preview shows.}
+        left_out: {type: array, items: {$ref: "#/components/schemas/BulkItem"}, description: "Those that fit, but share the write of a workflow that does not."}
     Namespace:
       type: object
       required: [name, tools, runbooks]

@@ -83,24 +83,29 @@ public final class EventStream {
     }
     shown = found.progress().status();
     if (!shown.isEnded()) {
-      if (statuses) {
-        // The status alone would miss one approval that follows another.
-        WorkflowView state = WorkflowView.withoutSteps(found);
-        if (!state.equals(told)) {
-          events.add(new ServerEvent("status", null, state));
-          told = state;
-        }
+      if (!statuses) {
+        return exchange.send(events, source);
       }
-      return exchange.send(events, source);
+      return WorkflowView.withoutSteps(found, exchange)
+          .thenCompose(
+              state -> {
+                // The status alone would miss one approval that follows another.
+                if (!state.equals(told)) {
+                  events.add(new ServerEvent("status", null, state));
+                  told = state;
+                }
+                return exchange.send(events, source);
+              });
     }
     CompletableFuture<Reply> last =
         whole
             ? CompletableFuture.completedFuture(found)
             : exchange.coordinator().ask(Request.Get.now(key));
-    return last.thenCompose(
-        reply -> {
-          events.add(new ServerEvent("end", null, WorkflowView.of(Replies.found(reply))));
-          return exchange.send(events, source);
-        });
+    return last.thenCompose(reply -> WorkflowView.of(Replies.found(reply), exchange))
+        .thenCompose(
+            state -> {
+              events.add(new ServerEvent("end", null, state));
+              return exchange.send(events, source);
+            });
   }
 }

@@ -16,9 +16,10 @@ record NextStepView(
     @Nullable String idempotencyKey,
     @Nullable String sharedKey,
     @Nullable Instant sentAt,
-    @Nullable List<String> neededOutput) {
+    @Nullable List<String> neededOutput,
+    @Nullable List<String> neededBySharers) {
 
-  static @Nullable NextStepView of(Reply.Found found) {
+  static @Nullable NextStepView of(Reply.Found found, List<String> neededBySharers) {
     NextStep next = found.remarks().next();
     if (next == null) {
       return null;
@@ -33,6 +34,7 @@ record NextStepView(
         write == null ? null : write.idempotencyKey(),
         write == null ? null : write.sharedKey(),
         write == null || write.sentAt() == 0 ? null : Instant.ofEpochMilli(write.sentAt()),
-        next.neededOutput().isEmpty() ? null : next.neededOutput());
+        next.neededOutput().isEmpty() ? null : next.neededOutput(),
+        neededBySharers.isEmpty() ? null : neededBySharers);
   }
 }

@@ -1,6 +1,8 @@
 package dev.forkline.api.workflows;
 
+import dev.forkline.api.http.Exchange;
 import dev.forkline.api.observe.TraceParent;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -11,6 +13,7 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A workflow's state, as clients see it. */
@@ -48,15 +51,28 @@ record WorkflowView(
     }
   }
 
-  static WorkflowView of(Reply.Found found) {
-    return of(found, found.steps().stream().map(StepView::of).toList());
+  static CompletableFuture<WorkflowView> of(Reply.Found found, Exchange exchange) {
+    return of(found, found.steps().stream().map(StepView::of).toList(), exchange);
   }
 
-  static WorkflowView withoutSteps(Reply.Found found) {
-    return of(found, null);
+  static CompletableFuture<WorkflowView> withoutSteps(Reply.Found found, Exchange exchange) {
+    return of(found, null, exchange);
   }
 
-  private static WorkflowView of(Reply.Found found, @Nullable List<StepView> steps) {
+  /** Only a doubt takes a thread, since it has other runbooks read. */
+  private static CompletableFuture<WorkflowView> of(
+      Reply.Found found, @Nullable List<StepView> steps, Exchange exchange) {
+    if (!NeededOutput.isAskedFor(found)) {
+      return CompletableFuture.completedFuture(view(found, steps, List.of()));
+    }
+    CatalogState catalog = exchange.coordinator().catalog().state();
+    return CompletableFuture.supplyAsync(
+        () -> view(found, steps, NeededOutput.ofSharers(found, catalog)),
+        Thread::startVirtualThread);
+  }
+
+  private static WorkflowView view(
+      Reply.Found found, @Nullable List<StepView> steps, List<String> neededBySharers) {
     Submission submission = found.submission();
     Progress progress = found.progress();
     Status status = progress.status();
@@ -76,7 +92,7 @@ record WorkflowView(
         submission.by(),
         submission.resumedFrom(),
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
-        NextStepView.of(found),
+        NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),
         WaitingView.of(progress.phase()),
         DoubtView.of(found),

@@ -152,9 +152,8 @@ public final class Workflows {
 
   private static CompletableFuture<Answer> show(Exchange exchange, Reply reply) {
     Reply.Found found = Replies.found(reply);
-    return exchange.show(
-        found.created() ? 201 : 200,
-        WorkflowView.of(found),
-        new PieceSource(exchange.coordinator(), found.submission()));
+    var source = new PieceSource(exchange.coordinator(), found.submission());
+    return WorkflowView.of(found, exchange)
+        .thenCompose(view -> exchange.show(found.created() ? 201 : 200, view, source));
   }
 }

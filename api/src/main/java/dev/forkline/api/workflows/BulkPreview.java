@@ -1,0 +1,123 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.Fields;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Restore;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Names;
+import dev.forkline.store.Span;
+import dev.forkline.store.Summary;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Finds the workflows that fit a bulk request's filter, and on which the request can act. */
+final class BulkPreview {
+  private static final int MOST = ApiLimits.MAX_PAGE_ITEMS;
+
+  private BulkPreview() {}
+
+  /** Those that are being cancelled are left out, or a thousand of them would hide the rest. */
+  static Bulk.Result ofCancel(Exchange exchange, Fields body) {
+    boolean onlyRestored = body.flag("restored", false);
+    var items = new ArrayList<BulkItem>();
+    scan(
+        exchange,
+        body,
+        EnumSet.of(Status.RUNNING, Status.WAITING, Status.IN_DOUBT),
+        page -> {
+          Bulk.each(
+                  page,
+                  item ->
+                      isToCancel(exchange, item, onlyRestored)
+                          ? List.of(item)
+                          : List.<BulkItem>of())
+              .forEach(items::addAll);
+          return items.size() <= MOST;
+        });
+    return new Bulk.Result(true, items.stream().limit(MOST).toList(), items.size() > MOST, null);
+  }
+
+  private static boolean isToCancel(Exchange exchange, BulkItem item, boolean onlyRestored) {
+    if (item.status() != Status.IN_DOUBT) {
+      // Of an ended workflow, a cancel drops only a notice that a restore keeps back.
+      return item.step() == null
+          || (item.restored() != null && item.step().startsWith(WriteId.NOTICE_PREFIX));
+    }
+    if (!(Bulk.look(exchange, item.key()) instanceof Reply.Found found)) {
+      return false;
+    }
+    Progress progress = found.progress();
+    Restore restore = exchange.coordinator().catalog().restore();
+    // A new incident can share a key with a workflow of the backup.
+    boolean isNew = restore != null && restore.id().equals(progress.clearedFor());
+    return (progress.stop() == null || progress.stop().by() == null) && !(onlyRestored && isNew);
+  }
+
+  /** A word on a sharer is one on its sender's write, so it is listed only with its sender. */
+  static Bulk.Result ofResolve(Exchange exchange, Fields body) {
+    var found = new ArrayList<BulkItem>();
+    var senders = new HashSet<WorkflowKey>();
+    scan(
+        exchange,
+        body,
+        EnumSet.of(Status.IN_DOUBT),
+        page -> {
+          for (BulkItem item : page) {
+            boolean kept =
+                item.sharedFrom() == null
+                    ? senders.size() <= MOST && senders.add(item.key())
+                    : found.size() - senders.size() <= MOST;
+            if (kept) {
+              found.add(item);
+            }
+          }
+          return senders.size() <= MOST;
+        });
+    var listed = new ArrayList<BulkItem>();
+    var leftOut = new ArrayList<BulkItem>();
+    int roomForSharers = MOST - senders.size();
+    for (BulkItem item : found) {
+      if (!senders.contains(item.sender())) {
+        leftOut.add(item);
+      } else if (item.sharedFrom() == null || roomForSharers-- > 0) {
+        listed.add(item);
+      }
+    }
+    boolean more = senders.size() > MOST;
+    return new Bulk.Result(
+        true,
+        listed.stream().limit(MOST).toList(),
+        more,
+        more || leftOut.isEmpty() ? null : leftOut);
+  }
+
+  /** Gives pages of those that fit, newest first, for as long as the taker wants more. */
+  private static void scan(
+      Exchange exchange, Fields body, Set<Status> allowed, Predicate<List<BulkItem>> taker) {
+    String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
+    boolean onlyRestored = body.flag("restored", false);
+    Span span = Filter.read(exchange, body, allowed).span(false, MOST + 1);
+    while (true) {
+      List<Summary> rows = exchange.coordinator().list(span).join();
+      List<BulkItem> page =
+          rows.stream()
+              .map(BulkItem::of)
+              .filter(item -> step == null || step.equals(item.step()))
+              .filter(item -> !onlyRestored || item.restored() != null)
+              .toList();
+      if (!taker.test(page) || rows.size() < span.limit()) {
+        return;
+      }
+      span = span.after(rows.getLast().key().namespace(), rows.getLast().cursor());
+    }
+  }
+}

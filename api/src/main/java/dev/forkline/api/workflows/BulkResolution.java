@@ -1,0 +1,143 @@
+package dev.forkline.api.workflows;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves a list of doubts. Each write gets one word, and only if its sender is in the list, and
+ * the output will do for all who read it.
+ */
+final class BulkResolution {
+  /** How long a sharer's row waits for the word to reach it from the sender. */
+  private static final long SHARER_WAIT_MILLIS = 1_000;
+
+  /**
+   * One item of the list.
+   *
+   * @param write null unless its workflow shows the very doubt that the item names
+   * @param failure set if its workflow could not be read
+   */
+  private record Entry(
+      int place,
+      Request.Resolve request,
+      @Nullable WriteId write,
+      int committed,
+      List<String> needed,
+      @Nullable ProblemException failure) {}
+
+  private final Exchange exchange;
+  private final @Nullable JsonNode checkedOutput;
+
+  BulkResolution(Exchange exchange, Settlement settlement, boolean insists) {
+    this.exchange = exchange;
+    checkedOutput = settlement.output() == null || insists ? null : settlement.output().tree();
+  }
+
+  /** An answer for each request, in their order. */
+  List<BulkItem> settle(List<Request.Resolve> requests) {
+    List<Integer> places = IntStream.range(0, requests.size()).boxed().toList();
+    Map<Object, List<Entry>> byWrite = new LinkedHashMap<>();
+    for (Entry entry : Bulk.each(places, place -> look(place, requests.get(place)))) {
+      Object write = entry.write() != null ? entry.write() : entry.place();
+      byWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(entry);
+    }
+    List<List<Entry>> groups = List.copyOf(byWrite.values());
+    List<BulkItem> words = Bulk.each(groups, this::settleWrite);
+    var entries = new ArrayList<Map.Entry<Entry, BulkItem>>();
+    for (int i = 0; i < groups.size(); i++) {
+      for (Entry entry : groups.get(i)) {
+        entries.add(Map.entry(entry, words.get(i)));
+      }
+    }
+    entries.sort(Comparator.comparingInt(each -> each.getKey().place()));
+    return Bulk.each(entries, each -> answer(each.getKey(), each.getValue()));
+  }
+
+  private Entry look(int place, Request.Resolve request) {
+    Reply reply;
+    try {
+      reply = Bulk.look(exchange, request.key());
+    } catch (CompletionException failure) {
+      ProblemException problem = ProblemException.behind(failure);
+      if (problem == null) {
+        throw failure;
+      }
+      return new Entry(place, request, null, 0, List.of(), problem);
+    }
+    if (!(reply instanceof Reply.Found found
+        && found.progress().phase() instanceof Phase.Doubting(var step, var doubt)
+        && step.equals(request.step())
+        && doubt.attempt() == request.attempt())) {
+      return new Entry(place, request, null, 0, List.of(), null);
+    }
+    var needed = new ArrayList<String>();
+    if (checkedOutput != null) {
+      needed.addAll(NeededOutput.own(found));
+      needed.addAll(NeededOutput.ofSharers(found, exchange.coordinator().catalog().state()));
+    }
+    return new Entry(place, request, doubt.write(), found.progress().committed(), needed, null);
+  }
+
+  /** The sender's answer, or else a refusal that holds for the whole group. */
+  private BulkItem settleWrite(List<Entry> group) {
+    Entry first = group.getFirst();
+    if (first.failure() != null) {
+      return BulkItem.refused(first.request().key(), first.failure());
+    }
+    WorkflowKey sender = first.write() == null ? first.request().key() : first.write().workflow();
+    Entry own =
+        group.stream().filter(each -> each.request().key().equals(sender)).findFirst().orElse(null);
+    if (own == null) {
+      return refusal(
+          sender,
+          "Its write is that of %s, which is not in this list. Add that workflow, or resolve this one by itself."
+              .formatted(sender.id()));
+    }
+    List<String> missing =
+        checkedOutput == null
+            ? List.of()
+            : NeededOutput.missing(
+                group.stream().flatMap(each -> each.needed().stream()).distinct(), checkedOutput);
+    if (!missing.isEmpty()) {
+      return refusal(
+          sender,
+          "The output lacks what is read of it later: %s. Without that, a workflow may fail for good."
+              .formatted(NeededOutput.describe(missing)));
+    }
+    return Bulk.send(exchange, own.request());
+  }
+
+  private BulkItem answer(Entry entry, BulkItem word) {
+    WorkflowKey key = entry.request().key();
+    if (key.equals(word.key())) {
+      return word;
+    }
+    if (word.error() != null) {
+      int status = word.unavailable() != null ? 503 : 409;
+      return BulkItem.refused(key, new ProblemException(status, word.error()));
+    }
+    return Bulk.send(
+        exchange,
+        new Request.Get(
+            key, Integer.MAX_VALUE, SHARER_WAIT_MILLIS, Status.IN_DOUBT, entry.committed()));
+  }
+
+  private static BulkItem refusal(WorkflowKey key, String reason) {
+    return BulkItem.refused(key, new ProblemException(409, reason));
+  }
+}

@@ -1,0 +1,143 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a bulk request may touch, and what it says that it did. */
+class BulkTest {
+  private static final Rig RIG = Rig.shared();
+  private static final String SHARED =
+      "{id: wake, tool: flaky, idempotency_key: cart, idempotency_window: 1h}";
+
+  private final Client team = RIG.namespace();
+
+  @BeforeEach
+  void define() {
+    team.put("/runbooks/lone", "steps: [{id: wake, tool: flaky}]").expect(201);
+    team.put("/runbooks/wakes", "steps: [%s]".formatted(SHARED)).expect(201);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          steps.wake != null | | {}
+          steps.wake != null | , 'output': null | 7
+          steps.wake.incident | , 'output': {'id': 1} | {'incident': 1}
+          """)
+  void anOutputThatLacksWhatIsReadIsRefused(String read, String lacking, String enough) {
+    team.put(
+            "/runbooks/reads",
+            "steps: [{id: wake, tool: flaky}]\noutput: ${{ %s }}".formatted(read))
+        .expect(201);
+    team.run("w", "reads");
+
+    assertThat(resolve(applied(lacking), "w").at("/workflows/0/error").asText()).contains("lacks");
+    assertThat(status("w")).isEqualTo("in_doubt");
+
+    resolve(applied(", 'output': " + enough), "w");
+    assertThat(status("w")).isEqualTo("completed");
+  }
+
+  @Test
+  void whatAnotherRunbookReadsOfASharedWriteCountsUnlessTheRequestInsists() {
+    team.put("/runbooks/tells", "steps: [%s]\noutput: ${{ steps.wake.incident }}".formatted(SHARED))
+        .expect(201);
+
+    assertThat(team.run("sender", "wakes").at("/next_step/needed_by_sharers"))
+        .hasToString("[\"/incident\"]");
+    assertThat(team.run("own", "lone").get("next_step").has("needed_by_sharers")).isFalse();
+    assertThat(resolve(applied(""), "sender").findValuesAsText("error")).hasSize(1);
+    assertThat(resolve(applied(", 'force': true"), "sender").findValuesAsText("error")).isEmpty();
+  }
+
+  @Test
+  void aSharerIsListedAndResolvedOnlyWithItsSender() {
+    team.put("/runbooks/too", "steps: [%s]".formatted(SHARED)).expect(201);
+    team.run("sender", "wakes");
+    team.run("sharer", "too");
+
+    JsonNode preview = team.post("/bulk/resolve", "{'runbook': 'too'}").expect(200);
+
+    assertThat(preview.get("workflows")).isEmpty();
+    assertThat(preview.at("/left_out/0/shared_from").asText()).isEqualTo("sender");
+    assertThat(resolve(applied(""), "sharer").at("/workflows/0/error").asText()).contains("sender");
+    assertThat(status("sender")).isEqualTo("in_doubt");
+  }
+
+  @Test
+  void sharersGetTheirSendersAnswer() {
+    List<String> ids = List.of("a", "b", "c", "d");
+    ids.forEach(id -> team.run(id, "wakes"));
+    JsonNode listed = team.post("/bulk/resolve", "{}").expect(200).get("workflows");
+
+    JsonNode answer =
+        team.post("/bulk/resolve", "{'outcome': 'applied', 'workflows': %s}".formatted(listed))
+            .expect(200);
+
+    assertThat(answer.findValuesAsText("id")).containsExactlyElementsOf(ids.reversed());
+    assertThat(answer.findValuesAsText("error")).isEmpty();
+    ids.forEach(id -> Rig.until(() -> status(id).equals("completed")));
+  }
+
+  @Test
+  void aDoubtThatIsBeingCancelledIsNotListedForCancellingAgain() {
+    team.run("old", "lone");
+    team.run("new", "lone");
+
+    team.post("/workflows/new/cancel", "").expect(200);
+
+    assertThat(team.post("/bulk/cancel", "{}").expect(200).findValuesAsText("id"))
+        .containsExactly("old");
+  }
+
+  @Test
+  void aCancelOfWhatHasEndedLeavesNoEntry() {
+    team.put("/runbooks/quick", "steps: [{id: look, tool: echo}]").expect(201);
+    team.run("over", "quick");
+    team.run("open", "lone");
+
+    team.post("/bulk/cancel", "{'workflows': []}").expect(200);
+    team.post("/bulk/cancel", "{'workflows': [{'id': 'over'}, {'id': 'open'}]}").expect(200);
+
+    Rig.until(() -> team.get("/audit").text().contains("at once"));
+    assertThat(team.get("/audit").expect(200).findValuesAsText("action"))
+        .filteredOn(action -> action.contains("at once"))
+        .containsExactly("cancelled 1 workflows at once");
+  }
+
+  @Test
+  void anItemCannotHaveAnOutcomeOfItsOwn() {
+    String item = "{'id': 'w', 'step': 'wake', 'attempt': 1, 'outcome': 'not_applied'}";
+
+    assertThat(
+            team.post("/bulk/resolve", "{'outcome': 'applied', 'workflows': [%s]}".formatted(item))
+                .detail(400))
+        .contains("workflows[0].outcome");
+  }
+
+  private static String applied(@Nullable String more) {
+    return "'outcome': 'applied'" + (more == null ? "" : more);
+  }
+
+  private JsonNode resolve(String verdict, String id) {
+    return team.post(
+            "/bulk/resolve",
+            "{%s, 'workflows': [{'id': '%s', 'step': 'wake', 'attempt': 1}]}"
+                .formatted(verdict, id))
+        .expect(200);
+  }
+
+  private String status(String id) {
+    return team.settled(id).get("status").asText();
+  }
+}
