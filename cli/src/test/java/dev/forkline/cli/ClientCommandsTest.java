@@ -46,6 +46,20 @@ class ClientCommandsTest {
         - {id: second, approval: {message: Page}}
         - {id: wake, tool: page, args: {who: lost}}
       ---
+      kind: runbook
+      name: impatient
+      steps:
+        - {id: first, approval: {message: Look, timeout: 1ms}, on_error: continue}
+        - {id: second, approval: {message: Page}}
+        - {id: early, tool: page, args: {who: lost}, on_doubt: continue}
+        - {id: late, tool: page, args: {who: lost}}
+      output: "${{ steps.late != null }}"
+      ---
+      kind: runbook
+      name: keyed
+      steps:
+        - {id: wake, tool: page, args: {who: lost}, idempotency_key: cart, idempotency_window: 1h, on_doubt: continue}
+      ---
       {kind: tool, name: echo, effect: read, url: "URL"}
       ---
       {kind: tool, name: page, effect: write, url: "URL"}
@@ -202,6 +216,38 @@ class ClientCommandsTest {
     assertThat(client("resolve", "again", "--not-applied").exits(Exit.REFUSED).err())
         .contains("--attempt 2");
     client("resolve", "again", "--applied", "--attempt", 2).exits(0);
+  }
+
+  @Test
+  void commandDoesNotAnswerAQuestionThatFollowsOneWhichNobodyAnswered() {
+    client("run", "impatient", "--id", "moved-on").exits(Exit.NEEDS_PERSON);
+    while (!client("get", "moved-on").out().contains("--step second")) {
+      Thread.onSpinWait();
+    }
+    assertThat(client("approve", "moved-on").exits(Exit.REFUSED).err()).contains("--step second");
+    client("approve", "moved-on", "--step", "second").exits(0);
+    client("run", "impatient", "--id", "moved-on").exits(Exit.NEEDS_PERSON);
+
+    assertThat(
+            client("resolve", "moved-on", "--applied", "--output", "{}").exits(Exit.REFUSED).err())
+        .contains("--step late");
+    assertThat(
+            client("resolve", "moved-on", "--step", "late", "--applied").exits(Exit.REFUSED).err())
+        .contains("the output itself");
+    client("resolve", "moved-on", "--step", "late", "--applied", "--output", "{}").exits(0);
+    assertThat(client("watch", "moved-on", "--json").exits(0).json().path("output").asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void doubtWhoseStepCarriedOnIsResolvedByItsNumber() {
+    client("run", "keyed", "--id", "carried").exits(0);
+
+    client("resolve", "carried", "--step", "wake", "--attempt", 1, "--applied", "--output", "7")
+        .exits(0);
+
+    assertThat(client("run", "keyed", "--json").exits(0).json().at("/steps/0/output").asInt())
+        .isEqualTo(7);
   }
 
   private static String previewCode() {

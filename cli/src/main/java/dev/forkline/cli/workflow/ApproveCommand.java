@@ -39,16 +39,18 @@ public final class ApproveCommand extends WorkflowCommand {
       throw new IllegalArgumentException(id + " is not waiting for approval.");
     }
     String asking = waiting.path("step").asText();
-    // Two people who answer one question must not approve the next one too.
-    if (state.path("steps").valueStream().anyMatch(ApproveCommand::isDecision)) {
+    // An answer to a question that has been decided, or has timed out, must not approve the next.
+    if (state.path("steps").valueStream().anyMatch(ApproveCommand::mayHaveAsked)) {
       throw new IllegalArgumentException(
-          "%s has had a decision already, and now asks: %s\nTo answer that, add --step %s."
+          "%s may have asked something else before, and now asks: %s\nTo answer that, add --step %s."
               .formatted(id, waiting.path("message").asText(), asking));
     }
     return asking;
   }
 
-  private static boolean isDecision(JsonNode committed) {
-    return !committed.has("args") && committed.path("output").has("approved");
+  /** An approval has no arguments, and no output either if nobody decided. */
+  private static boolean mayHaveAsked(JsonNode committed) {
+    return !committed.has("args")
+        && (committed.path("output").has("approved") || committed.has("error"));
   }
 }

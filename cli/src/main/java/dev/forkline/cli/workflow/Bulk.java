@@ -9,6 +9,7 @@ import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -16,6 +17,8 @@ import picocli.CommandLine.Option;
 
 /** The options of a change to many workflows, which is only previewed unless it is confirmed. */
 final class Bulk {
+  private static final Duration WORK_TIME = Duration.ofMinutes(1);
+
   @Option(names = "--all", description = "Preview it for every workflow that fits the filters.")
   boolean all;
 
@@ -76,7 +79,7 @@ final class Bulk {
     if (restored) {
       selection.put("restored", true);
     }
-    JsonNode preview = cluster.send(route.post(selection).safeToRepeat());
+    JsonNode preview = cluster.send(route.post(selection).safeToRepeat().heldFor(WORK_TIME));
     if (!confirmed || preview.path("workflows").isEmpty()) {
       return preview;
     }
@@ -85,28 +88,51 @@ final class Bulk {
           "The list has changed since that preview, so nothing was done. Look at it again, without --yes.");
     }
     change.set("workflows", preview.path("workflows"));
-    var result =
-        (ObjectNode) cluster.send(route.post(change).safeToRepeat().heldFor(Duration.ofMinutes(1)));
+    var result = (ObjectNode) cluster.send(route.post(change).safeToRepeat().heldFor(WORK_TIME));
+    if (preview.has("left_out")) {
+      result.set("left_out", preview.get("left_out"));
+    }
     return result.set("more", preview.path("more"));
   }
 
-  int report(JsonNode result, boolean json, String done, String confirmation, Terminal terminal) {
+  /** {@code untouched} picks the rows that were not refused, and yet had nothing to change. */
+  int report(
+      JsonNode result,
+      boolean json,
+      String done,
+      Predicate<JsonNode> untouched,
+      String confirmation,
+      Terminal terminal) {
     JsonNode rows = result.path("workflows");
-    long refused = rows.valueStream().filter(row -> row.has("error")).count();
+    long unknown = rows.valueStream().filter(row -> row.has("unavailable")).count();
+    long refused = rows.valueStream().filter(row -> row.has("error")).count() - unknown;
+    long ended = rows.valueStream().filter(untouched).count();
     if (json) {
       terminal.json(result);
     } else if (rows.isEmpty()) {
       terminal.line("No workflow fits.");
     } else {
-      terminal.table(rows, "id", "runbook", "status", "step", "attempt", "namespace", "error");
+      terminal.table(
+          rows, "id", "runbook", "status", "step", "attempt", "namespace", "shared_from", "error");
       terminal.line(
           confirmed
-              ? "%d %s, %d refused.".formatted(rows.size() - refused, done, refused)
+              ? "%d %s, %d refused%s%s."
+                  .formatted(
+                      rows.size() - refused - unknown - ended,
+                      done,
+                      refused,
+                      ended == 0 ? "" : ", " + ended + " had ended",
+                      unknown == 0 ? "" : ", " + unknown + " not answered")
               : "%d would be %s. Add %s to do it.".formatted(rows.size(), done, confirmation));
+    }
+    for (JsonNode row : result.path("left_out")) {
+      terminal.note(
+          "%s is left out: its write is that of %s, which does not fit the filters."
+              .formatted(row.path("id").asText(), row.path("shared_from").asText()));
     }
     if (result.path("more").asBoolean()) {
       terminal.note("More fit the filters than one request takes. Run it again for the rest.");
     }
-    return refused == 0 ? Exit.OK : Exit.REFUSED;
+    return unknown > 0 ? Exit.UNAVAILABLE : refused > 0 ? Exit.REFUSED : Exit.OK;
   }
 }

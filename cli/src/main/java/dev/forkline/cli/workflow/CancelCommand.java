@@ -45,6 +45,7 @@ public final class CancelCommand extends WorkflowCommand {
             null),
         json,
         "cancelled",
+        row -> row.path("status").asText().matches("completed|failed"),
         "--yes",
         terminal);
   }

@@ -4,9 +4,15 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.api.workflows.NeededOutput;
 import dev.forkline.cli.remote.Inputs;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,8 +35,7 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(
       names = "--output",
       paramLabel = "JSON",
-      description =
-          "With --applied: the tool's reply. Default: null, unless the runbook reads its fields.")
+      description = "With --applied: the tool's reply. Default: null, unless a runbook reads it.")
   @Nullable String output;
 
   @Option(names = "--not-applied", description = "It took no effect. Send it again.")
@@ -76,41 +81,90 @@ public final class ResolveCommand extends WorkflowCommand {
     if (sendRest) {
       verdict.put("send_rest", true);
     }
-    return id == null
-        ? resolveAll(cluster, verdict)
-        : resolve(cluster.workflows(namespace), id, verdict);
+    return id == null ? resolveAll(cluster, verdict) : resolve(cluster, id, verdict);
   }
 
-  private int resolve(Workflows workflows, String workflow, ObjectNode verdict)
+  private int resolve(Cluster cluster, String workflow, ObjectNode verdict)
       throws InterruptedException {
-    JsonNode state = workflows.get(workflow);
+    Workflows workflows = cluster.workflows(namespace);
+    // A step that has carried on can be resolved even when its workflow's history has gone.
+    boolean named = step != null && attempt != null;
+    JsonNode state =
+        named ? orNothingIfGone(() -> workflows.get(workflow)) : workflows.get(workflow);
     JsonNode doubt = state.path("in_doubt");
-    if (doubt.isMissingNode()) {
-      throw new IllegalArgumentException(workflow + " has no write in doubt.");
+    if (doubt.isMissingNode() && !named) {
+      throw new IllegalArgumentException(
+          workflow
+              + " waits for no write in doubt. For a step that has carried on, give --step and --attempt.");
     }
     String which = requireNonNullElse(step, doubt.path("step").asText());
     int number = requireNonNullElse(attempt, doubt.path("attempt").asInt());
-    // A command that is repeated must not settle the next doubt, which nobody has looked into.
-    boolean later = state.path("steps").valueStream().anyMatch(done -> done.has("resolved"));
-    if ((attempt == null && number > 1) || (step == null && later)) {
+    // A command that is late or repeated must not settle a doubt that nobody has looked into.
+    if ((attempt == null && number > 1) || (step == null && mayHaveWritten(cluster, state))) {
       throw new IllegalArgumentException(
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
     }
-    JsonNode given = verdict.path("output");
-    boolean lacksFields =
-        state
-            .at("/next_step/needed_output")
-            .valueStream()
-            .anyMatch(needed -> given.at(needed.asText()).isMissingNode());
-    boolean insists = output != null && given.isNull();
-    if (applied && lacksFields && !insists) {
-      throw new IllegalArgumentException(
-          "The runbook goes on to read this of the write's output: %s. Give it with --output JSON, or give --output null, which may fail the workflow for good."
-              .formatted(WorkflowView.neededOutput(state)));
+    if (applied && !insists(verdict) && which.equals(doubt.path("step").asText())) {
+      List<String> missing =
+          NeededOutput.missing(WorkflowView.neededOutput(state).stream(), verdict.path("output"));
+      if (!missing.isEmpty()) {
+        throw new IllegalArgumentException(
+            "This is read later of the write's output: %s. Give it with --output JSON, or give --output null, which may fail a workflow for good."
+                .formatted(NeededOutput.describe(missing)));
+      }
     }
     return showState(
         workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
+  }
+
+  /** Whether any committed step may have been in doubt: one that is not known to be a read. */
+  private boolean mayHaveWritten(Cluster cluster, JsonNode state) throws InterruptedException {
+    Set<String> calls =
+        state
+            .path("steps")
+            .valueStream()
+            .filter(done -> done.has("args"))
+            .map(done -> done.path("id").asText())
+            .collect(Collectors.toCollection(HashSet::new));
+    if (calls.isEmpty()) {
+      return false;
+    }
+    Set<String> reads =
+        cluster
+            .send(route("tools"))
+            .path("tools")
+            .valueStream()
+            .filter(tool -> !tool.path("effect").asText().equals("write"))
+            .map(tool -> tool.path("name").asText())
+            .collect(Collectors.toSet());
+    orNothingIfGone(() -> cluster.send(route("runbooks", state.path("runbook").asText())))
+        .at("/document/steps")
+        .valueStream()
+        .filter(defined -> reads.contains(defined.path("tool").asText()))
+        .forEach(read -> calls.remove(read.path("id").asText()));
+    return !calls.isEmpty()
+        || state.path("steps").valueStream().anyMatch(done -> done.has("resolved"));
+  }
+
+  private interface Lookup {
+    JsonNode get() throws InterruptedException;
+  }
+
+  private static JsonNode orNothingIfGone(Lookup lookup) throws InterruptedException {
+    try {
+      return lookup.get();
+    } catch (ForklineException.Refused refused) {
+      if (refused.status() != 404 && refused.status() != 410) {
+        throw refused;
+      }
+      return object();
+    }
+  }
+
+  /** Whether the person has said that the output is null, whatever reads it. */
+  private boolean insists(ObjectNode verdict) {
+    return output != null && verdict.path("output").isNull();
   }
 
   private int resolveAll(Cluster cluster, ObjectNode verdict) throws InterruptedException {
@@ -121,6 +175,9 @@ public final class ResolveCommand extends WorkflowCommand {
     if (bulk.confirmed && preview == null) {
       throw terminal.misuse(
           "Run it without --yes first, and give the --preview code that it prints.");
+    }
+    if (insists(verdict)) {
+      verdict.put("force", true);
     }
     ObjectNode selection = step == null ? object() : object().put("step", step);
     var result =
@@ -135,6 +192,6 @@ public final class ResolveCommand extends WorkflowCommand {
     if (!bulk.confirmed) {
       result.put("code", code);
     }
-    return bulk.report(result, json, "resolved", "--yes --preview " + code, terminal);
+    return bulk.report(result, json, "resolved", _ -> false, "--yes --preview " + code, terminal);
   }
 }

@@ -1,13 +1,15 @@
 package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.api.workflows.NeededOutput;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Shows a workflow to a person. Given later states of it, it adds only what is new. */
 final class WorkflowView {
@@ -73,13 +75,12 @@ final class WorkflowView {
         + (next.has("sent_at") ? "; an earlier attempt may have taken effect" : "");
   }
 
-  /** What is read later of the output of the write in doubt; empty if nothing is. */
-  static String neededOutput(JsonNode state) {
-    return state
-        .at("/next_step/needed_output")
-        .valueStream()
-        .map(pointer -> pointer.asText().isEmpty() ? "the output itself" : pointer.asText())
-        .collect(Collectors.joining(", "));
+  /** What is read later of the output of the write in doubt, here or by those who may share it. */
+  static List<String> neededOutput(JsonNode state) {
+    return Stream.of("needed_output", "needed_by_sharers")
+        .flatMap(field -> state.path("next_step").path(field).valueStream())
+        .map(JsonNode::asText)
+        .toList();
   }
 
   static String shorten(String text) {
@@ -156,7 +157,7 @@ final class WorkflowView {
     String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
     JsonNode doubt = state.path("in_doubt");
     if (doubt.isObject()) {
-      String needed = neededOutput(state);
+      String needed = NeededOutput.describe(neededOutput(state));
       String resolve =
           "forkline resolve %s --step %s --attempt %s"
               .formatted(id, text(doubt, "step"), text(doubt, "attempt"));
@@ -173,7 +174,12 @@ final class WorkflowView {
               + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
       terminal.line("  " + resolve + " --not-applied");
       if (!needed.isEmpty()) {
-        terminal.line("The runbook goes on to read this of the output: " + needed);
+        terminal.line(
+            (state.path("next_step").has("needed_by_sharers")
+                    ? "Runbooks that may share its key go on"
+                    : "The runbook goes on")
+                + " to read this of the output: "
+                + needed);
       }
       if (doubt.has("restored")) {
         terminal.line("  forkline cancel " + id + "    # if the old cluster has dealt with it");
