@@ -250,6 +250,38 @@ class ClientCommandsTest {
         .isEqualTo(7);
   }
 
+  @Test
+  void applyThatTheClusterWouldRefuseChangesNothing() throws IOException {
+    String remove =
+        """
+        {kind: tool, name: remove, effect: write, method: DELETE, url: "http://a.test/", query: {q: "${{ args.?%1$s }}"}}
+        ---
+        {kind: runbook, name: clean, steps: [{id: a, tool: events, args: {%2$s: 5}}, {id: b, tool: remove, args: {%1$s: x}}]}
+        """;
+    String events =
+        "{kind: tool, name: events, effect: read, method: GET, url: 'http://a.test/', query: {n: '${{ args.?limit }}'}}\n---\n";
+    client("namespace", "create", "applies").exits(0);
+    applyInItsNamespace(events + remove.formatted("selector", "limit")).exits(0);
+
+    Result mistyped = applyInItsNamespace(remove.formatted("labels", "limt")).exits(Exit.REFUSED);
+    assertThat(mistyped.out()).isEmpty();
+    assertThat(mistyped.err()).contains("applied.yaml:3", "limt");
+
+    // Only the cluster knows that the runbook "clean" needs this tool's argument.
+    String added = "{kind: tool, name: added, effect: read, url: 'http://a.test/'}\n---\n";
+    String moved = events.replace("a.test", "b.test");
+    String narrowed = remove.formatted("labels", "").split("---", 2)[0];
+    applyInItsNamespace(added + moved + narrowed).exits(Exit.REFUSED);
+    assertThat(applyInItsNamespace(events + added).exits(0).out())
+        .contains("tool events is at version 3", "tool added is at version 1");
+    assertThat(client("audit", "-n", "applies").out()).contains("deleted tool added");
+  }
+
+  private static Result applyInItsNamespace(String text) throws IOException {
+    return client(
+        "apply", "-n", "applies", Files.writeString(directory.resolve("applied.yaml"), text));
+  }
+
   private static String previewCode() {
     return client("resolve", "--all", "--applied", "--json").exits(0).json().path("code").asText();
   }
@@ -286,6 +318,9 @@ class ClientCommandsTest {
     client("token", "revoke", "pat", "-n", "ops").exits(0);
     client("list", "-n", "ops", "--token", token).exits(Exit.REFUSED);
     assertThat(client("audit", "-n", "ops").exits(0).out()).contains("pat");
+    client("hold", "namespace", "ops").exits(0);
+    assertThat(client("hold").exits(0).out()).contains("ops");
+    client("release", "namespace", "ops").exits(0);
     assertThat(client("namespace", "list").exits(0).out()).contains("ops", "default");
   }
 
