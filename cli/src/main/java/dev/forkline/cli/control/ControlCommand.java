@@ -2,6 +2,8 @@ package dev.forkline.cli.control;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.remote.NamespaceCommand;
+import dev.forkline.client.Cluster;
+import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import java.util.List;
 
@@ -22,6 +24,21 @@ abstract class ControlCommand extends NamespaceCommand {
       return route(level + "s", words.getLast(), control);
     }
     throw terminal.misuse("Name a level: " + LEVELS);
+  }
+
+  /** Of every namespace, unless one is named or the token may see only its own. */
+  final JsonNode listControls(Cluster cluster) throws InterruptedException {
+    if (!namesNamespace()) {
+      try {
+        return cluster.send(Request.to("cluster", "controls"));
+      } catch (ForklineException.Refused refused) {
+        if (refused.status() != 403) {
+          throw refused;
+        }
+        terminal.note("Listing only what bears on namespace " + namespace + ".");
+      }
+    }
+    return cluster.send(route("controls"));
   }
 
   final int showHolds(JsonNode controls) {

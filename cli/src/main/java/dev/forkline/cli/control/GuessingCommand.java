@@ -1,8 +1,8 @@
 package dev.forkline.cli.control;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.client.Cluster;
-import dev.forkline.client.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,22 +45,15 @@ public final class GuessingCommand extends ControlCommand {
       throw terminal.misuse("--budget goes with `guessing on LEVEL`.");
     }
     ObjectNode rule = budget == null ? object() : object().put("budget", budget);
-    Request request =
+    JsonNode controls =
         switch (setting) {
-          case null -> route("controls");
+          case null -> listControls(cluster);
           case ON, OFF ->
-              control("guessing", level).put(rule.put("enabled", setting == Setting.ON));
-          case RESET -> control("guessing", level).delete();
+              cluster.send(
+                  control("guessing", level).put(rule.put("enabled", setting == Setting.ON)));
+          case RESET -> cluster.send(control("guessing", level).delete());
         };
     return showList(
-        cluster.send(request),
-        "guessing",
-        "level",
-        "namespace",
-        "name",
-        "enabled",
-        "budget",
-        "by",
-        "at");
+        controls, "guessing", "level", "namespace", "name", "enabled", "budget", "by", "at");
   }
 }

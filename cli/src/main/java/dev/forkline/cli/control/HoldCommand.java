@@ -24,7 +24,7 @@ public final class HoldCommand extends ControlCommand {
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
     if (level.isEmpty() && reason == null) {
-      return showHolds(cluster.send(route("controls")));
+      return showHolds(listControls(cluster));
     }
     return showHolds(
         cluster.send(

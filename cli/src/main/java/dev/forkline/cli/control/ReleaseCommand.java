@@ -1,5 +1,6 @@
 package dev.forkline.cli.control;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -12,6 +13,9 @@ public final class ReleaseCommand extends ControlCommand {
 
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
-    return showHolds(cluster.send(control("hold", level).delete()));
+    JsonNode remaining = cluster.send(control("hold", level).delete());
+    // The answer tells of one namespace only, and "No writes are held" must be true of all.
+    return showHolds(
+        remaining.path("holds").isEmpty() && !json ? listControls(cluster) : remaining);
   }
 }
