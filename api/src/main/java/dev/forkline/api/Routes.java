@@ -46,6 +46,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
   private static final String TOOL = NAMESPACE + "/tools/{name}";
   private static final String RUNBOOK = NAMESPACE + "/runbooks/{name}";
   private static final String CLUSTER = "/v1/cluster";
+  private static final String[] PAGE = {"limit", "cursor"};
+  private static final String[] LISTING = {
+    "status", "runbook", "since", "until", "limit", "cursor"
+  };
 
   List<Route> all() {
     return Stream.of(
@@ -65,10 +69,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
 
   private List<Route> ofWorkflows() {
     return List.of(
-        Route.of(GET, WORKFLOW, READ, Workflows::get),
+        Route.of(GET, WORKFLOW, READ, Workflows::get).withQuery("wait", "while", "after", "from"),
         Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody(),
         Route.of(PUT, WORKFLOW + "/preparation", RUN, Workflows::prepare).withLargeBody(),
-        Route.of(GET, WORKFLOW + "/events", READ, EventStream::follow),
+        Route.of(GET, WORKFLOW + "/events", READ, EventStream::follow).withQuery("statuses"),
         Route.of(GET, WORKFLOW + "/timeline", READ, Workflows::timeline),
         Route.of(POST, WORKFLOW + "/cancel", RUN, Workflows::cancel),
         Route.of(POST, WORKFLOW + "/resume", RUN, Workflows::resume),
@@ -76,17 +80,17 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(POST, WORKFLOW + "/approve", APPROVE, e -> Workflows.decide(e, true)),
         Route.of(POST, WORKFLOW + "/refuse", APPROVE, e -> Workflows.decide(e, false)),
         Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive)).withUpload(),
-        Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list)),
+        Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list)).withQuery(LISTING),
         Route.of(POST, NAMESPACE + "/bulk/cancel", APPROVE, blocking(Bulk::cancel)),
         Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(Bulk::resolve)),
-        Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(Listing::list)),
+        Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(Listing::list)).withQuery(LISTING),
         Route.of(POST, "/v1/bulk/cancel", CLUSTER_APPROVE, blocking(Bulk::cancel)),
         Route.of(POST, "/v1/bulk/resolve", CLUSTER_APPROVE, blocking(Bulk::resolve)));
   }
 
   private List<Route> ofDefinitions() {
     return List.of(
-        Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list)),
+        Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list)).withQuery(PAGE),
         Route.of(GET, NAMESPACE, READ, blocking(Namespaces::get)),
         Route.of(PUT, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::put)),
         Route.of(DELETE, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::delete)),
@@ -97,10 +101,12 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::delete)),
         Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)),
         Route.of(GET, TOOL, READ, blocking(Tools::get)),
-        Route.of(PUT, TOOL, ADMIN, blocking(Tools::put)).withLargeBody(),
+        Route.of(PUT, TOOL, ADMIN, blocking(Tools::put))
+            .withQuery("allow_unused_args")
+            .withLargeBody(),
         Route.of(DELETE, TOOL, ADMIN, blocking(Tools::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)),
-        Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)),
+        Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)).withQuery("version"),
         Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put)).withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(Runbooks::delete)),
         Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)),
@@ -120,10 +126,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
 
   private static List<Route> access(String path, Access access) {
     return List.of(
-        Route.of(GET, path + "/tokens", access, blocking(Tokens::list)),
+        Route.of(GET, path + "/tokens", access, blocking(Tokens::list)).withQuery(PAGE),
         Route.of(POST, path + "/tokens", access, blocking(Tokens::create)),
         Route.of(DELETE, path + "/tokens/{name}", access, blocking(Tokens::revoke)),
-        Route.of(GET, path + "/audit", access, blocking(Audit::list)));
+        Route.of(GET, path + "/audit", access, blocking(Audit::list)).withQuery(PAGE));
   }
 
   private static List<Route> ofCluster() {

@@ -48,6 +48,7 @@ public final class Runbooks {
     Map<String, ToolEffect> effects = in.effects();
     Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange.bodyBytes(), in);
     effects.keySet().retainAll(Runbook.of(source).tools());
+    ProgramSize.checkRunbook(in, source, effects.keySet());
     boolean created =
         exchange.change(new Change.PutRunbook(exchange.namespace(), name, source, effects));
     return Answer.put(created, current(name, find(exchange)));

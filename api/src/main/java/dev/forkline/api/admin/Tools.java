@@ -50,6 +50,7 @@ public final class Tools {
     if (!exchange.query().flag("allow_unused_args", false)) {
       checkArgs(in, Tool.of(source));
     }
+    ProgramSize.checkTool(in, name, source);
     ToolEffect effect = Tool.of(source).effect();
     boolean created =
         exchange.change(

@@ -116,6 +116,11 @@ final class Dispatcher {
   }
 
   private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {
+    if (route
+        .path()
+        .startsWith("/v1/")) { // Browsers, probes and scrapers add parameters of their own.
+      exchange.query().only(route.query().toArray(String[]::new));
+    }
     if (route.method().equals(HttpMethod.GET)) {
       return whileAdmitted(route.handler().handle(exchange), exchange);
     }

@@ -12,6 +12,7 @@ import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.runbook.Names;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
+import io.vertx.ext.web.handler.HttpException;
 import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.util.Deque;
@@ -95,7 +96,11 @@ public final class Exchange {
   }
 
   public Fields query() {
-    return Fields.ofQuery(routing.queryParams());
+    try {
+      return Fields.ofQuery(routing.queryParams());
+    } catch (HttpException e) {
+      throw ProblemException.invalid("The query is malformed. Write a % as %25.");
+    }
   }
 
   public Fields body() {

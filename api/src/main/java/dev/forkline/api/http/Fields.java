@@ -50,7 +50,11 @@ public final class Fields {
     List<String> known = List.of(names);
     for (var field : object.properties()) {
       if (!known.contains(field.getKey())) {
-        throw wrong(field.getKey(), "is not a field of this request. Its fields are " + known);
+        throw wrong(
+            field.getKey(),
+            query
+                ? "is not a parameter of this request's query. Its parameters are " + known
+                : "is not a field of this request. Its fields are " + known);
       }
     }
     return this;

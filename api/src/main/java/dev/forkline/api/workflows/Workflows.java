@@ -115,6 +115,7 @@ public final class Workflows {
   }
 
   public static CompletableFuture<Answer> cancel(Exchange exchange) {
+    exchange.body().only();
     return ask(exchange, new Request.Cancel(key(exchange), exchange.token().name()));
   }
 
@@ -139,6 +140,7 @@ public final class Workflows {
   }
 
   public static CompletableFuture<Answer> resume(Exchange exchange) {
+    exchange.body().only();
     return ask(exchange, new Request.Resume(key(exchange), exchange.token().name()));
   }
 
