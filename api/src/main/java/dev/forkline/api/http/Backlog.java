@@ -1,7 +1,7 @@
 package dev.forkline.api.http;
 
 import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -13,7 +13,7 @@ final class Backlog {
   static final int STREAM_BYTES = 2 << 10;
 
   private final long maxBytes;
-  private final Map<Account, Long> held = new IdentityHashMap<>();
+  private final Map<Account, Long> held = new HashMap<>();
   private long total;
 
   Backlog(long maxBytes) {
