@@ -28,11 +28,15 @@ final class Programs {
     this.tables = tables;
   }
 
-  /** Room is made only now, since nothing else takes any. */
-  void logged(Change change, String digest, long now) throws RocksDBException {
+  /**
+   * Room is made only now, since nothing else takes any.
+   *
+   * @param inBatch all that {@code change} has stored so far, of which the database knows nothing
+   */
+  void logged(Change change, String digest, Set<String> inBatch, long now) throws RocksDBException {
     if (now - sweptAt >= Program.RELOG_MILLIS) {
       sweptAt = now;
-      sweep(change, digest, now);
+      sweep(change, inBatch, now);
     }
     keep(change, digest, now);
   }
@@ -41,10 +45,10 @@ final class Programs {
     change.put(Keys.use(digest), new Use(digest, now));
   }
 
-  private void sweep(Change change, String logged, long now) throws RocksDBException {
+  private void sweep(Change change, Set<String> spared, long now) throws RocksDBException {
     List<Use> old =
         tables.database.all(Keys.ALL_USES, Use.class).stream()
-            .filter(use -> use.at() < now - KEPT_MILLIS && !use.digest().equals(logged))
+            .filter(use -> use.at() < now - KEPT_MILLIS && !spared.contains(use.digest()))
             .toList();
     Set<String> running = old.isEmpty() ? Set.of() : running();
     for (Use use : old) {
