@@ -3,13 +3,14 @@ package dev.forkline.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ public final class Stores implements AutoCloseable {
   private final ScheduledExecutorService expiry =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-expiry").daemon().factory());
+  private volatile BooleanSupplier waived = () -> false;
 
   private Stores(Path directory, Retention retention, LongSupplier clock) throws IOException {
     this.directory = directory;
@@ -69,21 +71,35 @@ public final class Stores implements AutoCloseable {
     expiry.submit(() -> expire(false)).get();
   }
 
+  /** From now on, no history goes for want of space while this says so. */
+  public void waiveBudgetWhile(BooleanSupplier condition) {
+    waived = condition;
+  }
+
   private void expire(boolean onlyOverBudget) {
-    List<ShardStore> open = shards.values().stream().filter(ShardStore::isOpen).toList();
-    for (ShardStore store : open) {
-      long share = retention.diskBudgetBytes() / open.size();
-      try {
-        if (!onlyOverBudget || store.diskBytes() > share) {
-          store.expire(clock.getAsLong(), retention.history().toMillis(), share);
-        }
-      } catch (StoreFailedException e) {
-        if (store.isOpen()) {
-          LOG.warn("Could not expire old workflows, and will try again: {}", e.getMessage());
-        }
-      } catch (RuntimeException e) {
-        LOG.error("Could not expire old workflows", e); // Thrown on, it would end the schedule.
+    var sizes = new LinkedHashMap<ShardStore, Long>();
+    for (ShardStore store : shards.values()) {
+      attempt(store, () -> sizes.put(store, store.diskBytes()));
+    }
+    long most = waived.getAsBoolean() ? Long.MAX_VALUE : retention.mostForOneShard(sizes.values());
+    sizes.forEach(
+        (store, bytes) -> {
+          if (!onlyOverBudget || bytes > most) {
+            attempt(
+                store, () -> store.expire(clock.getAsLong(), retention.history().toMillis(), most));
+          }
+        });
+  }
+
+  private static void attempt(ShardStore store, Runnable work) {
+    try {
+      work.run();
+    } catch (StoreFailedException e) {
+      if (store.isOpen()) {
+        LOG.warn("Could not expire old workflows, and will try again: {}", e.getMessage());
       }
+    } catch (RuntimeException e) {
+      LOG.error("Could not expire old workflows", e); // Thrown on, it would end the schedule.
     }
   }
 
