@@ -33,8 +33,14 @@ public final class NewerChanges {
   }
 
   private static Optional<String> newerPart(Command command, int format) {
-    if (Codec.formatOf(Codec.encode(command)) > format) {
+    if (format == Formats.NEWEST) {
+      return Optional.empty();
+    }
+    byte[] encoded = Codec.encode(command);
+    if (Codec.formatOf(encoded) > format) {
       return Optional.of("This change");
+    } else if (!Codec.suitsOlderParsers(encoded)) {
+      return Optional.of("A change with so many names that are alike");
     } else if (format >= Formats.SECOND) {
       return Optional.empty(); // No syntax is newer than that.
     }

@@ -68,7 +68,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
       }
     }
     // An older replica can leave a shard with no leader while a dead member is replaced.
-    List<String> replaced = now.format() >= Formats.SECOND ? dead : List.of();
+    List<String> replaced = now.format() >= Formats.THIRD ? dead : List.of();
     return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced));
   }
 
@@ -86,7 +86,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
     Command command = upgraded ? authority.marked(asked) : asked;
     CatalogState.Applied applied = now.catalog().apply(command);
-    Optional<Verdict> early = upgraded ? Optional.empty() : NewerChanges.refusal(applied.state());
+    // The node that was asked may be an older one, which has not looked.
+    Optional<Verdict> early =
+        NewerChanges.refusal(command, now.format())
+            .or(() -> upgraded ? Optional.empty() : NewerChanges.refusal(applied.state()));
     if (early.isPresent()) {
       return new Decision(null, early.get());
     }
