@@ -132,11 +132,12 @@ final class DataDirectory implements AutoCloseable {
                 .formatted(file));
       }
       Topology old = manifest.metadata().topology();
-      // Every founder derives the same identity, and it is never the old cluster's.
+      // Every founder derives the same identity, which no other restore of this backup has.
       String seed =
           old.clusterId()
               + manifest.takenAt()
-              + founders.stream().map(Contact::toString).sorted().toList();
+              + founders.stream().map(Contact::toString).sorted().toList()
+              + now;
       String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
       Topology topology =
           new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();

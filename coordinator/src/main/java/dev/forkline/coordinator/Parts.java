@@ -147,7 +147,10 @@ final class Parts {
     format = new ClusterFormat(data.format(), network);
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
-    var allegiance = new Allegiance(data.allegiance(), mesh);
+    var seeds = new Seeds(mesh, config.coordinators());
+    var allegiance =
+        new Allegiance(
+            data.allegiance(), seeds, founding == null ? null : founding.topology().clusterId());
     door = new Door(ClusterClock::monotonicMillis, QuotaKeeper.among(mesh, this::quotaOf));
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
     upgrade = new Upgrade(mesh, metadata, network::peers);
@@ -183,7 +186,6 @@ final class Parts {
     listing = own(new Listing(mesh, metadata, shards));
     deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
     own(new Checkpoints(mesh, shards, data.checkpoints()));
-    var seeds = new Seeds(mesh, config.coordinators());
     var metadataReplica = own(new MetadataReplica(mesh, shelf, seeds, duties.replaceAfterMillis()));
     own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
     own(new Lessons(speculator, homes, mesh, clock, data.lessons())).start();
@@ -356,7 +358,7 @@ final class Parts {
     if (copy != null) {
       copy.topology().coordinators().values().forEach(other -> addresses.add(other.linkAddress()));
       mesh.belongTo(copy.topology().clusterId());
-      mesh.countOn(copy.topology().coordinators().keySet());
+      mesh.countOn(copy.topology());
       shards.workers().advertise(copy.version(), List.copyOf(addresses));
     }
     config.coordinators().forEach(seed -> addresses.add(seed.toString()));

@@ -1,10 +1,15 @@
 package dev.forkline.coordinator.membership;
 
 import dev.forkline.coordinator.peers.Mesh;
+import dev.forkline.coordinator.peers.Offer;
+import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.process.Sealed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Ties a data directory to one cluster, before it holds any replica. A disk that is left over from
@@ -13,36 +18,81 @@ import org.jspecify.annotations.Nullable;
 public final class Allegiance {
   record Saved(String clusterId) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Allegiance.class);
+
   private final Path file;
   private final Mesh mesh;
+  private final Seeds seeds;
   private @Nullable Saved saved;
+  private @Nullable String waitingFor;
+  private volatile boolean toldToGoOn;
 
-  /** Call it before the mesh has any link. */
-  public Allegiance(Path file, Mesh mesh) throws IOException {
+  /** Call it before the mesh has any link. {@code founded} is null on any but a founder. */
+  public Allegiance(Path file, Seeds seeds, @Nullable String founded) throws IOException {
     this.file = file;
-    this.mesh = mesh;
+    this.mesh = seeds.mesh();
+    this.seeds = seeds;
     try {
       saved = Sealed.read(file, Saved.class);
     } catch (Sealed.DamagedException e) {
       saved = null; // Like any other damaged file, it is fetched from the others again.
     }
-    if (saved != null) {
-      mesh.belongTo(saved.clusterId());
+    String known = saved == null ? founded : saved.clusterId();
+    if (known != null) {
+      mesh.swearTo(known);
     }
   }
 
-  /** Null until the mesh knows it. It is on the disk before it is given. */
+  /** Null until this node can be sure of it. It is on the disk before it is given. */
   public synchronized @Nullable String clusterId() {
-    String heard = mesh.cluster();
-    if (saved == null && heard != null) {
-      try {
-        Sealed.write(file, new Saved(heard));
-      } catch (IOException e) {
-        return null; // A disk that cannot take this could take no replica. The next call tries
-        // again.
+    if (saved == null) {
+      String chosen = mesh.cluster() != null ? mesh.cluster() : choose();
+      if (chosen == null) {
+        return null;
       }
-      saved = new Saved(heard);
+      try {
+        Sealed.write(file, new Saved(chosen));
+      } catch (IOException e) {
+        return null; // A disk that cannot take this could take no replica.
+      }
+      saved = new Saved(chosen);
+      mesh.swearTo(chosen);
     }
-    return saved == null ? null : saved.clusterId();
+    return saved.clusterId();
+  }
+
+  /** Takes the operator's word that the coordinators which do not answer have nothing to say. */
+  public void goOn() {
+    toldToGoOn = true;
+  }
+
+  /** A leftover disk cannot elect a leader alone, so a cluster that works is the right one. */
+  private @Nullable String choose() {
+    List<Offer> all = mesh.offers();
+    List<Offer> working = all.stream().filter(Offer::working).toList();
+    List<String> clusters =
+        (working.isEmpty() ? all : working).stream().map(Offer::cluster).distinct().toList();
+    List<String> silent = seeds.notAmong(mesh.contacts());
+    if (clusters.isEmpty()) {
+      return null;
+    } else if (mesh.hasNamesake()) {
+      waitFor("the other coordinator with its id to stop");
+    } else if (clusters.size() > 1) {
+      waitFor("the coordinators of all but one of these clusters to stop: " + clusters);
+    } else if (working.isEmpty() && all.size() == 1 && !silent.isEmpty() && !toldToGoOn) {
+      waitFor(
+          "an answer from %s, or `forkline recover`, since the one disk that it has heard of may be left over from another cluster"
+              .formatted(String.join(" or ", silent)));
+    } else {
+      return clusters.getFirst();
+    }
+    return null;
+  }
+
+  private void waitFor(String what) {
+    if (!what.equals(waitingFor)) {
+      waitingFor = what;
+      LOG.warn("This coordinator takes no replica yet. It waits for {}.", what);
+    }
   }
 }

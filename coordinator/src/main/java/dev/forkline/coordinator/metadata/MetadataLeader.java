@@ -79,7 +79,8 @@ final class MetadataLeader {
     state = applied.get();
     tending =
         new Queued(
-            now -> Decision.tend(now, seeds.mesh().contacts(), absences.dead(), seeds),
+            now ->
+                Decision.tend(now, seeds.mesh().contacts(now.topology()), absences.dead(), seeds),
             new CompletableFuture<>());
   }
 
@@ -176,7 +177,12 @@ final class MetadataLeader {
   /** A proposal is sent on to each next leader, so one that halted its node would halt them all. */
   private static Decision decide(Queued next, Metadata state) {
     try {
-      return next.decide().apply(state);
+      Decision decision = next.decide().apply(state);
+      if (decision.update() != null) {
+        // Once it is committed, an entry that cannot be decoded stops every replica for good.
+        Codec.decode(Codec.encode(decision.update()), Update.class);
+      }
+      return decision;
     } catch (RuntimeException bug) {
       LOG.error("The metadata leader met a bug, and changes nothing. Please report this.", bug);
       return new Decision(

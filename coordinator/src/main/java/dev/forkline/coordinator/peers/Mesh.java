@@ -41,11 +41,11 @@ public final class Mesh implements Peers, Link.Handler {
   private final Directory directory = new Directory();
   private final Map<Link, Conversation> conversations = new ConcurrentHashMap<>();
   private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
-  private final Set<String> strangers = ConcurrentHashMap.newKeySet();
+  private final Strangers strangers;
   private final Map<Integer, Long> leads = new ConcurrentHashMap<>();
   private final Detours detours = new Detours(this::direct, this);
   private long beats;
-  private volatile @Nullable String cluster;
+  private volatile @Nullable String clusterOnDisk;
   private volatile boolean fit;
   private volatile Set<String> members = Set.of();
 
@@ -53,6 +53,7 @@ public final class Mesh implements Peers, Link.Handler {
     this.self = self;
     this.dialling = new Dialling(self, network, this);
     this.clock = clock;
+    strangers = new Strangers(self);
   }
 
   /** Keeps exactly these addresses dialled. */
@@ -67,12 +68,36 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** From now on, ignores coordinators of any other cluster. */
   public void belongTo(String clusterId) {
-    cluster = clusterId;
+    strangers.belongTo(clusterId);
   }
 
-  /** The cluster that this node was told it belongs to, or else the first that it heard of. */
+  /** The same, once this node's disk says so. Only then do its beats name the cluster. */
+  public void swearTo(String clusterId) {
+    belongTo(clusterId);
+    clusterOnDisk = clusterId;
+  }
+
+  /** The cluster that this node was told it belongs to. */
   public @Nullable String cluster() {
-    return cluster;
+    return strangers.cluster();
+  }
+
+  /** One from each live coordinator that names its cluster. */
+  public List<Offer> offers() {
+    return liveBeats()
+        .filter(beat -> beat.cluster() != null)
+        .map(
+            beat ->
+                new Offer(
+                    requireNonNull(beat.cluster()),
+                    // A node agrees on the time only once the metadata leader has answered it.
+                    beat.clock().agreed() || beat.leads().containsKey(Topology.METADATA)))
+        .toList();
+  }
+
+  /** Whether a coordinator at other addresses has this node's id. */
+  public boolean hasNamesake() {
+    return strangers.hasNamesake();
   }
 
   /** Tells the others that this node lives, and whether it is ready. */
@@ -120,8 +145,9 @@ public final class Mesh implements Peers, Link.Handler {
   }
 
   /** Takes the cluster's members, so that this node can tell when it has lost most of them. */
-  public void countOn(Set<String> ids) {
-    members = Set.copyOf(ids);
+  public void countOn(Topology topology) {
+    members = topology.coordinators().keySet();
+    strangers.expect(topology.coordinators());
   }
 
   private boolean hasLostMajority() {
@@ -133,7 +159,28 @@ public final class Mesh implements Peers, Link.Handler {
 
   /** The live coordinators, as they describe themselves. */
   public List<Contact> contacts() {
-    var others = neighbours.values().stream().map(Neighbour::beat).filter(Objects::nonNull);
+    return contactsOf(liveBeats());
+  }
+
+  /**
+   * Those whose addresses may replace the ones in {@code known}. With no topology to tell, only a
+   * coordinator that has its cluster's data is believed.
+   */
+  public List<Contact> contacts(@Nullable Topology known) {
+    return contactsOf(
+        liveBeats()
+            .filter(
+                beat ->
+                    known == null
+                        ? beat.cluster() != null
+                        : !Strangers.displaces(beat, known.coordinators())));
+  }
+
+  private Stream<Frame.Beat> liveBeats() {
+    return neighbours.values().stream().map(Neighbour::beat).filter(Objects::nonNull);
+  }
+
+  private List<Contact> contactsOf(Stream<Frame.Beat> others) {
     return Stream.concat(Stream.of(self), others.map(Frame.Beat::contact))
         .sorted(Comparator.comparing(Contact::id))
         .toList();
@@ -257,7 +304,10 @@ public final class Mesh implements Peers, Link.Handler {
     conversation.heard();
     String from = link.peer().id();
     Frame frame = Codec.decode(message, Frame.class);
-    if (isStranger(from, frame)) {
+    if (frame instanceof Frame.Beat beat) {
+      judge(conversation, beat);
+    }
+    if (strangers.includes(link)) {
       return;
     }
     switch (frame) {
@@ -282,39 +332,28 @@ public final class Mesh implements Peers, Link.Handler {
   @Override
   public void closed(Link link) {
     Conversation conversation = requireNonNull(conversations.remove(link));
-    Neighbour neighbour = neighbours.get(link.peer().id());
-    if (neighbour != null) {
-      neighbour.closed(conversation);
-      if (neighbour.beat() == null) {
-        lost(link.peer().id(), neighbour);
-      }
-    }
+    strangers.closed(link);
+    drop(conversation);
     conversation.closed();
   }
 
-  /**
-   * A seed may be this node under another name, or a node of the cluster that a backup came from.
-   */
-  private boolean isStranger(String from, Frame frame) {
-    if (frame instanceof Frame.Beat beat) {
-      adopt(beat.cluster());
-      if (beat.cluster() == null || beat.cluster().equals(cluster)) {
-        strangers.remove(from);
-      } else if (strangers.add(from)) {
-        LOG.error(
-            "Ignoring {} at {}: it belongs to cluster {}, not to {}. One of the two data directories is from another cluster: stop that node, or empty it.",
-            from,
-            beat.contact().linkAddress(),
-            beat.cluster(),
-            cluster);
-      }
+  private void judge(Conversation conversation, Frame.Beat beat) {
+    Link link = conversation.link();
+    Neighbour neighbour = neighbours.get(link.peer().id());
+    strangers.judge(link, beat, neighbour == null ? null : neighbour.rivalOf(link.peer()));
+    if (strangers.includes(link)) {
+      drop(conversation);
     }
-    return from.equals(self()) || strangers.contains(from);
   }
 
-  private synchronized void adopt(@Nullable String clusterId) {
-    if (cluster == null) {
-      cluster = clusterId;
+  private void drop(Conversation conversation) {
+    String id = conversation.link().peer().id();
+    Neighbour neighbour = neighbours.get(id);
+    if (neighbour != null) {
+      neighbour.closed(conversation);
+      if (neighbour.beat() == null) {
+        lost(id, neighbour);
+      }
     }
   }
 
@@ -347,7 +386,7 @@ public final class Mesh implements Peers, Link.Handler {
   private synchronized byte[] nextBeat() {
     return Codec.encode(
         new Frame.Beat(
-            self, cluster, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit));
+            self, clusterOnDisk, ++beats, clock.read(), Map.copyOf(leads), metadataLeader(), fit));
   }
 
   private @Nullable String metadataLeader() {

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.peers;
 
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.transport.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +24,11 @@ final class Neighbour {
   /** The last beat; null if it is not live. */
   Frame.@Nullable Beat beat() {
     return beat;
+  }
+
+  /** The last beat, if it is live and from another process than this one. */
+  synchronized Frame.@Nullable Beat rivalOf(Peer process) {
+    return process.incarnation().equals(incarnation) ? null : beat;
   }
 
   Map<Integer, Long> leads() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
@@ -51,10 +52,8 @@ public final class Trio implements AutoCloseable {
 
   public Trio() throws IOException {
     for (String id : IDS) {
-      var mesh =
-          new Mesh(
-              new Contact(id, "z", id + ":1", id + ":2"), unused, new ClusterClock(0, () -> 0));
-      mesh.countOn(Set.copyOf(IDS));
+      var mesh = new Mesh(contact(id), unused, new ClusterClock(0, () -> 0));
+      mesh.countOn(Topology.found("test", 1, 3, IDS.stream().map(Trio::contact).toList()));
       meshes.put(id, mesh);
     }
     var ends = new TreeMap<String, Link>();
@@ -109,6 +108,10 @@ public final class Trio implements AutoCloseable {
   @Override
   public void close() {
     unused.close();
+  }
+
+  private static Contact contact(String id) {
+    return new Contact(id, "z", id + ":1", id + ":2");
   }
 
   private static Peer peer(String id) {
