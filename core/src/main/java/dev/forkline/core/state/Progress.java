@@ -43,7 +43,9 @@ public record Progress(
    * @param abandoned an attempt whose outcome no longer counts
    */
   @Since(Formats.THIRD)
-  public record Retry(int item, long until, long notBefore, @Nullable CallId abandoned) {}
+  public record Retry(int item, long until, long notBefore, @Nullable CallId abandoned) {
+    private static final int BYTES = 100;
+  }
 
   /** A poll's next round. */
   @Since(Formats.THIRD)
@@ -225,7 +227,7 @@ public record Progress(
     for (StepRecord item : items) {
       bytes += item.bytes();
     }
-    return bytes;
+    return bytes + (retries == null ? 0 : (long) Retry.BYTES * retries.size());
   }
 
   /** The status that clients see. */
