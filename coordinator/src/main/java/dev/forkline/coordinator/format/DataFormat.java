@@ -1,9 +1,11 @@
 package dev.forkline.coordinator.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.replication.disk.Sectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,24 +15,48 @@ import java.util.regex.Pattern;
 /**
  * The label that keeps an older Forkline out of a newer one's data directory. It is checked before
  * any other file is read, because a start repairs or sets aside what it cannot make sense of.
+ *
+ * <p>The label has no checksum, or an older release would take it for damaged. A sealed copy beside
+ * it is raised first, and tells a flipped bit from a newer release.
  */
 public final class DataFormat {
   private static final Pattern LABEL = Pattern.compile("Forkline data, format (\\d{1,9})\\R");
 
   private final Path file;
+  private final Path copy;
   private volatile int format;
 
   /** Refuses a newer label, and replaces a missing or damaged one. */
   public DataFormat(Path file) throws IOException {
     this.file = file;
-    Matcher label = LABEL.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
-    format = label.matches() ? Integer.parseInt(label.group(1)) : 0;
+    copy = file.resolveSibling(file.getFileName() + ".sealed");
+    int labelled = readLabel();
+    int sealed = readCopy();
+    boolean flipped = sealed > 0 && Integer.bitCount(labelled ^ sealed) == 1;
+    format = flipped ? sealed : Math.max(Formats.FIRST, Math.max(labelled, sealed));
     if (format > Formats.NEWEST) {
       throw new IOException(
           "%s says format %d, and this version of Forkline reads up to %d. Upgrade this node."
               .formatted(file, format, Formats.NEWEST));
     }
-    raiseTo(Formats.FIRST);
+    if (labelled != format || sealed != format) {
+      write(format);
+    }
+  }
+
+  /** 0 if it is missing or damaged. */
+  private int readLabel() throws IOException {
+    String text = Files.exists(file) ? new String(Sectors.readable(file), ISO_8859_1) : "";
+    Matcher label = LABEL.matcher(text);
+    return label.matches() ? Integer.parseInt(label.group(1)) : 0;
+  }
+
+  private int readCopy() throws IOException {
+    try {
+      return requireNonNullElse(Sealed.read(copy, Integer.class), 0);
+    } catch (Sealed.DamagedException e) {
+      return 0;
+    }
   }
 
   int get() {
@@ -39,10 +65,15 @@ public final class DataFormat {
 
   public synchronized void raiseTo(int next) throws IOException {
     if (next > format) {
-      Files.writeString(file, "Forkline data, format " + next + "\n");
-      Sealed.sync(file);
-      Sealed.sync(file.toAbsolutePath().resolveSibling("."));
+      write(next);
       format = next;
     }
+  }
+
+  private void write(int number) throws IOException {
+    Sealed.write(copy, number);
+    Files.writeString(file, "Forkline data, format " + number + "\n");
+    Sealed.sync(file);
+    Sealed.sync(file.toAbsolutePath().resolveSibling("."));
   }
 }

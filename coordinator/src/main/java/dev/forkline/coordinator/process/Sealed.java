@@ -3,6 +3,7 @@ package dev.forkline.coordinator.process;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.replication.disk.Sectors;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -44,7 +45,7 @@ public final class Sealed {
     if (!Files.exists(file)) {
       return null;
     }
-    byte[] bytes = Files.readAllBytes(file);
+    byte[] bytes = Sectors.readable(file);
     if (bytes.length <= Integer.BYTES) {
       throw new DamagedException(file);
     }

@@ -1,9 +1,12 @@
 package dev.forkline.e2e.format;
 
 import static dev.forkline.e2e.rig.Terse.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Call;
 import dev.forkline.e2e.rig.Command;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -104,13 +108,27 @@ class StoredFormatTest {
     Fixture.all().getLast().unpack("snapshot", cluster);
     Path data = cluster.directory().resolve("c0");
     Path label = Path.of(Command.run("find", data, "-name", "FORKLINE").exits(0).strip());
-    Files.writeString(label, Files.readString(label).replaceAll("format=\\d", "format=9"));
+    String older = Files.readString(label);
+    String newer = older.replaceAll("format=\\d", "format=9");
+    Files.writeString(label, newer);
+    // A newer release would have summed its own label. Otherwise this is damage.
+    Path manifest = label.resolveSibling("../manifest");
+    var envelope = (ObjectNode) new ObjectMapper().readTree(manifest.toFile());
+    String listed = envelope.get("value").asText().replace(":" + sum(older), ":" + sum(newer));
+    Files.writeString(
+        manifest, envelope.put("value", listed).put("checksum", sum(listed)).toString());
     cluster.forkline("up", "--timeout", "20s").exits(1);
     assertThat(cluster.directory().resolve("logs/c0.log"))
         .content()
         .contains("format 9", "Upgrade");
     assertThat(label).exists();
     assertThat(Command.run("find", data, "-name", "damaged").exits(0)).isEmpty();
+  }
+
+  private static long sum(String text) {
+    var crc = new CRC32C();
+    crc.update(text.getBytes(UTF_8));
+    return crc.getValue();
   }
 
   private static String fingerprint(Path data) {
