@@ -48,7 +48,7 @@ final class LargeOrders {
       case ToWorker.Warm(var tool) -> tool.size() > Room.SMALL_BYTES; // It is not worth sending.
       // It would overtake its write, and so stop that from ever being sent.
       case ToWorker.Inquire(var call, var write, _) when isToLeave(call) -> {
-        leaders.accept(new FromWorker.WriteOpen(call, write));
+        leaders.accept(new FromWorker.WriteOpen(call, write, 0L)); // The tool has not had it.
         yield true;
       }
       default -> false;

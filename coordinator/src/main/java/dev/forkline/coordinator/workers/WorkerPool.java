@@ -184,7 +184,7 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public synchronized void opened(Link link) {
-    var worker = new WorkerLink(link, this::pass);
+    var worker = new WorkerLink(link, listener::reported);
     byLink.put(link, worker);
     WorkerLink replaced = byId.put(worker.id, worker);
     if (replaced != null) {

@@ -1,5 +1,8 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.history.StoredValues;
@@ -9,6 +12,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.function.Supplier;
@@ -21,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ConfirmedValues {
   final StoredValues stored;
   private final Runbook runbook;
-  private final long pinnedAt;
+  private final Submission.Origin origin;
+  private final Dialect dialect;
   private final int inputBytes;
 
   /** By step; 0 if the output reads as null. */
@@ -36,7 +41,8 @@ final class ConfirmedValues {
   ConfirmedValues(Store store, Submission submission, Runbook runbook, boolean committed) {
     this.runbook = runbook;
     stored = new StoredValues(store, submission);
-    pinnedAt = submission.pinnedAt();
+    origin = originOf(submission);
+    dialect = Dialect.of(submission.rules());
     inputBytes = submission.input().size();
     outputBytes = new int[runbook.steps().size()];
     if (!committed) {
@@ -102,7 +108,22 @@ final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, stored.key().id(), pinnedAt, input);
+    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect);
+  }
+
+  /** What a workflow's steps see as {@code workflow}: the same in every resume of it. */
+  static Submission.Origin originOf(Submission submission) {
+    return requireNonNullElseGet(
+        submission.origin(),
+        () -> new Submission.Origin(submission.key().id(), submission.pinnedAt()));
+  }
+
+  /** A notice names the workflow that a person must look at, even if that is a resume. */
+  Scope scopeOfNotices() {
+    Scope steps = scope();
+    return Scope.start(runbook, stored.key().id(), origin.at(), steps.input())
+        .in(dialect)
+        .withFirst(length, step -> requireNonNull(steps.view(step)));
   }
 
   private JsonNode storedView(int step) {

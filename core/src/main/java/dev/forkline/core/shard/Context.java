@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
@@ -8,9 +9,11 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Store;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -160,6 +163,16 @@ final class Context {
   /** Whether an operator holds this write. */
   boolean holds(Write.Order order, Tool tool) {
     return node.catalog().holds(order.id().workflow().namespace(), order.runbook(), tool.name());
+  }
+
+  /** Whether every node reads what only this format has. */
+  boolean hasFormat(int format) {
+    return node.catalog().format() >= format;
+  }
+
+  /** The {@link Submission#rules} of a workflow that is submitted now. */
+  @Nullable Integer newestRules() {
+    return hasFormat(Formats.THIRD) ? Dialect.REVISED.rules() : null;
   }
 
   /** Null unless the cluster was founded from a backup. */

@@ -21,8 +21,12 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out what {@link WriteMachine} allows for one write, and logs each of its moves. */
@@ -30,24 +34,28 @@ final class Delivery {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
   private final Context context;
-  private final Write.Order order;
-  private final Tool tool;
   private final Runnable onForgotten;
   private final Alarms.Alarm alarm;
-  private final Senders senders;
 
   /** Another node's clock set an inherited pause, and a Retry-After must not be cut short. */
   private final long notBefore;
 
-  /** This and {@link #keptBack} are shared with the threads that ask {@link #mayLeave}. */
+  // These four are shared with the threads that ask mayLeave.
+  private volatile Write.Order order;
+  private volatile Tool tool;
   private volatile Write.State state;
-
   private volatile @Nullable CallId keptBack;
   private Runnable onChange = () -> {};
   private Context.@Nullable Ticket ticket;
   private @Nullable WorkerId preferred;
-  private @Nullable CallLimits limits;
+  private Senders senders;
+
+  /** Null for a notice, and until its step's turn has taken it up. */
+  private @Nullable Step step;
+
+  private Supplier<Tool> currentTool = this::toolInCatalog;
   private int lateAttempts;
+  private int bindings;
   private long reportAt;
   private boolean held;
   private boolean recorded;
@@ -112,8 +120,9 @@ final class Delivery {
   }
 
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
-  void attach(CallLimits step, Runnable listener) {
-    limits = step;
+  void attach(Step waiting, Supplier<Tool> definition, Runnable listener) {
+    step = waiting;
+    currentTool = definition;
     onChange = listener;
     wake();
   }
@@ -129,7 +138,11 @@ final class Delivery {
     senders.onEnded(call, outcome, tookMillis);
     // A shared key's window runs from the reply, which may have waited out an outage at its worker.
     long at = context.now() - (outcome instanceof Outcome.Succeeded ? ageMillis : 0);
-    change(machine -> machine.onOutcome(call, outcome, at));
+    change(
+        machine -> {
+          machine.excuseDelay(call, tookMillis, context.now());
+          machine.onOutcome(call, outcome, at);
+        });
   }
 
   Senders senders() {
@@ -184,7 +197,8 @@ final class Delivery {
     var fact = new Fact.WriteChanged(new Write(order, state));
     context.journal.record(
         namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
-    context.journal.eventually(namespace(), () -> stored = true);
+    int binding = bindings;
+    context.journal.eventually(namespace(), () -> stored |= binding == bindings);
   }
 
   private void wake() {
@@ -236,12 +250,14 @@ final class Delivery {
 
   /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
   private void checkTimeout() {
-    CallLimits step = limits;
-    if (step != null
-        && step.stopsWaitingFirst()
-        && state.stage() instanceof Write.Stage.Released released
-        && senders.isOverdue(released.attempt().call(), step.timeoutMillis(), alarm)) {
-      change(machine -> machine.onOverdue(step.timeoutReason(), context.now()));
+    if (state.stage() instanceof Write.Stage.Released released) {
+      CallLimits limits =
+          step == null
+              ? new CallLimits(tool, tool.timeoutMillis(), tool.retryForMillis(), false)
+              : step.limits(tool);
+      if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
+        change(machine -> machine.onOverdue(limits.timeoutReason(), context.now()));
+      }
     }
   }
 
@@ -261,8 +277,17 @@ final class Delivery {
       change(machine -> machine.askPerson(context.now()));
       return;
     }
-    if (limits == null && !order.id().isNotice()) {
+    if (step == null && !order.id().isNotice()) {
       return; // Until it is attached.
+    }
+    if (machine().hasNeverLeft() && isRedefined()) {
+      rebind();
+    }
+    String dropped =
+        ticket == null && machine().mayFail() ? UnusedArgs.ofWrite(tool, order.args()) : null;
+    if (dropped != null) {
+      change(machine -> machine.refuse(dropped));
+      return;
     }
     if (ticket == null) {
       ticket = context.queue(target(), order.workflowStartedAt(), this::wake);
@@ -284,13 +309,35 @@ final class Delivery {
     release(worker, permit);
   }
 
+  /** A notice has no step to say which definition it would use. */
+  private Tool toolInCatalog() {
+    Tool current = context.node.catalog().tool(namespace(), tool.name());
+    return current != null && current.effect() == ToolEffect.WRITE ? current : tool;
+  }
+
+  private boolean isRedefined() {
+    return !currentTool.get().source().equals(tool.source());
+  }
+
+  /** Its first attempt uses the definition of that moment, however long it has waited. */
+  private void rebind() {
+    leaveQueue();
+    tool = currentTool.get();
+    order = order.withTool(tool.source());
+    senders = new Senders(context, order.id(), tool, this::wake);
+    bindings++;
+    stored = false;
+    log();
+  }
+
   private void release(WorkerId worker, Gate.Permit permit) {
     long now = context.now();
+    boolean third = context.hasFormat(Formats.THIRD);
     long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
-    change(machine -> machine.release(attempt, now));
+    change(machine -> machine.release(attempt, third, now));
     senders.expect(attempt, within, permit);
     WriteId id = order.id();
     var plain =
@@ -305,7 +352,8 @@ final class Delivery {
                 order.traceParent())
             .withRules(order.rules());
     boolean dated = order.sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
-    ToolCall call = dated ? plain.wantingAge() : plain;
+    ToolCall aged = dated ? plain.wantingAge() : plain;
+    ToolCall call = third ? aged.wantingTimes() : aged;
     context.journal.then(
         namespace(), () -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
   }
@@ -320,6 +368,8 @@ final class Delivery {
       senders.onEnded(call, new Outcome.NotSent(), 0);
     } else if (mustWait()) {
       // A commit can take seconds, in which a hold may have been answered.
+      withhold(call);
+    } else if (state.attempts() == 1 && isRedefined()) {
       withhold(call);
     } else {
       context.send(worker, release);

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
@@ -27,7 +28,9 @@ final class KeyClaim {
   KeyClaim(Context context, Run run, Write.Order order, long windowMillis) {
     this.context = context;
     this.run = run;
-    claim = new KeyMessage.Claim(requireNonNull(order.sharedKey()), order.id(), windowMillis);
+    String runbook = context.hasFormat(Formats.THIRD) ? order.runbook() : null;
+    claim =
+        new KeyMessage.Claim(requireNonNull(order.sharedKey()), order.id(), windowMillis, runbook);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
   }

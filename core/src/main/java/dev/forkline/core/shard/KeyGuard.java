@@ -9,9 +9,11 @@ import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +30,49 @@ final class KeyGuard {
   /** Open keys, and those whose last change is not committed yet. */
   private final Map<KeyId, Slot> slots = new LinkedHashMap<>();
 
+  /** Claims that found their keys free and their writes held. */
+  private final Set<KeyMessage.Claim> held = new LinkedHashSet<>();
+
+  private final Alarms.Alarm recheck;
+
   KeyGuard(Context context) {
     this.context = context;
+    recheck = context.alarms.make(this::recheckHeld);
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
   }
 
   void onClaim(KeyMessage.Claim claim) {
+    held.remove(claim);
     Slot slot = slot(claim.key());
     slot.someUntold |= slot.news == null;
     slot.claim(claim);
     slot.dropIfSettled();
+  }
+
+  private boolean isHeld(KeyMessage.Claim claim) {
+    KeyId key = claim.key();
+    return claim.runbook() != null
+        && context.node.catalog().holds(key.namespace(), claim.runbook(), key.tool());
+  }
+
+  /**
+   * A held write would keep the key from runbooks that are not held. It cannot give a key back,
+   * since it could not tell a later grant from a repeat of this one.
+   */
+  private void keepWaiting(KeyMessage.Claim claim) {
+    held.add(claim);
+    recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+    tell(claim.key(), claim.claimant(), new KeyMessage.Taken(claim.key(), claim.claimant(), null));
+  }
+
+  private void recheckHeld() {
+    for (KeyMessage.Claim claim : List.copyOf(held)) {
+      if (isHeld(claim)) {
+        recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+      } else {
+        onClaim(claim);
+      }
+    }
   }
 
   void onUnsettled(KeyMessage.Unsettled news) {
@@ -61,6 +96,8 @@ final class KeyGuard {
   }
 
   void onWithdrawn(KeyMessage.Withdrawn withdrawn) {
+    held.removeIf(
+        it -> it.claimant().equals(withdrawn.claimant()) && it.key().equals(withdrawn.key()));
     Slot slot = slots.get(withdrawn.key());
     if (slot != null) {
       slot.waiters.remove(withdrawn.claimant());
@@ -73,6 +110,7 @@ final class KeyGuard {
 
   /** The shard's new leader claims again for those who still wait, and knows of no grant. */
   void onNewLeader(int shard) {
+    held.removeIf(claim -> shardOf(claim.claimant()) == shard);
     for (Slot slot : slots.values()) {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
       if (slot.key != null && shardOf(slot.key.holder()) == shard) {
@@ -123,7 +161,10 @@ final class KeyGuard {
     void claim(KeyMessage.Claim claim) {
       WriteId claimant = claim.claimant();
       // The holder's shard timed the window, on its own clock.
-      if (key == null || context.now() - context.seat.skewMillis() >= key.expiresAt()) {
+      boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
+      if (free && isHeld(claim)) {
+        keepWaiting(claim);
+      } else if (key == null || free) {
         change(new SharedKey(id, claimant, claim.windowMillis(), null));
         askHolder();
       } else if (context.now() >= key.expiresAt()) {

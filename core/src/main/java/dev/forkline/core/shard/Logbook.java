@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.state.Doubt;
@@ -14,10 +16,14 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One workflow's progress. Each change goes to the journal, and to those who wait for it. */
 final class Logbook {
+  /** Each progress repeats them. An older one can still be settled through its key's holder. */
+  private static final int MAX_CARRIED_DOUBTS = 100;
+
   private final Context context;
   private final Watchers watchers;
   private final Submission submission;
@@ -73,6 +79,14 @@ final class Logbook {
     update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
   }
 
+  /** Logs how far the read whose turn it is has come, if that is news. No client waits for it. */
+  void noteReads(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {
+    if (!Objects.equals(retries, progress.retries()) || !Objects.equals(round, progress.round())) {
+      progress = progress.withRetries(retries).withRound(round);
+      log();
+    }
+  }
+
   /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
   boolean awaitCommit(int step) {
     if (step >= committedAt.size() && !hurried) {
@@ -96,6 +110,18 @@ final class Logbook {
   /** After a restore, a later item of the same step can still show a doubt. */
   void carryOnPast(Doubt doubt) {
     numbering = Progress.Numbering.past(numbering, doubt);
+  }
+
+  /** Notes a doubt that still holds a shared key. It is logged with the item or the step. */
+  void remember(String step, Doubt doubt) {
+    if (context.hasFormat(Formats.THIRD)) {
+      int item = progress.items().size();
+      var all = new ArrayList<>(requireNonNullElse(progress.carriedDoubts(), List.of()));
+      all.removeIf(known -> known.step().equals(step) && known.item() == item);
+      all.add(new Progress.CarriedDoubt(step, item, doubt.write(), doubt.attempt()));
+      int from = Math.max(0, all.size() - MAX_CARRIED_DOUBTS);
+      progress = progress.withCarriedDoubts(List.copyOf(all.subList(from, all.size())));
+    }
   }
 
   void enter(Phase phase) {

@@ -36,7 +36,7 @@ final class Notices {
     Context context = services.context();
     String name = WriteId.NOTICE_PREFIX + context.nextName();
     Evaluated ready = errands == null ? null : args(prefix, errands, notice, step, reason);
-    Evaluated args = ready != null ? ready : notice.args(prefix.scope(), step, reason);
+    Evaluated args = ready != null ? ready : notice.args(prefix.scopeOfNotices(), step, reason);
     if (args.value() == null) {
       var id = new WriteId(submission.key(), submission.nonce(), name, 0);
       reportLost(context, id, requireNonNull(args.error()));
@@ -56,7 +56,7 @@ final class Notices {
 
   private static @Nullable Evaluated args(
       Prefix prefix, Errands errands, Notice notice, String step, String reason) {
-    Scope scope = prefix.scope();
+    Scope scope = prefix.scopeOfNotices();
     // A step that has failed reads as null, as one that was not reached does.
     return errands.get(
         Integer.MAX_VALUE,

@@ -22,6 +22,7 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -186,9 +187,18 @@ final class Prefix {
 
   /** The current definition, so that a fixed URL helps at once, unless its effect has changed. */
   Tool tool(String name) {
-    Tool pinned = Tool.of(requireNonNull(program.tools().get(name)));
+    Tool pinned = pinnedTool(name);
     Tool current = context.node.catalog().tool(submission.key().namespace(), name);
     return current != null && current.effect() == pinned.effect() ? current : pinned;
+  }
+
+  /** The definition with which the workflow began. */
+  Tool pinnedTool(Step step) {
+    return pinnedTool(requireNonNull(step.tool()));
+  }
+
+  private Tool pinnedTool(String name) {
+    return Tool.of(requireNonNull(program.tools().get(name)));
   }
 
   /** What the serial run would send for this write. */
@@ -235,6 +245,14 @@ final class Prefix {
 
   Scope scope() {
     return values.scope();
+  }
+
+  Scope scopeOfNotices() {
+    return values.scopeOfNotices();
+  }
+
+  Dialect dialect() {
+    return Dialect.of(submission.rules());
   }
 
   StoredValues stored() {

@@ -13,6 +13,7 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.StaleTime;
 import java.util.Comparator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +36,17 @@ final class Preparations {
   /** Under an id that is taken, no submission could adopt anything. */
   Reply on(Request.Prepare request, boolean idIsTaken) {
     Program program = context.node.catalog().program(request.key().namespace(), request.runbook());
-    Reply refusal = Vetting.refusal(request.runbook(), program, request.input());
+    Reply refusal =
+        Vetting.refusal(request.runbook(), program, request.input(), context.newestRules());
     if (refusal != null) {
       return refusal;
     }
-    if (!Runbook.of(requireNonNull(program).runbook()).mayBePrepared()) {
+    Runbook runbook = Runbook.of(requireNonNull(program).runbook());
+    if (!runbook.mayBePrepared()) {
       return Vetting.invalid(
           "Runbook \"" + request.runbook() + "\" does not allow it. That needs `prepare: true`.");
     }
-    if (!idIsTaken) {
+    if (!idIsTaken && !StaleTime.isIn(Vetting.toolsOf(program), runbook)) {
       prepare(request, program);
     }
     return new Reply.Prepared(null);
@@ -73,7 +76,8 @@ final class Preparations {
   }
 
   private Submission unlogged(WorkflowKey key, String runbook, Program program, Json in, long at) {
-    return Submission.unlogged(key, context.nextName(), runbook, program, in, Mode.PARALLEL, at);
+    return Submission.unlogged(key, context.nextName(), runbook, program, in, Mode.PARALLEL, at)
+        .withRules(context.newestRules());
   }
 
   private void review(Name name, Preparation preparation) {

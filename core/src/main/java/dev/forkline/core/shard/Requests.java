@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -9,6 +10,7 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Progress.CarriedDoubt;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
@@ -145,9 +147,17 @@ final class Requests {
         inherit != null
             ? inherit.program()
             : context.node.catalog().program(key.namespace(), submit.runbook());
-    Reply unfit = Vetting.refusal(submit.runbook(), program, submit.input());
+    Integer rules = inherit == null ? context.newestRules() : inherit.from().rules();
+    Reply unfit = Vetting.refusal(submit.runbook(), program, submit.input(), rules);
     if (program == null || unfit != null) {
       return unfit;
+    }
+    Reply early =
+        inherit == null
+            ? Vetting.beforeUpgrade(context, program, submit.mode())
+            : Resumption.beforeUpgrade(context, program);
+    if (early != null) {
+      return early;
     }
     Priority priority = Priority.of(submit.priority());
     String refusal =
@@ -178,8 +188,8 @@ final class Requests {
             submit.ticket(),
             submit.priority(),
             prepared == null ? null : prepared.submission().startedAt(),
-            null,
-            null);
+            inherit == null ? null : Resumption.origin(context, inherit.from()),
+            rules);
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
       runs.start(
@@ -199,7 +209,8 @@ final class Requests {
   private @Nullable Reply resolve(Request.Resolve resolve, Progress progress) {
     if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown)
         && step.equals(resolve.step()))) {
-      return resolveCarriedOn(resolve);
+      Reply elsewhere = resolveAsSharer(resolve, progress);
+      return elsewhere != null ? elsewhere : resolveCarriedOn(resolve);
     }
     if (shown.attempt() != resolve.attempt()) {
       return wrongAttempt(shown.attempt(), resolve);
@@ -207,15 +218,29 @@ final class Requests {
     WorkflowKey key = resolve.key();
     Doubt doubt = requireNonNull(progress.doubt());
     if (doubt.write().workflow().equals(key)) {
-      Reply refusal = settle(writes.get(doubt.write()), about(doubt, resolve));
+      Reply refusal = settle(writes.get(doubt.write()), about(doubt.attempt(), resolve));
       if (refusal == null && resolve.sendRest() != null) {
         requireNonNull(runs.get(key)).logbook().clear();
       }
       return refusal;
     }
     return new Reply.Elsewhere(
-        new Request.ResolveShared(doubt.write(), about(doubt, resolve)),
+        new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
         new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
+  }
+
+  /** Null unless the step carried on past that doubt, and the write was another workflow's. */
+  private static @Nullable Reply resolveAsSharer(Request.Resolve word, Progress progress) {
+    for (var carried : requireNonNullElse(progress.carriedDoubts(), List.<CarriedDoubt>of())) {
+      if (carried.step().equals(word.step())
+          && carried.number() == word.attempt()
+          && !carried.write().workflow().equals(word.key())) {
+        return new Reply.Elsewhere(
+            new Request.ResolveShared(carried.write(), about(carried.attempt(), word)),
+            Request.Get.now(word.key()));
+      }
+    }
+    return null;
   }
 
   /**
@@ -228,7 +253,7 @@ final class Requests {
       Doubt doubt = write.doubt();
       if (doubt != null && doubt.write().step().equals(resolve.step())) {
         if (doubt.attemptOnceCarriedOn() == resolve.attempt()) {
-          return settle(write, about(doubt, resolve));
+          return settle(write, about(doubt.attempt(), resolve));
         }
         refusal = wrongAttempt(doubt.attemptOnceCarriedOn(), resolve);
       }
@@ -237,9 +262,9 @@ final class Requests {
   }
 
   /** The same word, with the attempt as the write itself counts it. */
-  private static Request.Resolve about(Doubt doubt, Request.Resolve word) {
+  private static Request.Resolve about(int attempt, Request.Resolve word) {
     return new Request.Resolve(
-        word.key(), word.step(), doubt.attempt(), word.output(), word.force(), word.by());
+        word.key(), word.step(), attempt, word.output(), word.force(), word.by());
   }
 
   private static @Nullable Reply settle(@Nullable Delivery write, Request.Resolve resolve) {

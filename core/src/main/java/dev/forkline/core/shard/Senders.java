@@ -7,9 +7,11 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Tool;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps in touch with the workers that hold attempts of one write. */
 final class Senders {
@@ -35,7 +37,12 @@ final class Senders {
 
     long askedAt = Long.MIN_VALUE;
 
-    /** When its worker first said that it is open. */
+    /** How long the tool had had it at {@link #heardAt}, if its worker says that. */
+    @Nullable Long toolMillis;
+
+    long heardAt;
+
+    /** When a worker that does not say so first said that it is open. */
     long openFrom = Alarms.NEVER;
 
     /** When the last question left that was answered with "open". */
@@ -96,13 +103,25 @@ final class Senders {
   }
 
   /**
-   * Whether its worker has had an attempt open for so long, and otherwise asks when that is due. By
-   * this clock alone, a pause of this node would be blamed on the tool.
+   * Whether the tool has had an attempt for as long as its step waits, and otherwise asks when that
+   * is due. By this clock alone, a pause of this node or a wait for room would be blamed on it.
    */
-  boolean isOverdue(CallId call, long timeoutMillis, Alarms.Alarm alarm) {
+  boolean isOverdue(CallId call, CallLimits limits, Alarms.Alarm alarm) {
     Contact contact = contacts.get(call);
     if (contact == null || contact.askAt == Alarms.NEVER) {
       return false;
+    }
+    long timeoutMillis = limits.timeoutMillis();
+    if (contact.toolMillis != null) {
+      long left = timeoutMillis - contact.toolMillis;
+      if (left > 0 && contact.unanswered == 0 && limits.stopsWaitingFirst()) {
+        contact.askAt = Math.min(contact.askAt, contact.heardAt + left);
+        alarm.ringBy(contact.askAt);
+      }
+      return left <= 0;
+    }
+    if (!limits.stopsWaitingFirst()) {
+      return false; // Its worker will report the time-out.
     }
     boolean timed = contact.openFrom != Alarms.NEVER;
     long dueAt = timed ? contact.openFrom + timeoutMillis : context.now();
@@ -121,13 +140,20 @@ final class Senders {
     }
   }
 
-  void onOpen(CallId call) {
+  void onOpen(CallId call, @Nullable Long toolMillis) {
     Contact contact = contacts.get(call);
     if (contact != null) {
       contact.unanswered = 0;
       contact.askAt = context.now() + ASK_EVERY_MILLIS;
-      contact.openFrom = Math.min(contact.openFrom, context.now());
-      contact.stillOpenAt = contact.askedAt;
+      contact.heardAt = context.now();
+      contact.toolMillis = toolMillis;
+      if (toolMillis == null) {
+        contact.openFrom = Math.min(contact.openFrom, context.now());
+        contact.stillOpenAt = contact.askedAt;
+      } else if (toolMillis >= tool.timeoutMillis()) {
+        // Its worker waits on for a late reply, but its place at the tool lasts only this long.
+        contact.lease.end(new Outcome.Unknown("no reply in time", 0), toolMillis);
+      }
       wake.run();
     }
   }

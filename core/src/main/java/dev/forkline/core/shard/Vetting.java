@@ -1,11 +1,20 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.runbook.InvalidInputException;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.NewerSyntax;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what is wrong with a request to run a runbook, whatever the load. */
@@ -13,7 +22,8 @@ final class Vetting {
   private Vetting() {}
 
   /** Null only if there is such a program, and it can run on this input. */
-  static @Nullable Reply refusal(String runbook, @Nullable Program program, Json input) {
+  static @Nullable Reply refusal(
+      String runbook, @Nullable Program program, Json input, @Nullable Integer rules) {
     if (program == null) {
       return invalid("There is no runbook \"" + runbook + "\".");
     }
@@ -21,11 +31,29 @@ final class Vetting {
       return invalid("This runbook and its tools hold more than 16 MiB together.");
     }
     try {
-      Runbook.of(program.runbook()).checkInput(input);
+      Runbook.of(program.runbook()).admit(input, Dialect.of(rules));
       return null;
     } catch (InvalidInputException e) {
       return invalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Refuses a workflow that would stop a leader of an older release, while there can be one. */
+  static @Nullable Reply beforeUpgrade(Context context, Program program, Mode mode) {
+    boolean harmful =
+        !context.hasFormat(Formats.THIRD)
+            && mode != Mode.SERIAL
+            && NewerSyntax.stopsOlderPlanners(toolsOf(program), Runbook.of(program.runbook()));
+    return harmful
+        ? new Reply.Refused(
+            Reply.Cause.OVERLOADED,
+            "An older node could not run this runbook. Finish the upgrade, or use serial mode.")
+        : null;
+  }
+
+  /** The definitions with which a workflow would begin. */
+  static Function<Step, Tool> toolsOf(Program program) {
+    return step -> Tool.of(requireNonNull(program.tools().get(step.tool())));
   }
 
   static Reply invalid(String message) {

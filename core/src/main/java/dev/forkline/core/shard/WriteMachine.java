@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
@@ -35,6 +36,8 @@ final class WriteMachine {
   static final String RESTORED =
       "this cluster was restored from a backup, and the old one may have made this write";
 
+  private static final String NOT_SENT = "its worker did not send it";
+
   /** Allows for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
 
@@ -55,6 +58,7 @@ final class WriteMachine {
   private long retryUntil;
   private @Nullable Resolution resolved;
   private @Nullable String clearedFor;
+  private @Nullable Long lastSentAt;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(Tool tool, Write.State state, long skewMillis, @Nullable String restore) {
@@ -72,6 +76,7 @@ final class WriteMachine {
     retryUntil = state.retryUntil();
     resolved = state.resolved();
     clearedFor = state.clearedFor();
+    lastSentAt = state.lastSentAt();
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
@@ -94,7 +99,7 @@ final class WriteMachine {
         resolved,
         revision,
         clearedFor,
-        null);
+        lastSentAt);
   }
 
   static boolean isSettled(Write.Stage stage) {
@@ -120,6 +125,7 @@ final class WriteMachine {
 
   /** The senders were the old cluster's workers, which are gone, with whatever they knew. */
   void onRestored() {
+    lastSentAt = null; // The old cluster may have sent it again at any time.
     if (!senders.isEmpty() && !isSettled(stage)) {
       senders.clear();
       maybeApplied = true;
@@ -140,7 +146,9 @@ final class WriteMachine {
     if (!isUnsure()) {
       return Alarms.NEVER;
     }
-    return tool.deduplicatesMillis() == 0 ? 0 : firstAt + usableWindowMillis() - skewMillis;
+    // A worker reads a secret anew for each attempt, so a resend could have other bytes.
+    boolean mayResend = tool.deduplicatesMillis() > 0 && !tool.hasSecretInBytes();
+    return mayResend ? firstAt + usableWindowMillis() - skewMillis : 0;
   }
 
   private long usableWindowMillis() {
@@ -171,7 +179,26 @@ final class WriteMachine {
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
-  void release(Write.Attempt attempt, long now) {
+  /** Whether no byte of it can have left: it has had no attempt, or one that was not sent. */
+  boolean hasNeverLeft() {
+    return isCleared()
+        && stage instanceof Write.Stage.Due(_, String reason)
+        && (attempts == 0 || (attempts == 1 && reason.equals(NOT_SENT)));
+  }
+
+  /** Whether it could still fail, since no outcome of it was ever unknown. */
+  boolean mayFail() {
+    return !doubted && !isUnsure();
+  }
+
+  /** Fails a write that must not be sent. */
+  void refuse(String reason) {
+    invariant(stage instanceof Write.Stage.Due && mayFail(), "a doubted write never fails", reason);
+    stage = new Write.Stage.Failed(reason);
+  }
+
+  /** {@code dated} says whether the cluster's format can store the time. */
+  void release(Write.Attempt attempt, boolean dated, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
@@ -181,9 +208,18 @@ final class WriteMachine {
     if (retryUntil == 0) {
       retryUntil = now + tool.retryForMillis();
     }
+    lastSentAt = dated ? Long.valueOf(now) : null;
     attempts++;
     senders.add(attempt);
     stage = new Write.Stage.Released(attempt, now);
+  }
+
+  /** Only the tool's own time uses up its retry time, and not an attempt's way there or back. */
+  void excuseDelay(CallId call, long toolMillis, long now) {
+    if (stage instanceof Write.Stage.Released(var attempt, long at)
+        && attempt.call().equals(call)) {
+      retryUntil += Math.max(0, now - at - toolMillis);
+    }
   }
 
   void onOutcome(CallId call, Outcome outcome, long now) {
@@ -205,6 +241,8 @@ final class WriteMachine {
         doubted = true;
         if (current) {
           retry(call, reason, pause, now);
+        } else if (hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt) {
+          stage = new Write.Stage.InDoubt(reason);
         }
       }
       // A refusal after the time-out.
@@ -214,7 +252,7 @@ final class WriteMachine {
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, reason, pause, now);
       // Our own delay never uses up the tool's retry time.
-      case Outcome.NotSent() when decides -> sendAt(now, "its worker did not send it");
+      case Outcome.NotSent() when decides -> sendAt(now, NOT_SENT);
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
         if (conflict && mayStillRun() && tool.deduplicatesMillis() > 0) {
           retry(call, reason, 0, now);
@@ -313,6 +351,16 @@ final class WriteMachine {
     halt(false, false, now);
   }
 
+  /**
+   * The last moment at which any attempt can have taken effect. A shared key's window runs from
+   * then, and not from a person's word, which may come days later.
+   */
+  private long appliedBy() {
+    return lastSentAt == null
+        ? Alarms.NEVER
+        : lastSentAt + longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+  }
+
   void resolve(@Nullable Json output, boolean force, String by, long now) {
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
     boolean forced = output == null && !senders.isEmpty();
@@ -320,7 +368,7 @@ final class WriteMachine {
     resolved = new Resolution(by, now, output != null, forced);
     clearedFor = restore;
     if (output != null) {
-      stage = new Write.Stage.Applied(output, null, firstAt, now);
+      stage = new Write.Stage.Applied(output, null, firstAt, Math.min(now, appliedBy()));
       return;
     }
     senders.clear();

@@ -11,13 +11,13 @@ import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
-import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -168,8 +168,7 @@ final class WriteTurn implements Turn {
         return new Verdict.Abandoned();
       }
       if (delivery == null) {
-        Write.Order order =
-            prefix.order(step.id(), item, limits().tool(), demand.items().get(item));
+        Write.Order order = prefix.order(step.id(), item, currentTool(), demand.items().get(item));
         if (order.sharedKey() != null) {
           if (claim == null) {
             claim = new KeyClaim(entry.context(), run, order, step.idempotencyWindowMillis());
@@ -182,7 +181,7 @@ final class WriteTurn implements Turn {
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
       }
-      delivery.attach(limits(), run::wake);
+      delivery.attach(step, this::currentTool, run::wake);
     }
     return pollDelivery(delivery);
   }
@@ -217,8 +216,8 @@ final class WriteTurn implements Turn {
         : inDoubt(doubt, Json.NULL, doubt.write().workflow().id(), entry.timing());
   }
 
-  private CallLimits limits() {
-    return step.limits(run.prefix().tool(step));
+  private Tool currentTool() {
+    return step.limits(run.prefix().tool(step)).tool();
   }
 
   private Verdict pollDelivery(Delivery delivery) {
@@ -284,6 +283,9 @@ final class WriteTurn implements Turn {
       return new Verdict.Pending(run.logbook().doubting(step.id(), doubt));
     }
     run.logbook().carryOnPast(doubt);
+    if (step.idempotencyWindowMillis() > 0) {
+      run.logbook().remember(step.id(), doubt);
+    }
     return new Verdict.Confirmed(
         entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));
   }

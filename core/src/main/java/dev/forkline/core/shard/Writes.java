@@ -120,7 +120,7 @@ final class Writes {
   void onOpen(FromWorker.WriteOpen open) {
     Delivery delivery = deliveries.get(open.write());
     if (delivery != null) {
-      delivery.senders().onOpen(open.call());
+      delivery.senders().onOpen(open.call(), open.toolMillis());
     }
   }
 

@@ -38,6 +38,10 @@ public record Doubt(
 
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */
   public int attemptOnceCarriedOn() {
-    return write.item() * NUMBERS_PER_ITEM + attempt;
+    return numberOf(write.item(), attempt);
+  }
+
+  static int numberOf(int item, int attempt) {
+    return item * NUMBERS_PER_ITEM + attempt;
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clearedFor the id of the {@link Restore} after which its writes need no person's word
  * @param retries the reads of the step whose turn it is that have failed so far
  * @param round set while the step whose turn it is polls
- * @param carriedDoubts the doubts that its steps have carried on past
+ * @param carriedDoubts the latest doubts about shared keys that its steps have carried on past
  * @param owedNotice a notice whose cause is logged, and whose write is not yet
  */
 public record Progress(
@@ -53,7 +53,12 @@ public record Progress(
 
   /** The item is the step's own. With a shared key, {@code write} may be another workflow's. */
   @Since(Formats.THIRD)
-  public record CarriedDoubt(String step, int item, WriteId write, int attempt) {}
+  public record CarriedDoubt(String step, int item, WriteId write, int attempt) {
+    /** The attempt that a person names to resolve it through this workflow. */
+    public int number() {
+      return Doubt.numberOf(item, attempt);
+    }
+  }
 
   /**
    * @param ofFailure false if it tells of a doubt

@@ -23,7 +23,7 @@ public record Write(Order order, State state) {
   }
 
   /**
-   * What is to be sent. Every attempt uses this tool definition and these bytes.
+   * What is to be sent. Every attempt that leaves uses this tool definition and these bytes.
    *
    * @param idempotencyKey the header's value
    * @param rules those of its {@link Submission}
@@ -38,7 +38,29 @@ public record Write(Order order, State state) {
       @Nullable String traceParent,
       long workflowStartedAt,
       @Since(Formats.SECOND) @Nullable Priority priority,
-      @Since(Formats.THIRD) @Nullable Integer rules) {}
+      @Since(Formats.THIRD) @Nullable Integer rules) {
+    public Order withTool(Json other) {
+      return with(other, args);
+    }
+
+    public Order withArgs(Json other) {
+      return with(tool, other);
+    }
+
+    private Order with(Json definition, Json arguments) {
+      return new Order(
+          id,
+          runbook,
+          definition,
+          arguments,
+          idempotencyKey,
+          sharedKey,
+          traceParent,
+          workflowStartedAt,
+          priority,
+          rules);
+    }
+  }
 
   /**
    * How far it has got.

@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
@@ -71,6 +72,58 @@ class LastingDoubtTest {
     story.resolve("a", "hasty", 1, null, false);
 
     assertThat(story.store().openKeys()).isEmpty();
+  }
+
+  @Test
+  void aSharerThatCarriedOnSettlesTheDoubtThatItShows() {
+    Story story = keyInDoubt();
+    story.ask(Story.submission("b", "{'hasty':true}"));
+    story.failOver();
+
+    Reply answer = story.resolve("b", "hasty", 1, null, false);
+    story.ask(Story.submission("c", "{'hasty':true}"));
+
+    assertThat(answer).isInstanceOf(Reply.Found.class);
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'c'}");
+    story.endWrite(LOST);
+    assertThat(story.resolve("b", "hasty", 1, null, false)).isInstanceOf(Reply.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aKeysWindowRunsFromItsWriteAndNotFromAResolve(boolean late) {
+    Story story = keyInDoubt();
+    story.pass(late ? 32 * 60_000 : 31 * 60_000);
+    story.failOver();
+
+    story.resolve("a", "hasty", 1, "{}", false);
+    story.ask(Story.submission("b", "{'hasty':true}"));
+
+    assertThat(story.writes).hasSize(late ? 2 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHeldSharerOfADoubtDoesNotGetItsKey(boolean otherWaits) {
+    Story story = keyInDoubt();
+    story.ask(Story.submission("held", "{'hasty':false}"));
+    story.stage.heldRunbook = "story";
+    if (otherWaits) {
+      Json input = Story.json("{'hasty':false}");
+      story.ask(
+          new Request.Submit(Story.key("free"), "story-2", input, Mode.SERIAL, false, "", null));
+    }
+
+    story.resolve("a", "hasty", 1, null, false);
+    story.pass(1000);
+    assertThat(story.status("held")).isEqualTo(Status.WAITING);
+    assertThat(story.writes).hasSize(otherWaits ? 2 : 1);
+
+    story.stage.heldRunbook = null;
+    story.pass(1000);
+    story.endWrite(DONE);
+    assertThat(story.status("held")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(2);
   }
 
   @Test

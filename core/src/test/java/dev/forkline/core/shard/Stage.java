@@ -41,6 +41,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean sure;
 
   boolean holding;
+  @Nullable String heldRunbook;
   boolean pausing;
   boolean stale;
   boolean workerStopped;
@@ -113,7 +114,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public @Nullable Program program(String namespace, String name) {
-    return name.equals("story") ? Program.of(runbook, tools) : null;
+    return name.startsWith("story") ? Program.of(runbook, tools) : null;
   }
 
   @Override
@@ -124,7 +125,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public boolean holds(String namespace, String name, String tool) {
-    return holding;
+    return holding || name.equals(heldRunbook);
   }
 
   @Override

@@ -107,6 +107,7 @@ final class Story {
 
   final Deque<KeyMessage> keyMail = new ArrayDeque<>();
   private final Deque<Event> posted = new ArrayDeque<>();
+  private final Map<CallId, Long> releasedAt = new HashMap<>();
   private Store store = watched();
   private Leader leader;
   private long term;
@@ -285,8 +286,11 @@ final class Story {
     report(new FromWorker.ReadEnded(read.call().id(), outcome, 1));
   }
 
+  /** Unless it was not sent, its tool has had it since its release. */
   void end(ToWorker.Release write, Outcome outcome) {
-    report(new FromWorker.WriteEnded(write.call().id(), write.write(), outcome, 1));
+    CallId call = write.call().id();
+    long took = outcome instanceof Outcome.NotSent ? 0 : now - releasedAt.getOrDefault(call, now);
+    report(new FromWorker.WriteEnded(call, write.write(), outcome, took));
   }
 
   void endWrite(Outcome outcome) {
@@ -390,7 +394,10 @@ final class Story {
   private void take(ToWorker message) {
     switch (message) {
       case ToWorker.Read read -> reads.add(read);
-      case ToWorker.Release write -> writes.add(write);
+      case ToWorker.Release write -> {
+        writes.add(write);
+        releasedAt.put(write.call().id(), now);
+      }
       default -> otherOrders.add(message);
     }
   }

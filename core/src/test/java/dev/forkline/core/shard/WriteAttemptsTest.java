@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
@@ -63,6 +64,57 @@ class WriteAttemptsTest {
 
     story.pass(2000);
     assertThat(story.permits.open).isZero();
+  }
+
+  /** For so long, the worker says that the tool has had the latest write for {@code toolMillis}. */
+  private static void keepOpen(Story story, long millis, long toolMillis) {
+    ToWorker.Release write = story.writes.getLast();
+    for (long passed = 0; passed < millis; passed += 500) {
+      story.pass(500);
+      story.report(new FromWorker.WriteOpen(write.call().id(), write.write(), toolMillis));
+    }
+  }
+
+  @Test
+  void aWaitForRoomIsNoPartOfAStepsTimeOut() {
+    var story = new Story("steps: [{id: act, tool: page, timeout: 8s, on_doubt: continue}]");
+    story.submit("a");
+
+    keepOpen(story, 20_000, 0);
+    keepOpen(story, 500, 7_999);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+
+    keepOpen(story, 500, 8_000);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aSenderThatLingersPastTheTimeOutHasNotStopped() {
+    var story = new Story("steps: [{id: act, tool: page}]");
+    story.submit("a");
+    assertThat(story.writes.getLast().call().wantsTimes()).isTrue();
+
+    keepOpen(story, 500, 30_000);
+
+    assertThat(story.doubt("a").senderStopped()).isFalse();
+    assertThat(story.permits.open).isZero();
+    assertThat(story.resolve("a", "act", 1, null, false)).isInstanceOf(Reply.Refused.class);
+    story.endWrite(new Outcome.Unknown("a late 404", 0));
+    assertThat(story.doubt("a").senderStopped()).isTrue();
+    assertThat(story.doubt("a").reason()).isEqualTo("a late 404");
+  }
+
+  @Test
+  void aWorkersPauseUsesUpNoRetryTime() {
+    var story = new Story("steps: [{id: act, tool: page, retry_for: 2s}]");
+    story.submit("a");
+    story.pass(4000);
+    story.endWrite(new Outcome.NotSent());
+
+    story.endWrite(new Outcome.NotApplied("429", 0, true));
+    story.pass(1000);
+
+    assertThat(story.writes).hasSize(3);
   }
 
   @Test

@@ -59,7 +59,8 @@ final class Course {
     this.dossier = dossier;
     this.parent = parent;
     this.startedAt = startedAt;
-    long pinnedAt = requireNonNullElse(submission.preparedAt(), submission.startedAt());
+    Submission first = root().submission;
+    long pinnedAt = requireNonNullElse(first.preparedAt(), first.startedAt());
     input = ((ObjectNode) submission.input().tree()).put(Expr.Start.FIELD, pinnedAt / 1000);
     earliestTurn = startedAt;
   }

@@ -3,9 +3,12 @@ package dev.forkline.sim.oracle;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.ScriptStep;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class Deed {
 
   /** The intents that the log has committed, in order. */
   final List<Write.Attempt> intents = new ArrayList<>();
+
+  /** The definition that each intent named. */
+  final Map<CallId, Json> tools = new HashMap<>();
 
   final List<Exchange> sent = new ArrayList<>();
 

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.ScriptStep;
 import dev.forkline.sim.world.Fault;
@@ -41,12 +42,15 @@ final class WriteRules {
 
   void logged(Write write) {
     Deed deed = history.deeds.computeIfAbsent(write.order().id(), _ -> begin(write.order()));
-    require(deed.order.equals(write.order()), "every attempt has the same tool and bytes", deed);
+    Json tool = write.order().tool();
+    require(
+        deed.order.withTool(tool).equals(write.order()), "every attempt has the same bytes", deed);
     for (Write.Attempt intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
       if (deed.numberOf(intent.call()) == 0
           && !(write.state().stage() instanceof Write.Stage.Applied)) {
         release(deed, intent);
+        deed.tools.put(intent.call(), tool);
       }
     }
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
@@ -127,7 +131,7 @@ final class WriteRules {
     }
     require(
         deed.intents.get(deed.numberOf(call.id()) - 1).worker().equals(worker)
-            && call.tool().equals(deed.order.tool())
+            && call.tool().equals(deed.tools.get(call.id()))
             && call.args().equals(deed.order.args())
             && deed.order.idempotencyKey().equals(call.idempotencyKey())
             && !call.speculative(),
@@ -151,6 +155,10 @@ final class WriteRules {
             || deed.isWrittenOff(write)
             || deed.standing().allMatch(Exchange::isKnownHarmless),
         "rule 5: a write that may be applied is not sent again",
+        write);
+    require(
+        deed.sent.stream().allMatch(earlier -> earlier.call.tool().equals(write.call.tool())),
+        "every attempt that leaves has the same tool",
         write);
     world.reachedIf(deed.isWrittenOff(write), Race.WAKES_WITH_RESOLVED_WRITE);
     deed.sent.add(write);

@@ -1,0 +1,108 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Tool;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which definition of its tool a write uses, and what that does to its arguments. */
+class RedefinedWriteTest {
+  private static final String PAGE = "steps: [{id: act, tool: page, args: {selector: cart}}]";
+  private static final String OLD = "http://127.0.0.1/page";
+  private static final String MENDED = "http://127.0.0.1/mended";
+
+  private static List<String> urls(Story story) {
+    return story.writes.stream().map(it -> Tool.of(it.call().tool()).url().toString()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {PAGE, "steps: [{id: no1, end: failed, reason: x}]\non_failure: {tool: page}"})
+  void aHeldWriteGoesToTheMendedToolAndStaysWithIt(String runbook) {
+    var story = new Story(runbook);
+    story.stage.holding = true;
+    story.submit("a");
+
+    story.stage.redefine("page", "url", MENDED);
+    story.stage.holding = false;
+    story.pass(1000);
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    story.stage.redefine("page", "url", OLD);
+    story.failOver();
+    story.pass(2000);
+
+    assertThat(urls(story)).containsExactly(MENDED, MENDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteWhoseIntentIsOnItsWayGoesToTheMendedTool(boolean held) {
+    var story = new Story(PAGE);
+    story.replicating = false;
+    story.send(Story.submission("a", "{}"));
+
+    story.stage.holding = held;
+    story.stage.redefine("page", "url", MENDED);
+    story.replicating = true;
+    story.pass(1000);
+    story.stage.holding = false;
+    story.pass(1000);
+
+    assertThat(urls(story)).containsExactly(MENDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteFailsUnsentIfItsToolHasDroppedAnArgument(boolean whileHeld) {
+    var story = new Story(PAGE);
+    story.stage.holding = true;
+    if (whileHeld) {
+      story.submit("a");
+    }
+
+    story.stage.redefine("page", "body", Map.of("labels", "${{ args.?labels }}"));
+    story.submit("a");
+    story.stage.holding = false;
+    story.pass(1000);
+
+    assertThat(story.writes).isEmpty();
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.get("a").steps().getFirst().error()).contains("\"selector\"");
+  }
+
+  @Test
+  void aNameThatOnlyTheInputGivesIsCheckedAndItsKeyComesFree() {
+    var story =
+        new Story(
+            "steps: [{id: act, tool: page, args: '${{ input }}', idempotency_key: k,"
+                + " idempotency_window: 1h}]");
+    story.stage.redefine("page", "body", Map.of("labels", "${{ args.?selector }}"));
+
+    story.ask(Story.submission("a", "{'selecter':'cart'}"));
+    story.ask(Story.submission("b", "{'selector':'cart'}"));
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.writtenArgs()).containsExactly("{'selector':'cart'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "query", "headers"})
+  void aWriteIsResentOnlyIfNoSecretCanChangeItsBytes(String field) {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.redefine("ticket", field, Map.of("key", "${{ secrets.ROUTING }}"));
+    story.submit("a");
+
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.pass(1000);
+
+    assertThat(story.status("a"))
+        .isEqualTo(field.equals("headers") ? Status.RUNNING : Status.IN_DOUBT);
+    assertThat(story.writes).hasSize(field.equals("headers") ? 2 : 1);
+  }
+}
