@@ -66,6 +66,7 @@ public final class Playwright {
     long timeout = dice.chance(extras / 2) ? dice.oneOf(300L, 1_000L) : 0;
     if (dice.chance(writes)) {
       Expr key = dice.chance(sharing) ? dice.oneOf(new Expr.Service(), args.getLast()) : null;
+      key = key != null && eachOf != null ? new Expr.Item() : key; // No loop has one key for all.
       String tool = dice.oneOf(Toolbox.PAGE, Toolbox.PAGE, Toolbox.TICKET, Toolbox.CHAT);
       long window = dice.oneOf(1_500L, 6_000L, 3_600_000L);
       return new ScriptStep.Use(
