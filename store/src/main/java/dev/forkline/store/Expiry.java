@@ -1,5 +1,7 @@
 package dev.forkline.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Firing;
@@ -13,6 +15,9 @@ import org.rocksdb.RocksDBException;
 /**
  * One round of dropping what has expired. Two marks walk the queue of endings: the first drops
  * histories, and the second, which never passes it, drops ids. Live workflows are not in the queue.
+ *
+ * <p>Both marks pass over a workflow with an unsettled write, which a person may have to see. Its
+ * ending stays behind them, until a later round finds the write gone.
  */
 final class Expiry {
   /** How many records go under one hold of the writer's lock. */
@@ -42,6 +47,8 @@ final class Expiry {
   private final Database database;
   private final long now;
   private long latestStartDropped = -1;
+  private long passedFrom;
+  private long firstPassed = Long.MAX_VALUE;
   private Key keysFrom = Keys.ALL_KEY_EXPIRIES;
   private Key firingsFrom = Keys.ALL_FIRING_EXPIRIES;
 
@@ -49,6 +56,7 @@ final class Expiry {
     this.tables = tables;
     this.database = tables.database;
     this.now = now;
+    passedFrom = tables.firstPassed;
   }
 
   void run(long historyMillis, long budgetBytes) throws RocksDBException {
@@ -56,12 +64,14 @@ final class Expiry {
     long keepFrom = firstEndingWithin(budgetBytes);
     inChunks(change -> dropHistories(change, now - historyMillis, keepFrom));
     inChunks(this::dropIds);
+    inChunks(this::dropPassed);
     inChunks(this::dropKeys);
     inChunks(this::dropFirings);
     if (latestStartDropped >= 0) {
       Marks after = tables.marks;
       double share =
-          (after.history() - before.history()) / (double) (after.next() - before.history());
+          (after.history() - before.history())
+              / (double) Math.max(1, after.next() - before.history());
       database.compact(Keys.ALL_HISTORY, Keys.ALL_HISTORY.and(latestStartDropped + 1), share);
     }
   }
@@ -106,8 +116,9 @@ final class Expiry {
           >= (number < keepFrom ? Math.max(endedBefore, now - GRACE_MILLIS) : endedBefore)) {
         break;
       }
-      dropHistory(change, ended);
-      latestStartDropped = Math.max(latestStartDropped, ended.startedAt());
+      if (!hasWrite(ended)) {
+        expireHistory(change, ended);
+      }
     }
     tables.marks = new Marks(marks.ids(), number, marks.next());
     return number == marks.history() + CHUNK;
@@ -124,10 +135,48 @@ final class Expiry {
       if (ended.endedAt() >= now - SKEW_MILLIS - Retention.ID_WINDOW.toMillis()) {
         break;
       }
-      dropId(change, ended.key(), number);
+      dropRest(change, ended, number);
     }
     tables.marks = new Marks(number, marks.history(), marks.next());
     return number == marks.ids() + CHUNK;
+  }
+
+  private boolean dropPassed(Change change) throws RocksDBException {
+    long ids = tables.marks.ids();
+    List<Summary> passed =
+        database.range(Keys.ending(passedFrom), Keys.ending(ids), CHUNK, Summary.class);
+    for (Summary ended : passed) {
+      long number = requireNonNull(database.get(Keys.id(ended.key()), Ending.class)).number();
+      passedFrom = number + 1;
+      if (!dropRest(change, ended, number)) {
+        firstPassed = Math.min(firstPassed, number);
+      }
+    }
+    if (passed.size() < CHUNK) {
+      tables.firstPassed = Math.min(firstPassed, ids);
+    }
+    return passed.size() == CHUNK;
+  }
+
+  /** Drops all that is left of a workflow unless it has a write, and says whether it did. */
+  private boolean dropRest(Change change, Summary ended, long number) throws RocksDBException {
+    if (hasWrite(ended)) {
+      return false;
+    }
+    if (database.hasAny(Keys.history(ended.key(), ended.startedAt()))) {
+      expireHistory(change, ended);
+    }
+    dropId(change, ended.key(), number);
+    return true;
+  }
+
+  private void expireHistory(Change change, Summary ended) throws RocksDBException {
+    dropHistory(change, ended);
+    latestStartDropped = Math.max(latestStartDropped, ended.startedAt());
+  }
+
+  private boolean hasWrite(Summary ended) throws RocksDBException {
+    return database.hasAny(Keys.ALL_WRITES.and(ended.key()));
   }
 
   private boolean dropKeys(Change change) throws RocksDBException {

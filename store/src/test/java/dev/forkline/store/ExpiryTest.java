@@ -10,6 +10,7 @@ import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import java.util.List;
@@ -136,6 +137,32 @@ class ExpiryTest extends StoreFixture {
     assertThat(store.firing(alert)).isEqualTo(repeated);
     expireAt(52 * DAY);
     assertThat(store.firing(alert)).isNull();
+  }
+
+  @Test
+  void aWorkflowStaysWhileItHasAWriteAndHoldsUpNoOther() throws Exception {
+    var noticing = Facts.of("noticing", 1);
+    var later = Facts.of("later", 2);
+    var id = new WriteId(noticing.key(), "n1", WriteId.NOTICE_PREFIX + "1", 0);
+    var order =
+        new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null);
+    var doubt = new Write.Stage.InDoubt("restored");
+    var state =
+        new Write.State(doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null);
+    noticing.run(store, Json.NULL, HOUR);
+    store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
+    later.run(store, Json.NULL, 2 * HOUR);
+
+    expireAt(30 * DAY);
+    store.restore(snapshot("s"));
+    expireAt(60 * DAY);
+    assertThat(store.submission(noticing.key())).isNotNull();
+    assertThat(store.progress(later.key())).isNull();
+
+    store.apply(new Batch(List.of(new Fact.WriteForgotten(id))));
+    expireAt(60 * DAY);
+    assertThat(store.progress(noticing.key())).isNull();
+    assertThat(store.list(Query.newest("default", 9))).isEmpty();
   }
 
   private void change(SharedKey... states) {
