@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Epoch milliseconds that do not follow this machine's wall clock. The wall clock is read once, at
@@ -46,24 +49,26 @@ public final class ClusterClock {
   /** Readings kept of each peer. A delayed one looks slow, so the fastest of them counts. */
   private static final int READINGS = 16;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
+
   /** One coordinator's clock, as it tells the others. */
   public record Reading(long millis, boolean agreed) {}
 
   private record Offsets(Deque<Long> recent, boolean agreed) {}
 
   private final LongSupplier monotonicMillis;
-  private final long startedAt;
   private final Map<String, Offsets> peers = new HashMap<>();
   private volatile long offset;
   private volatile boolean agreed;
   private long slewedAt;
+  private long waitingSince = Long.MAX_VALUE;
+  private @Nullable Long recalled;
   private volatile long standsAt = Long.MIN_VALUE;
 
   public ClusterClock(long wallMillis, LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
-    startedAt = monotonicMillis.getAsLong();
-    slewedAt = startedAt;
-    offset = wallMillis - startedAt;
+    slewedAt = monotonicMillis.getAsLong();
+    offset = wallMillis - slewedAt;
   }
 
   /** Reads this machine's two clocks together: time that passed between them would be lost. */
@@ -92,7 +97,7 @@ public final class ClusterClock {
     return agreed
         ? "Its clock is %d ms ahead of its peers', and waits for them. A restart takes their time at once."
             .formatted(leadMillis())
-        : "The coordinators have not agreed on the time yet.";
+        : "The coordinators have not agreed on the time yet. Start those that are down.";
   }
 
   public synchronized Reading read() {
@@ -140,7 +145,16 @@ public final class ClusterClock {
     peers.remove(peer);
   }
 
-  /** Called several times a second, with the number of coordinators in the cluster. */
+  /** Takes a time that the cluster had reached before this start. */
+  public synchronized void recall(long millis) {
+    recalled = millis;
+  }
+
+  /**
+   * Called several times a second.
+   *
+   * @param coordinators how many hold replicas, and so are worth waiting for
+   */
   public synchronized void align(int coordinators) {
     List<Long> running = offsets(true);
     if (agreed) {
@@ -153,16 +167,34 @@ public final class ClusterClock {
   }
 
   private void startTogether(int coordinators) {
+    long at = monotonicMillis.getAsLong();
+    // The others are dialled only once the metadata has named them, which may be long after the
+    // start.
+    waitingSince = Math.min(waitingSince, at);
     List<Long> all = offsets(false);
     all.add(offset);
-    long median = sorted(all).get((all.size() - 1) / 2);
+    all.sort(null);
+    long median = all.get((all.size() - 1) / 2);
     long near = all.stream().filter(other -> Math.abs(other - median) <= NEAR_MILLIS).count();
-    boolean waited = monotonicMillis.getAsLong() - startedAt >= PATIENCE_MILLIS;
-    if (near > coordinators / 2
-        || all.size() >= coordinators
-        || (waited && all.size() > coordinators / 2)) {
+    boolean outvotesOne = near >= 2 || all.size() >= 3;
+    long waited = at - waitingSince;
+    if (near > Math.max(coordinators, all.size()) / 2
+        || (outvotesOne && (all.size() >= coordinators || waited >= PATIENCE_MILLIS))) {
       agreeOn(median);
+    } else if (all.size() == 2 && waited >= (recalled == null ? 2 : 1) * PATIENCE_MILLIS) {
+      // A node that recalls a time is the better judge, so it goes first.
+      settleTie(at, all.getFirst(), all.getLast());
     }
+  }
+
+  /** The earlier one, since a fast clock frees keys early, unless it is known to be in the past. */
+  private void settleTie(long at, long earlier, long later) {
+    boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
+    LOG.warn(
+        "Only two coordinators answer, and their clocks differ by {} ms. The cluster takes the {} one. If that is wrong, mend it, and restart all coordinators together.",
+        later - earlier,
+        past ? "later" : "earlier");
+    agreeOn(past ? later : earlier);
   }
 
   private void agreeOn(long theirs) {

@@ -48,6 +48,7 @@ public final class Mesh implements Peers, Link.Handler {
   private volatile @Nullable String clusterOnDisk;
   private volatile boolean fit;
   private volatile Set<String> members = Set.of();
+  private volatile List<String> holders = List.of();
 
   public Mesh(Contact self, Network network, ClusterClock clock) {
     this.self = self;
@@ -147,11 +148,20 @@ public final class Mesh implements Peers, Link.Handler {
   /** Takes the cluster's members, so that this node can tell when it has lost most of them. */
   public void countOn(Topology topology) {
     members = topology.coordinators().keySet();
+    holders = holdersIn(topology);
     strangers.expect(topology.coordinators());
   }
 
+  /** The coordinators that replicas belong on. One that was replaced stays listed, and is not. */
+  public static List<String> holdersIn(Topology topology) {
+    return topology.groups().values().stream()
+        .flatMap(group -> group.members().stream())
+        .distinct()
+        .toList();
+  }
+
   private boolean hasLostMajority() {
-    Set<String> all = members;
+    List<String> all = holders;
     long lost =
         all.stream().map(neighbours::get).filter(n -> n != null && n.beat() == null).count();
     return 2 * lost > all.size();

@@ -13,6 +13,7 @@ class ClusterClockTest {
 
   private long elapsed;
   private long delay = 25;
+  private int coordinators = 3;
 
   @Test
   void oneWrongWallClockAmongThreeChangesNothing() {
@@ -129,6 +130,52 @@ class ClusterClockTest {
     assertThat(behind.now() - NOON - elapsed).isBetween(-80L, 0L);
   }
 
+  @Test
+  void aSlowClockThatBootsLateWaitsForTheOthersToDialEachOther() {
+    ClusterClock early = start(0);
+    ClusterClock alsoEarly = start(0);
+    elapsed += 60_000; // Without the metadata, nothing is aligned.
+    ClusterClock slow = start(-DAY);
+
+    run(500, List.of(early, slow));
+    run(500, List.of(early, slow, alsoEarly));
+
+    List.of(early, slow, alsoEarly).forEach(this::assertRight);
+  }
+
+  @Test
+  void ofTwoThatDisagreeTheOneBeforeTheLastRunLosesAndOtherwiseTheFastOne() {
+    for (long error : new long[] {DAY, -DAY}) {
+      ClusterClock wrongAndWiped = start(error);
+      ClusterClock right = start(0);
+      right.recall(NOON + elapsed - 60_000);
+
+      run(30_000, List.of(wrongAndWiped, right));
+
+      List.of(wrongAndWiped, right).forEach(this::assertRight);
+    }
+  }
+
+  @Test
+  void aClusterThatOnceRanFastComesBack() {
+    List<ClusterClock> clocks = List.of(start(DAY), start(0), start(0));
+    clocks.forEach(clock -> clock.recall(NOON + DAY - 60_000));
+
+    run(1_000, clocks);
+
+    clocks.forEach(this::assertRight);
+  }
+
+  @Test
+  void threeThatAgreeDoNotWaitForEverForThreeThatAreDead() {
+    coordinators = 6;
+    List<ClusterClock> clocks = List.of(start(0), start(0), start(0));
+
+    run(11_000, clocks);
+
+    clocks.forEach(this::assertRight);
+  }
+
   private ClusterClock start(long error) {
     return new ClusterClock(NOON + elapsed + error, () -> elapsed);
   }
@@ -149,7 +196,7 @@ class ClusterClockTest {
         if (asking.contains(clock)) {
           clock.answered(askedAt, others);
         }
-        clock.align(3);
+        clock.align(coordinators);
       }
     }
   }
