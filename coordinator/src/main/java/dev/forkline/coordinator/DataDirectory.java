@@ -80,6 +80,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("cluster");
   }
 
+  Path time() {
+    return root.resolve("time");
+  }
+
   Path capacity() {
     return root.resolve("capacity");
   }
@@ -144,7 +148,7 @@ final class DataDirectory implements AutoCloseable {
       requireFounder(self, topology);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
-        Metadata restored = manifest.restoredAs(topology, now);
+        Metadata restored = manifest.restoredAs(topology);
         // As a snapshot, since a catalog may be larger than a log entry.
         MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
         found(self, restored, unpacked);

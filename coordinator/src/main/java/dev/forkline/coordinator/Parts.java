@@ -11,6 +11,7 @@ import dev.forkline.coordinator.catalog.NamespaceQuota;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.clock.TimeFile;
 import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.Upgrade;
@@ -145,6 +146,7 @@ final class Parts {
     var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
     Network network = own(network(config));
     format = new ClusterFormat(data.format(), network);
+    own(new TimeFile(clock, data.time()));
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     var seeds = new Seeds(mesh, config.coordinators());
@@ -153,6 +155,7 @@ final class Parts {
             data.allegiance(), seeds, founding == null ? null : founding.topology().clusterId());
     door = new Door(ClusterClock::monotonicMillis, QuotaKeeper.among(mesh, this::quotaOf));
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
+    stores.waiveBudgetWhile(this::isSpreading);
     upgrade = new Upgrade(mesh, metadata, network::peers);
     Catalog catalog =
         metadata.catalog().pausingWhile(() -> door.closedFor() != null || !metadata.isCurrent());
@@ -186,7 +189,8 @@ final class Parts {
     listing = own(new Listing(mesh, metadata, shards));
     deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
     own(new Checkpoints(mesh, shards, data.checkpoints()));
-    var metadataReplica = own(new MetadataReplica(mesh, shelf, seeds, duties.replaceAfterMillis()));
+    var metadataReplica =
+        own(new MetadataReplica(mesh, shelf, seeds, clock, duties.replaceAfterMillis()));
     own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));
     own(new Lessons(speculator, homes, mesh, clock, data.lessons())).start();
     own(new CapacityFile(limiter.guard().servers(), data.capacity()));
@@ -336,7 +340,7 @@ final class Parts {
   private void alignClock() {
     Topology topology = metadata.topology();
     if (topology != null) {
-      clock.align(topology.staying().size());
+      clock.align(Mesh.holdersIn(topology).size());
     }
   }
 
@@ -345,24 +349,43 @@ final class Parts {
     return clock.isAgreed() ? clock.now() : 0;
   }
 
+  private boolean isSpreading() {
+    Metadata copy = metadata.get();
+    long freeBytes = data.root().toFile().getUsableSpace();
+    return copy == null
+        || Spreading.excusesBudget(copy, mesh.live(), config.coordinators().size(), freeBytes);
+  }
+
   private void take(Metadata copy) {
     format.reached(copy.format());
-    door.closeFor(Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
+    door.closeFor(
+        copy.catalog().awaitsRestoreDate()
+            ? "The restored cluster is still forming: its coordinators have yet to agree on the time."
+            : Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
     follow(copy);
+    // Never the founding's list: workers would drop every coordinator that has joined since.
+    shards.workers().advertise(copy.version(), linkAddresses(copy));
     preloader.take(copy.catalog());
   }
 
-  /** Dials the coordinators that the config and the metadata name, and has workers do so too. */
+  /** Dials the coordinators that the config and the metadata name. */
   private void follow(@Nullable Metadata copy) {
     var addresses = new TreeSet<String>();
     if (copy != null) {
-      copy.topology().coordinators().values().forEach(other -> addresses.add(other.linkAddress()));
+      addresses.addAll(linkAddresses(copy));
       mesh.belongTo(copy.topology().clusterId());
       mesh.countOn(copy.topology());
-      shards.workers().advertise(copy.version(), List.copyOf(addresses));
     }
     config.coordinators().forEach(seed -> addresses.add(seed.toString()));
     mesh.dial(addresses);
+  }
+
+  private static List<String> linkAddresses(Metadata copy) {
+    return copy.topology().coordinators().values().stream()
+        .map(Contact::linkAddress)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Nullable String whyNotReady() {

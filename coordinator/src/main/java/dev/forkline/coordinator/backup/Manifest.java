@@ -45,17 +45,14 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
   }
 
   /** The metadata of a cluster restored from it, which holds every write. */
-  public Metadata restoredAs(Topology topology, long now) {
+  public Metadata restoredAs(Topology topology) {
     String reason =
         "Restored from a backup of %s. Release it once the old cluster has stopped. Any write that the old cluster may have made then waits, in doubt."
             .formatted(Instant.ofEpochMilli(takenAt));
     var hold =
         new Command(
             topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
-    var restore =
-        new Restore(
-            Token.hash(topology.clusterId() + "/" + now).substring(0, ID_CHARS),
-            Math.max(now, takenAt));
+    var restore = Restore.undated(Token.hash(topology.clusterId()).substring(0, ID_CHARS), takenAt);
     CatalogState catalog = metadata.catalog().apply(hold).state().restoredBy(restore);
     invariant(
         catalog.holds().stream().anyMatch(held -> held.level().equals(Level.CLUSTER)),

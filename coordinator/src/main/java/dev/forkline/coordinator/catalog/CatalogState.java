@@ -79,6 +79,10 @@ public record CatalogState(
         revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers, removals);
   }
 
+  public boolean awaitsRestoreDate() {
+    return restore != null && restore.notBefore() != null;
+  }
+
   public List<ServerLimit> serverLimits() {
     return servers == null ? List.of() : servers;
   }

@@ -53,11 +53,9 @@ public final class LocalCatalog implements Catalog {
     return index.state;
   }
 
-  /** Takes a newer state. One that is not newer is ignored. */
+  /** Its revision is lower than the last if the metadata group has lost entries. */
   public synchronized void update(CatalogState state) {
-    if (state.revision() > state().revision()) {
-      index = new Index(state, index);
-    }
+    index = new Index(state, index);
   }
 
   @Override

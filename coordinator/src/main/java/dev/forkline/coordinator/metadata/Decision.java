@@ -5,6 +5,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.NewerChanges;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
@@ -70,6 +71,14 @@ record Decision(@Nullable Update update, Verdict verdict) {
     // An older replica can leave a shard with no leader while a dead member is replaced.
     List<String> replaced = now.format() >= Formats.THIRD ? dead : List.of();
     return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced));
+  }
+
+  /** The wall clock of the one machine that ran the restore may have been wrong. */
+  static Decision dateRestore(Metadata now, ClusterClock clock) {
+    boolean due = now.catalog().awaitsRestoreDate() && clock.isAgreed();
+    return new Decision(
+        due ? new Update.RestoreDated(clock.now()) : null,
+        new Verdict.Accepted(now.catalog().revision(), false));
   }
 
   private static Decision edit(Command asked, Metadata now) {

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.metadata;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The metadata leader's record of which copies may be believed current. Times are its monotonic
@@ -39,10 +40,9 @@ final class Leases {
     return Math.max(0, grantableUntil - askedAt);
   }
 
-  /** Whether each of the nodes holds this version, or knows that it may be behind. */
+  /** Whether these nodes, and all that have asked, hold this version or know that they may not. */
   boolean haveReached(Collection<String> nodes, long version, long now) {
-    return nodes.stream()
-        .map(this::holder)
+    return Stream.concat(nodes.stream().map(this::holder), holders.values().stream())
         .allMatch(holder -> holder.version() >= version || now > holder.until());
   }
 

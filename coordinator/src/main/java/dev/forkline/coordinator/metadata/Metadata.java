@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
@@ -16,27 +17,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 1 at the founding
  * @param raisedFormat null while the cluster has the first format
- * @param third stops a node of the second format, to which the number alone is readable
+ * @param lineage a digest of the updates that led here; null before the third format. A group that
+ *     has lost entries uses their versions again, but not their lineages.
  */
 public record Metadata(
     long version,
     Topology topology,
     CatalogState catalog,
     @Since(Formats.SECOND) @Nullable Integer raisedFormat,
-    @Since(Formats.THIRD) @Nullable Boolean third) {
-
-  public Metadata(
-      long version, Topology topology, CatalogState catalog, @Nullable Integer raisedFormat) {
-    this(version, topology, catalog, raisedFormat, thirdMark(raisedFormat));
-  }
-
-  static @Nullable Boolean thirdMark(@Nullable Integer format) {
-    return (format != null && format >= Formats.THIRD) ? true : null;
-  }
+    @Since(Formats.THIRD) @Nullable String lineage) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {
-    return new Metadata(1, topology, catalog, Formats.NEWEST);
+    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId());
   }
 
   /** The newest of the {@link Formats} that every node reads. */
@@ -46,33 +39,48 @@ public record Metadata(
 
   /** The same with other namespaces. From the second format on, they are stored and sent apart. */
   public Metadata withNamespaces(Map<String, Namespace> namespaces) {
-    return new Metadata(version, topology, catalog.withNamespaces(namespaces), raisedFormat);
+    return new Metadata(
+        version, topology, catalog.withNamespaces(namespaces), raisedFormat, lineage);
   }
 
   /** Applies an update to metadata that is null before the founding. */
   static Metadata apply(@Nullable Metadata before, Update update) {
+    return update instanceof Update.Whole(var whole) ? whole : requireNonNull(before).apply(update);
+  }
+
+  private Metadata apply(Update update) {
     return switch (update) {
       case Update.Whole(var whole) -> whole;
-      case Update.Reshaped(var topology) ->
-          new Metadata(
-              versionOf(before) + 1, topology, requireNonNull(before).catalog, before.raisedFormat);
+      case Update.Reshaped(var next) -> next(next, catalog, raisedFormat, next.toString());
       case Update.Edited(var command) ->
-          new Metadata(
-              versionOf(before) + 1,
-              requireNonNull(before).topology,
-              before.catalog.apply(command).state(),
-              before.raisedFormat);
+          next(
+              topology,
+              catalog.apply(command).state(),
+              raisedFormat,
+              command.id() + "@" + command.at());
       case Update.FormatRaised(int format, _) ->
-          new Metadata(
-              versionOf(before) + 1, requireNonNull(before).topology, before.catalog, format);
+          next(topology, catalog, format, format + "@" + catalog.revision());
+      case Update.RestoreDated(long at) ->
+          next(
+              topology,
+              catalog.restoredBy(requireNonNull(catalog.restore()).dated(at)),
+              raisedFormat,
+              "restored@" + at);
       case Update.Several(var updates) -> {
-        Metadata after = requireNonNull(before);
+        Metadata after = this;
         for (byte[] each : updates) {
-          after = apply(after, Codec.decode(each, Update.class));
+          after = after.apply(Codec.decode(each, Update.class));
         }
         yield after;
       }
     };
+  }
+
+  private Metadata next(
+      Topology shape, CatalogState contents, @Nullable Integer format, String change) {
+    boolean traced = format != null && format >= Formats.THIRD;
+    return new Metadata(
+        version + 1, shape, contents, format, traced ? Token.hash(lineage + "/" + change) : null);
   }
 
   static long versionOf(@Nullable Metadata metadata) {

@@ -109,8 +109,11 @@ public final class MetadataCopy implements AutoCloseable {
 
   private void sync() {
     long sentAt = ClusterClock.monotonicMillis();
+    Metadata held = copy;
     var question =
-        new Sync(peers.self(), Metadata.versionOf(copy), copy == null ? founding : null, null);
+        held == null
+            ? new Sync(peers.self(), 0, founding, null)
+            : new Sync(peers.self(), held.version(), null, held.lineage());
     peers
         .askLeader(Topology.METADATA, Sync.QUESTION, () -> question, 0, SYNC_PATIENCE_MILLIS)
         .thenAcceptAsync(answer -> take(answer, sentAt), thread)

@@ -8,6 +8,7 @@ import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.peers.UnavailableException;
+import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.Log;
@@ -17,10 +18,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +45,12 @@ final class MetadataLeader {
 
   private record Spreading(long version, Verdict verdict, CompletableFuture<Verdict> answer) {}
 
-  private record Parked(Sync sync, long askedAt, CompletableFuture<Sync.Answer> answer) {}
+  /**
+   * @param known whether the copy is known to be a version of this leader's own history
+   * @param round the last that had begun when the question came
+   */
+  private record Parked(
+      Sync sync, boolean known, long round, long askedAt, CompletableFuture<Sync.Answer> answer) {}
 
   private final Log log;
   private final long term;
@@ -56,8 +64,9 @@ final class MetadataLeader {
   private final List<Spreading> spreading = new ArrayList<>();
   private final Map<String, Parked> parked = new HashMap<>();
   private final RecentUpdates recent = new RecentUpdates();
-  private final Queued tending;
+  private final List<Queued> chores;
   private @Nullable Metadata state;
+  private long rounds;
   private boolean appending;
   private boolean over;
 
@@ -68,6 +77,7 @@ final class MetadataLeader {
       VolumeStore shelf,
       Seeds seeds,
       Absences absences,
+      ClusterClock clock,
       Executor thread) {
     this.log = log;
     this.term = term;
@@ -77,11 +87,14 @@ final class MetadataLeader {
     this.absences = absences;
     this.thread = thread;
     state = applied.get();
-    tending =
-        new Queued(
-            now ->
-                Decision.tend(now, seeds.mesh().contacts(now.topology()), absences.dead(), seeds),
-            new CompletableFuture<>());
+    chores =
+        List.of(
+            new Queued(now -> Decision.dateRestore(now, clock), new CompletableFuture<>()),
+            new Queued(
+                now ->
+                    Decision.tend(
+                        now, seeds.mesh().contacts(now.topology()), absences.dead(), seeds),
+                new CompletableFuture<>()));
   }
 
   void propose(Proposal proposal, CompletableFuture<Verdict> answer) {
@@ -98,9 +111,7 @@ final class MetadataLeader {
     if (state != null) {
       absences.count(state.topology().staying(), seeds.mesh().live());
     }
-    if (!queue.contains(tending)) {
-      queue.add(tending);
-    }
+    queue.addAll(chores.stream().filter(chore -> !queue.contains(chore)).toList());
     appendNext();
     answerSpread();
   }
@@ -110,8 +121,8 @@ final class MetadataLeader {
       answer.completeExceptionally(deposed());
       return;
     }
-    var question = new Parked(sync, ClusterClock.monotonicMillis(), answer);
-    leases.acknowledged(sync.coordinator(), sync.version());
+    var question = new Parked(sync, knows(sync), rounds, ClusterClock.monotonicMillis(), answer);
+    leases.acknowledged(sync.coordinator(), question.known() ? sync.version() : 0);
     if (sync.version() < Metadata.versionOf(state)) {
       answer(question);
     } else {
@@ -121,6 +132,13 @@ final class MetadataLeader {
       append(Codec.encode(new Update.Whole(sync.founding())), () -> {});
     }
     answerSpread();
+  }
+
+  private boolean knows(Sync copy) {
+    long behind = Metadata.versionOf(state) - copy.version();
+    return behind == 0
+        ? state == null || Objects.equals(state.lineage(), copy.lineage())
+        : behind > 0 && recent.continues(copy.lineage(), behind);
   }
 
   void stop() {
@@ -138,6 +156,7 @@ final class MetadataLeader {
     int most = state.format() >= Formats.SECOND ? MAX_IN_ROUND : 1;
     var decided = new ArrayList<Spreading>();
     var updates = new ArrayList<Update>();
+    var bases = new ArrayList<Metadata>();
     var encoded = new ArrayList<byte[]>();
     Metadata after = state;
     long bytes = 0;
@@ -145,6 +164,7 @@ final class MetadataLeader {
       Decision decision = decide(next, after);
       Update update = decision.update();
       if (update != null) {
+        bases.add(after);
         after = Metadata.apply(after, update);
         updates.add(update);
         encoded.add(Codec.encode(update));
@@ -161,7 +181,7 @@ final class MetadataLeader {
           decided.forEach(_ -> queue.removeFirst());
           spreading.addAll(decided);
           for (int i = 0; i < updates.size(); i++) {
-            recent.add(updates.get(i), encoded.get(i).length);
+            recent.add(bases.get(i).lineage(), updates.get(i), encoded.get(i).length);
           }
         });
   }
@@ -196,6 +216,7 @@ final class MetadataLeader {
   private void append(byte[] entry, Runnable onCommit) {
     long startedAt = ClusterClock.monotonicMillis();
     appending = true;
+    rounds++;
     log.append(term, entry)
         .thenApply(_ -> applied.get())
         .whenCompleteAsync(
@@ -214,8 +235,12 @@ final class MetadataLeader {
   private void committed(long startedAt) {
     appending = false;
     leases.confirmed(startedAt);
-    parked.values().forEach(this::answer);
-    parked.clear();
+    // A copy that seems to be of lost entries may instead be a later leader's. Only a round that
+    // began after its question shows that there was none, and so that it may be set back.
+    List<Parked> due =
+        parked.values().stream().filter(asked -> asked.known() || asked.round() < rounds).toList();
+    due.forEach(question -> parked.remove(question.sync().coordinator()));
+    due.forEach(this::answer);
     answerSpread();
     appendNext();
   }
@@ -223,8 +248,8 @@ final class MetadataLeader {
   private void answer(Parked question) {
     Metadata now = requireNonNull(state);
     String node = question.sync().coordinator();
-    long behind = Math.max(0, now.version() - question.sync().version());
-    List<Update> updates = recent.last(behind);
+    long behind = now.version() - question.sync().version();
+    List<Update> updates = question.known() ? recent.last(behind) : null;
     VolumeIndex outline = null;
     if (updates == null && now.format() < Formats.SECOND) {
       updates = List.of(new Update.Whole(now));
@@ -237,20 +262,23 @@ final class MetadataLeader {
     question
         .answer()
         .complete(
-            new Sync.Answer(
-                updates, member ? leases.grant(node, question.askedAt()) : 0, outline, null));
+            new Sync.Answer(updates, member ? leases.grant(node, question.askedAt()) : 0, outline));
   }
 
   private void answerSpread() {
     long now = ClusterClock.monotonicMillis();
     while (!spreading.isEmpty()
-        && leases.haveReached(
-            requireNonNull(state).topology().coordinators().keySet(),
-            spreading.getFirst().version(),
-            now)) {
+        && leases.haveReached(lessees(), spreading.getFirst().version(), now)) {
       Spreading done = spreading.removeFirst();
       done.answer().complete(done.verdict());
     }
+  }
+
+  /** A removed coordinator is no longer listed once it holds nothing, but its lease runs on. */
+  private List<String> lessees() {
+    Topology topology = requireNonNull(state).topology();
+    return Stream.concat(topology.coordinators().keySet().stream(), topology.removed().stream())
+        .toList();
   }
 
   private static UnavailableException deposed() {

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.catalog.VolumeStore;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Question;
@@ -37,13 +38,16 @@ public final class MetadataReplica implements AutoCloseable {
   private final Mesh mesh;
   private final VolumeStore shelf;
   private final Seeds seeds;
+  private final ClusterClock clock;
   private final long replaceAfterMillis;
   private final ExecutorService thread;
   private volatile @Nullable Metadata state;
   private volatile @Nullable MetadataLeader leader;
 
   /** {@code replaceAfterMillis} is 0 for the default. */
-  public MetadataReplica(Mesh mesh, VolumeStore shelf, Seeds seeds, long replaceAfterMillis) {
+  public MetadataReplica(
+      Mesh mesh, VolumeStore shelf, Seeds seeds, ClusterClock clock, long replaceAfterMillis) {
+    this.clock = clock;
     this.replaceAfterMillis = replaceAfterMillis > 0 ? replaceAfterMillis : REPLACE_AFTER_MILLIS;
     this.mesh = mesh;
     this.shelf = shelf;
@@ -138,6 +142,7 @@ public final class MetadataReplica implements AutoCloseable {
               shelf,
               seeds,
               new Absences(replaceAfterMillis),
+              clock,
               MetadataReplica.this::run);
       withLeader(MetadataLeader::tend);
       mesh.claim(Topology.METADATA, term);

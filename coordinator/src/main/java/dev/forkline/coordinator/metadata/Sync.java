@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * holds, and is answered when there is a newer one or a longer lease.
  *
  * @param founding from a founder that has no copy yet, in case the group is still empty
- * @param reign that of the leader from which the copy has its version
+ * @param lineage the copy's {@link Metadata#lineage}
  */
 record Sync(
     String coordinator,
     long version,
     @Nullable Metadata founding,
-    @Since(Formats.THIRD) @Nullable String reign) {
+    @Since(Formats.THIRD) @Nullable String lineage) {
   static final Question<Sync, Answer> QUESTION = new Question<>("sync", Sync.class, Answer.class);
 
   /** Outlasts an election, yet bounds how long a change waits for a node that has just died. */
@@ -32,11 +32,9 @@ record Sync(
    * @param leaseMillis counted from when the question was sent. Until then, no change that this
    *     node lacks will be answered.
    * @param outline the namespaces of an {@link Update.Whole} that has been sent without them
-   * @param reign names this leader's term, and no other term of any history
    */
   record Answer(
       List<Update> updates,
       long leaseMillis,
-      @Since(Formats.SECOND) @Nullable VolumeIndex outline,
-      @Since(Formats.THIRD) @Nullable String reign) {}
+      @Since(Formats.SECOND) @Nullable VolumeIndex outline) {}
 }

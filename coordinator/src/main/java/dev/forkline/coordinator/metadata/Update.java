@@ -22,9 +22,13 @@ sealed interface Update {
   @Since(Formats.SECOND)
   record FormatRaised(int format, @Since(Formats.THIRD) @Nullable Boolean third) implements Update {
     static FormatRaised to(int format) {
-      return new FormatRaised(format, Metadata.thirdMark(format));
+      return new FormatRaised(format, format >= Formats.THIRD ? true : null);
     }
   }
+
+  /** The time that a restored cluster's coordinators first agreed on. */
+  @Since(Formats.THIRD)
+  record RestoreDated(long at) implements Update {}
 
   /** Encoded updates that share one round of the log. Each makes a version of its own. */
   @Since(Formats.SECOND)

@@ -1,0 +1,194 @@
+package dev.forkline.coordinator.metadata;
+
+import static dev.forkline.coordinator.peers.Listener.contact;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.backup.Manifest;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.catalog.VolumeStore;
+import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.peers.Listener;
+import dev.forkline.coordinator.peers.Seeds;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.replication.Log;
+import dev.forkline.store.Archive;
+import dev.forkline.store.Retention;
+import dev.forkline.store.Stores;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The leader of a metadata group whose rounds end when the test says so. */
+class MetadataLeaderTest {
+  private static final Topology ALONE = Topology.found("test", 1, 1, List.of(contact("a", "a")));
+  private static final long NOON = 1_800_000_000_000L;
+
+  @AutoClose private final Listener peers = new Listener();
+  @AutoClose private final Archive archive;
+  private final ClusterClock clock = new ClusterClock(NOON, () -> 0);
+  private final Queue<Runnable> rounds = new ArrayDeque<>();
+  private Metadata state = Metadata.founding(ALONE, CatalogState.initial());
+
+  MetadataLeaderTest(@TempDir Path directory) throws IOException {
+    Stores.open(directory.resolve("stores"), Retention.DEFAULT, () -> 0).close();
+    archive = Archive.keepingAll(directory.resolve("shelf"));
+  }
+
+  @Test
+  void aCopyOfLostEntriesIsReplacedButOnlyByALeaderThatHasSinceCommitted() {
+    Metadata lost = after(after(state, making("one")), making("two"));
+    MetadataLeader leader = lead();
+    leader.tend();
+    var answer = sync(leader, lost);
+
+    endRound();
+    assertThat(answer).as("after a round that began before the question").isNotDone();
+    leader.tend();
+    endRound();
+
+    assertThat(answer.join().updates()).singleElement().isInstanceOf(Update.Whole.class);
+  }
+
+  @Test
+  void aChangeWaitsForACopyOfLostEntriesWhateverItsVersion() {
+    Metadata lost = after(state, making("lost"));
+    MetadataLeader leader = lead();
+    var first = propose(leader, making("new"));
+    endRound();
+    assertThat(state.version()).isEqualTo(lost.version());
+    sync(leader, lost);
+    assertThat(first).isNotDone();
+
+    propose(leader, making("newer"));
+    endRound();
+    assertThat(sync(leader, lost).join().updates())
+        .singleElement()
+        .isInstanceOf(Update.Whole.class);
+    assertThat(first).isNotDone();
+
+    sync(leader, state);
+    assertThat(first).isDone();
+  }
+
+  @Test
+  void aCopyOfThisHistoryGetsOnlyWhatItLacksFromANewLeader() {
+    state = after(state, making("earlier"));
+    Metadata copy = state;
+    MetadataLeader leader = lead();
+    propose(leader, making("new"));
+    endRound();
+
+    List<Update> updates = sync(leader, copy).join().updates();
+
+    assertThat(updates).singleElement().isInstanceOf(Update.Edited.class);
+    assertThat(Metadata.apply(copy, updates.getFirst()).lineage()).isEqualTo(state.lineage());
+  }
+
+  @Test
+  void aNodesCatalogFollowsTheGroupBackToALowerRevision() {
+    var catalog = new LocalCatalog(() -> Formats.NEWEST, () -> true);
+    catalog.update(after(after(state, making("one")), making("two")).catalog());
+    catalog.update(after(state, making("new")).catalog());
+
+    assertThat(catalog.state().namespaces()).containsOnlyKeys("default", "new");
+  }
+
+  @Test
+  void aChangeOutwaitsTheLeaseOfACoordinatorThatHasJustBeenRemoved() {
+    state = Metadata.apply(state, new Update.Reshaped(ALONE.removing("gone")));
+    MetadataLeader leader = lead();
+    var verdict = propose(leader, making("new"));
+    endRound();
+
+    sync(leader, state);
+    assertThat(verdict).isNotDone();
+
+    leader.sync(
+        new Sync("gone", state.version(), null, state.lineage()), new CompletableFuture<>());
+    assertThat(verdict).isDone();
+  }
+
+  @Test
+  void aRestoreIsDatedOnceAndByTheAgreedTime() {
+    state = new Manifest(NOON - 60_000, 0, "", state).restoredAs(ALONE);
+    MetadataLeader leader = lead();
+    leader.tend();
+    endRound();
+    assertThat(requireNonNull(state.catalog().restore()).at()).isEqualTo(Long.MAX_VALUE);
+
+    clock.align(1);
+    leader.tend();
+    endRound();
+
+    assertThat(requireNonNull(state.catalog().restore()).at()).isEqualTo(NOON);
+    assertThat(state.catalog().awaitsRestoreDate()).isFalse();
+  }
+
+  private MetadataLeader lead() {
+    var log =
+        (Log)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, _, args) -> append((byte[]) args[1]));
+    return new MetadataLeader(
+        log,
+        1,
+        () -> state,
+        new VolumeStore(archive),
+        new Seeds(peers.mesh, List.of()),
+        new Absences(60_000),
+        clock,
+        Runnable::run);
+  }
+
+  private CompletableFuture<Long> append(byte[] entry) {
+    var committed = new CompletableFuture<Long>();
+    rounds.add(
+        () -> {
+          if (entry.length > 0) {
+            state = Metadata.apply(state, Codec.decode(entry, Update.class));
+          }
+          committed.complete(0L);
+        });
+    return committed;
+  }
+
+  private void endRound() {
+    rounds.remove().run();
+  }
+
+  private static CompletableFuture<Sync.Answer> sync(MetadataLeader leader, Metadata copy) {
+    var answer = new CompletableFuture<Sync.Answer>();
+    leader.sync(new Sync("a", copy.version(), null, copy.lineage()), answer);
+    return answer;
+  }
+
+  private static CompletableFuture<Verdict> propose(MetadataLeader leader, Command command) {
+    var verdict = new CompletableFuture<Verdict>();
+    leader.propose(new Proposal.Edit(command), verdict);
+    return verdict;
+  }
+
+  private static Metadata after(Metadata before, Command command) {
+    return Metadata.apply(before, new Update.Edited(command));
+  }
+
+  private static Command making(String namespace) {
+    return Command.of("root", 0, new Change.PutNamespace(namespace));
+  }
+}
