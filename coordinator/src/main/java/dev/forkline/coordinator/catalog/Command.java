@@ -31,4 +31,13 @@ public record Command(
   public static Command of(String by, long at, Change change) {
     return new Command(UUID.randomUUID().toString(), by, at, change);
   }
+
+  /**
+   * A note under this command's id. A command that changed nothing is not remembered, so without
+   * the note a late copy of it could undo a later change. After one that did, the note is a repeat.
+   */
+  public Command receipt(@Nullable String namespace) {
+    return new Command(
+        id, by, at, new Change.Note(namespace, "repeated a request that changed nothing"));
+  }
 }

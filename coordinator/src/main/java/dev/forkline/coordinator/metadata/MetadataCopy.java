@@ -26,9 +26,6 @@ import org.slf4j.LoggerFactory;
  * copy stays usable through any trouble of that group; only its lease runs out.
  */
 public final class MetadataCopy implements AutoCloseable {
-  /** A change may have to outwait a dead node's lease, after an election. */
-  private static final long PROPOSAL_PATIENCE_MILLIS = 2 * Sync.LEASE_MILLIS;
-
   private static final long SYNC_PATIENCE_MILLIS = 10_000;
   private static final Logger LOG = LoggerFactory.getLogger(MetadataCopy.class);
 
@@ -98,8 +95,7 @@ public final class MetadataCopy implements AutoCloseable {
         return CompletableFuture.completedFuture(early.get());
       }
     }
-    return peers.askLeader(
-        Topology.METADATA, MetadataReplica.PROPOSE, () -> proposal, 0, PROPOSAL_PATIENCE_MILLIS);
+    return Proposer.propose(peers, proposal, catalog.format());
   }
 
   @Override

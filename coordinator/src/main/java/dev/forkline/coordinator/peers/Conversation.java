@@ -8,10 +8,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The questions that are open on one link, in both directions. */
 final class Conversation {
   private static final String FULL = "The link between two coordinators is full.";
+
+  /** {@code settled} runs once the question is known not to be on its way any more. */
+  private record Asked(CompletableFuture<byte[]> body, Runnable settled) {}
 
   private final Link link;
   private final AtomicInteger quietPulses = new AtomicInteger();
@@ -19,7 +23,7 @@ final class Conversation {
   /** A {@link Detour} can bring an answer that was meant for an earlier conversation. */
   private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
 
-  private final Map<Long, CompletableFuture<byte[]>> asked = new ConcurrentHashMap<>();
+  private final Map<Long, Asked> asked = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<?>> answering = new ConcurrentHashMap<>();
 
   Conversation(Link link) {
@@ -52,18 +56,28 @@ final class Conversation {
     return LargeFrames.send(link, Codec.encode(frame));
   }
 
-  <Q, A> CompletableFuture<A> ask(Question<Q, A> question, Q content) {
+  /** {@code tries} is null for a question that does no harm if it is served late. */
+  <Q, A> CompletableFuture<A> ask(Question<Q, A> question, Q content, @Nullable Tries tries) {
     long id = ids.incrementAndGet();
+    byte[] text = Codec.encode(content);
     var body = new CompletableFuture<byte[]>();
     CompletableFuture<A> answer = body.thenApply(bytes -> Codec.decode(bytes, question.answer()));
-    asked.put(id, body);
+    Frame.Ask frame;
+    if (tries == null) {
+      frame = new Frame.Ask(id, question.name(), text, null, null);
+      asked.put(id, new Asked(body, () -> {}));
+    } else {
+      long number = tries.begin();
+      frame = tries.frame(number, id, question.name(), text);
+      asked.put(id, new Asked(body, () -> tries.ended(number)));
+    }
     answer.whenComplete(
         (_, _) -> {
           if (asked.remove(id) != null) {
             send(new Frame.GiveUp(id));
           }
         });
-    if (!send(new Frame.Ask(id, question.name(), Codec.encode(content), null, null))) {
+    if (!send(frame)) {
       failed(id, FULL);
     } else if (!link.isOpen()) {
       abandon();
@@ -72,16 +86,18 @@ final class Conversation {
   }
 
   void answered(long id, byte[] body) {
-    CompletableFuture<byte[]> open = asked.remove(id);
+    Asked open = asked.remove(id);
     if (open != null) {
-      open.complete(body);
+      open.settled().run();
+      open.body().complete(body);
     }
   }
 
   void failed(long id, String reason) {
-    CompletableFuture<byte[]> open = asked.remove(id);
+    Asked open = asked.remove(id);
     if (open != null) {
-      open.completeExceptionally(new UnavailableException(reason));
+      open.settled().run();
+      open.body().completeExceptionally(new UnavailableException(reason));
     }
   }
 
@@ -109,7 +125,14 @@ final class Conversation {
 
   /** Fails what this node has asked, since the peer has fallen silent. */
   void abandon() {
-    asked.keySet().forEach(id -> failed(id, "Coordinator " + link.peer() + " does not answer."));
+    for (long id : asked.keySet()) {
+      Asked open = asked.remove(id);
+      if (open != null) {
+        open.body()
+            .completeExceptionally(
+                new UnavailableException("Coordinator " + link.peer() + " does not answer."));
+      }
+    }
   }
 
   void closed() {

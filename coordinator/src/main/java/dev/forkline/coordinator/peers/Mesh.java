@@ -39,6 +39,7 @@ public final class Mesh implements Peers, Link.Handler {
   private final ClusterClock clock;
   private final Handlers handlers = new Handlers();
   private final Directory directory = new Directory();
+  private final ReplacedTries replaced = new ReplacedTries();
   private final Map<Link, Conversation> conversations = new ConcurrentHashMap<>();
   private final Map<String, Neighbour> neighbours = new ConcurrentHashMap<>();
   private final Strangers strangers;
@@ -251,22 +252,24 @@ public final class Mesh implements Peers, Link.Handler {
   public <Q, A> CompletableFuture<A> ask(
       String coordinator, Question<Q, A> question, Q content, long timeoutMillis) {
     return Futures.expire(
-        ask(coordinator, question, content),
+        ask(coordinator, question, content, null),
         timeoutMillis,
         () -> "Coordinator " + coordinator + " does not answer.");
   }
 
-  private <Q, A> CompletableFuture<A> ask(String coordinator, Question<Q, A> question, Q content) {
+  private <Q, A> CompletableFuture<A> ask(
+      String coordinator, Question<Q, A> question, Q content, @Nullable Tries tries) {
     if (coordinator.equals(self())) {
       CompletableFuture<?> own = handlers.answer(question.name(), _ -> content);
-      CompletableFuture<A> answer = own.thenApply(question.answer()::cast);
+      CompletableFuture<A> answer =
+          (tries == null ? own : tries.ofThisNode(own)).thenApply(question.answer()::cast);
       Futures.within(answer, own);
       return answer;
     }
     Conversation conversation = conversation(coordinator);
     return conversation == null
         ? failedFuture(new UnavailableException("Coordinator " + coordinator + " is out of reach."))
-        : conversation.ask(question, content);
+        : conversation.ask(question, content, tries);
   }
 
   @Override
@@ -276,13 +279,25 @@ public final class Mesh implements Peers, Link.Handler {
       Supplier<Q> content,
       long waitMillis,
       long patienceMillis) {
-    return new LeaderCall<A>(
-            directory,
-            group,
-            () -> group != Topology.METADATA && hasLostMajority(),
-            leader -> ask(leader, question, content.get()),
-            patienceMillis)
+    return callLeader(group, leader -> ask(leader, question, content.get(), null), patienceMillis)
         .start(waitMillis);
+  }
+
+  @Override
+  public <Q, A> CompletableFuture<A> askLeaderToChange(
+      int group, Question<Q, A> question, Q content, Tries tries, long patienceMillis) {
+    return callLeader(group, leader -> ask(leader, question, content, tries), patienceMillis)
+        .start(0);
+  }
+
+  private <A> LeaderCall<A> callLeader(
+      int group, Function<String, CompletableFuture<A>> ask, long patienceMillis) {
+    return new LeaderCall<>(
+        directory,
+        group,
+        () -> group != Topology.METADATA && hasLostMajority(),
+        ask,
+        patienceMillis);
   }
 
   @Override
@@ -324,6 +339,7 @@ public final class Mesh implements Peers, Link.Handler {
       case Frame.Beat beat -> heard(conversation, beat);
       case Frame.Message(var topic, var body) ->
           handlers.hear(topic, from, type -> Codec.decode(body, type));
+      case Frame.Ask ask when replaced.isLate(link.peer(), ask) -> {}
       case Frame.Ask(long id, var question, var body, _, _) ->
           conversation.answer(id, handlers.answer(question, type -> Codec.decode(body, type)));
       case Frame.Answer(long id, var body) -> conversation.answered(id, body);

@@ -61,6 +61,10 @@ public interface Peers {
       long waitMillis,
       long patienceMillis);
 
+  /** Like {@link #askLeader}, for a change. {@code tries} then tells how far its answer holds. */
+  <Q, A> CompletableFuture<A> askLeaderToChange(
+      int group, Question<Q, A> question, Q content, Tries tries, long patienceMillis);
+
   /** Asks every live coordinator, and leaves out those that give no answer in time. */
   <Q, A> CompletableFuture<Map<String, A>> askAll(
       Question<Q, A> question, Q content, long timeoutMillis);

@@ -7,14 +7,13 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.Tries;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request about one workflow to its shard's leader, and on to any that one names. */
@@ -65,8 +64,8 @@ public final class Router {
     if (request instanceof Request.Submit submit) {
       return forward(shard, submit, patienceMillis);
     }
-    if (refusesItsRepeat(request)) {
-      return askOnceForSure(shard, request, patienceMillis);
+    if (!(request instanceof Request.Get || request instanceof Request.Look)) {
+      return change(peers, metadata.catalog().format(), shard, request, patienceMillis);
     }
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
       return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
@@ -80,7 +79,7 @@ public final class Router {
   private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
     CompletableFuture<Reply> asked =
-        peers.askLeader(shard, Shards.REQUEST, () -> marked, 0, patienceMillis);
+        change(peers, metadata.catalog().format(), shard, marked, patienceMillis);
     asked.thenAccept(
         reply -> {
           if (reply instanceof Reply.Found) {
@@ -101,28 +100,27 @@ public final class Router {
         || request instanceof Request.ResolveShared;
   }
 
-  /**
-   * A conflict that meets our own second try may be the work of the first, so it proves nothing.
-   */
-  private CompletableFuture<Reply> askOnceForSure(int shard, Request request, long patienceMillis) {
-    var tries = new AtomicInteger();
-    Supplier<Request> counted =
-        () -> {
-          tries.incrementAndGet();
-          return request;
-        };
-    return peers
-        .askLeader(shard, Shards.REQUEST, counted, 0, patienceMillis)
-        .thenApply(
-            reply -> {
-              if (tries.get() > 1
-                  && reply instanceof Reply.Refused refused
-                  && refused.cause() == Reply.Cause.CONFLICT) {
-                throw new UnavailableException(
-                    "Its leader changed meanwhile, so this may have taken effect.");
-              }
-              return reply;
-            });
+  /** A refusal is passed on only if none of our own tries has taken effect, or still can. */
+  static CompletableFuture<Reply> change(
+      Peers peers, int format, int shard, Request request, long patienceMillis) {
+    var tries = new Tries(format);
+    CompletableFuture<Reply> asked =
+        peers.askLeaderToChange(shard, Shards.REQUEST, request, tries, patienceMillis);
+    CompletableFuture<Reply> sure = asked.thenApply(reply -> unlessInDoubt(reply, request, tries));
+    Futures.within(sure, asked);
+    return sure;
+  }
+
+  private static Reply unlessInDoubt(Reply reply, Request request, Tries tries) {
+    if (reply instanceof Reply.Refused(var cause, _)
+        && (tries.anyIsAstray()
+            || (tries.wereSeveral()
+                && cause == Reply.Cause.CONFLICT
+                && refusesItsRepeat(request)))) {
+      throw new UnavailableException(
+          "Its leader was lost for a moment, so this may take effect or have done so.");
+    }
+    return reply;
   }
 
   /** A new leader waits only for what is left of the client's wait. */

@@ -10,13 +10,15 @@ import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** The meshes of coordinators a, b and c, over links in memory, with pulses that a test gives. */
@@ -25,7 +27,8 @@ public final class Trio implements AutoCloseable {
 
   private final Network unused = new Network(peer("a"), "a-token-for-tests", null, 1);
   private final Map<String, Mesh> meshes = new TreeMap<>();
-  private final Queue<Runnable> inFlight = new ArrayDeque<>();
+  private final Queue<Runnable> inFlight = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> keptBack = new ConcurrentLinkedQueue<>();
   private final Set<Set<String>> cuts = new HashSet<>();
   private int pulses;
 
@@ -62,9 +65,8 @@ public final class Trio implements AutoCloseable {
         if (!from.equals(to)) {
           Consumer<byte[]> out =
               frame -> {
-                if (!cuts.contains(Set.of(from, to))) {
-                  inFlight.add(() -> mesh(to).received(requireNonNull(ends.get(to + from)), frame));
-                }
+                (cuts.contains(Set.of(from, to)) ? keptBack : inFlight)
+                    .add(() -> mesh(to).received(requireNonNull(ends.get(to + from)), frame));
               };
           var end = new Wire(peer(to), out);
           ends.put(from + to, end);
@@ -88,6 +90,14 @@ public final class Trio implements AutoCloseable {
     cuts.clear();
   }
 
+  /** Mends the links as TCP does after a short cut: what they seemed to lose arrives after all. */
+  public void mendAllAndCatchUp() {
+    mendAll();
+    inFlight.addAll(keptBack);
+    keptBack.clear();
+    deliver();
+  }
+
   public void pulse(int count) {
     for (int i = 0; i < count; i++) {
       meshes.values().forEach(Mesh::findSilent);
@@ -97,6 +107,15 @@ public final class Trio implements AutoCloseable {
       }
       deliver();
     }
+  }
+
+  /** Delivers until it has ended, since a retry is sent by a real timer. */
+  public <T> CompletableFuture<T> await(CompletableFuture<T> answer) {
+    while (!answer.isDone()) {
+      deliver();
+      LockSupport.parkNanos(1_000_000);
+    }
+    return answer;
   }
 
   public void deliver() {
