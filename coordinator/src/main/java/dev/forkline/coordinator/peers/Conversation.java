@@ -2,6 +2,7 @@ package dev.forkline.coordinator.peers;
 
 import dev.forkline.core.codec.Codec;
 import dev.forkline.transport.Link;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -125,7 +126,7 @@ final class Conversation {
 
   /** Fails what this node has asked, since the peer has fallen silent. */
   void abandon() {
-    for (long id : asked.keySet()) {
+    for (long id : List.copyOf(asked.keySet())) {
       Asked open = asked.remove(id);
       if (open != null) {
         open.body()
