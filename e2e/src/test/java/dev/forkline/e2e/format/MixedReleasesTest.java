@@ -66,7 +66,7 @@ class MixedReleasesTest {
 
   @Test
   void aClusterOfTheSecondFormatKeepsAllItHadWhileItWaitsForTheThird() {
-    try (var cluster = new LocalCluster(directory, 1, 1)) {
+    try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1)) {
       cluster.up(SECOND_RELEASE);
       Node coordinator = cluster.coordinators().getFirst();
       Node worker = cluster.workers().getFirst();

@@ -1,5 +1,6 @@
 package dev.forkline.e2e.format;
 
+import static dev.forkline.e2e.rig.Patience.await;
 import static dev.forkline.e2e.rig.Terse.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,6 +89,12 @@ class StoredFormatTest {
         .forEach(tool -> assertThat(tools.tool(tool).calls()).isEmpty());
     for (String id : unsure) {
       new Workflow(cluster.api(), id).resolve("outcome: 'not_applied'").is(200);
+    }
+    for (String id : halfDoneLists(fixture.seen())) {
+      var workflow = new Workflow(cluster.api(), id);
+      await(id + " asks about its last item")
+          .until(() -> workflow.state().at("/in_doubt/args/item").asInt() == 4);
+      workflow.resolve("outcome: 'not_applied'").is(200);
     }
     carryOn(fixture.seen(), true);
   }
