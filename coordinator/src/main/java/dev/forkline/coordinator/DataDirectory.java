@@ -23,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,15 +147,36 @@ final class DataDirectory implements AutoCloseable {
       Topology topology =
           new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
       requireFounder(self, topology);
+      requireRoom(Files.size(file) / topology.shards() * shardsOf(self, topology));
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
         Metadata restored = manifest.restoredAs(topology);
         // As a snapshot, since a catalog may be larger than a log entry.
         MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
         found(self, restored, unpacked);
+      } catch (IOException e) {
+        // It was empty, and half a restore must neither start nor stand in the way of another.
+        Trees.delete(replication());
+        Files.deleteIfExists(foundingFile());
+        throw e;
       } finally {
         Trees.delete(unpacked);
       }
+    }
+  }
+
+  private static long shardsOf(String self, Topology topology) {
+    return IntStream.range(0, topology.shards())
+        .filter(shard -> topology.group(shard).isHeldBy(self))
+        .count();
+  }
+
+  private void requireRoom(long bytes) throws IOException {
+    long free = root.toFile().getUsableSpace();
+    if (bytes > free) {
+      throw new IOException(
+          "The restore needs %d MiB in %s, which has %d MiB free. A founder holds its shards of the backup until they have spread."
+              .formatted(Math.ceilDiv(bytes, 1 << 20), root, free >> 20));
     }
   }
 

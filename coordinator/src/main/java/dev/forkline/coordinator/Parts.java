@@ -188,7 +188,7 @@ final class Parts {
     pieces = new PieceFinder(mesh, metadata, shards);
     listing = own(new Listing(mesh, metadata, shards));
     deletion = new NamespaceDeletion(mesh, metadata, shards, clock);
-    own(new Checkpoints(mesh, shards, data.checkpoints()));
+    own(new Checkpoints(mesh, shards, stores, data.checkpoints()));
     var metadataReplica =
         own(new MetadataReplica(mesh, shelf, seeds, clock, duties.replaceAfterMillis()));
     own(new IdleVolumes(shelf, List.of(metadata.catalog()::state, metadataReplica::catalog)));

@@ -13,6 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /**
  * A snapshot's directory: a RocksDB checkpoint, and a label with the format and each file's size.
@@ -55,6 +58,19 @@ final class Snapshots {
       }
     } catch (NoSuchFileException e) {
       throw new CorruptStoreException(e.getFile() + " is missing", e);
+    }
+  }
+
+  /** Reads all of a table or a blob file. Any other is small, and was written with the snapshot. */
+  static void verify(Path file) throws IOException, RocksDBException {
+    if (file.toString().endsWith(".blob")) {
+      BlobFile.verify(file);
+    } else if (file.toString().endsWith(".sst")) {
+      try (var options = new Options();
+          var table = new SstFileReader(options)) {
+        table.open(file.toString());
+        table.verifyChecksum();
+      }
     }
   }
 

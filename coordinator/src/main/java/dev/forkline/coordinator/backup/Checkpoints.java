@@ -8,6 +8,8 @@ import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.process.Trees;
 import dev.forkline.coordinator.shard.Shards;
+import dev.forkline.store.CorruptStoreException;
+import dev.forkline.store.Stores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -54,12 +56,14 @@ public final class Checkpoints implements AutoCloseable {
 
   private final String self;
   private final Shards shards;
+  private final Stores stores;
   private final Path directory;
   private final ScheduledExecutorService thread = Threads.pool("backup", 1);
   private final Map<String, Held> held = new HashMap<>();
   private final Map<String, Long> wantedAt = new HashMap<>();
 
-  public Checkpoints(Peers peers, Shards shards, Path directory) throws IOException {
+  public Checkpoints(Peers peers, Shards shards, Stores stores, Path directory) throws IOException {
+    this.stores = stores;
     this.self = peers.self();
     this.shards = shards;
     this.directory = directory;
@@ -119,9 +123,20 @@ public final class Checkpoints implements AutoCloseable {
     if (checkpoint == null || !checkpoint.taken().files().containsKey(read.file())) {
       throw new UnavailableException("Coordinator " + self + " no longer has its checkpoint.");
     }
-    try (InputStream in = Files.newInputStream(directory.resolve(read.checkpoint(), read.file()))) {
+    int shard = checkpoint.taken().shard();
+    Path file = directory.resolve(read.checkpoint(), read.file());
+    try (InputStream in = Files.newInputStream(file)) {
       in.skipNBytes(read.offset());
-      return new Piece(in.readNBytes(PIECE_BYTES));
+      byte[] bytes = in.readNBytes(PIECE_BYTES);
+      if (read.offset() + bytes.length == Files.size(file)) {
+        // The backup's own checksums would only vouch for the damage.
+        stores.shard(shard).verifyAndReport(file);
+      }
+      return new Piece(bytes);
+    } catch (CorruptStoreException e) {
+      throw new UnavailableException(
+          "Shard %d is damaged on %s: %s. Try again once another replica leads it."
+              .formatted(shard, self, e.getMessage()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
