@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One row of a listing.
  *
  * @param endedAt 0 while the workflow is live
- * @param phase what it is doing; null once it has ended, unless a notice of its is in doubt
+ * @param phase what it is doing; null once it has ended, unless it has left a write in doubt
  */
 public record Summary(
     WorkflowKey key,
@@ -40,7 +40,7 @@ public record Summary(
         : new Summary(key, runbook, status, startedAt, 0, committed, phase);
   }
 
-  /** The row of an ended workflow whose notice is in doubt. */
+  /** The row of an ended workflow whose notice or shared key is in doubt. */
   static Summary of(Ending ending, String runbook, Doubt notice) {
     WriteId id = notice.write();
     var phase = new Phase.Doubting(id.step(), notice);

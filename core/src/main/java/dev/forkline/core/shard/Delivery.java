@@ -179,7 +179,7 @@ final class Delivery {
       state = machine.state(state.revision() + 1);
       log();
       if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
-        Notices.reportLost(context, order.id(), WriteMachine.RESTORED);
+        Notices.reportLost(context, order.id(), Write.RESTORED);
       }
       reportAt = 0;
       onChange.run();

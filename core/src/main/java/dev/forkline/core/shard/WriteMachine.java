@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
  * Only a person's resolve clears it, or a cancel if that frees no shared key.
  */
 final class WriteMachine {
-  static final String RESTORED =
-      "this cluster was restored from a backup, and the old one may have made this write";
-
   private static final String NOT_SENT = "its worker did not send it";
 
   /** Allows for a request's way to the tool. */
@@ -130,7 +127,7 @@ final class WriteMachine {
       senders.clear();
       maybeApplied = true;
       doubted = true;
-      stage = new Write.Stage.InDoubt(RESTORED);
+      stage = new Write.Stage.InDoubt(Write.RESTORED);
     }
   }
 
@@ -138,7 +135,7 @@ final class WriteMachine {
   void askPerson(long now) {
     attempts++;
     firstAt = firstAt == 0 ? now : firstAt;
-    stage = new Write.Stage.InDoubt(RESTORED);
+    stage = new Write.Stage.InDoubt(Write.RESTORED);
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */

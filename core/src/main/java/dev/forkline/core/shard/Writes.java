@@ -29,7 +29,9 @@ final class Writes {
 
   Writes(Context context) {
     this.context = context;
-    context.store.writes().forEach(write -> add(write, true));
+    for (Write write : context.store.writes()) {
+      add(new Write(requireNonNull(context.store.order(write.order().id())), write.state()), true);
+    }
   }
 
   /**
@@ -97,7 +99,7 @@ final class Writes {
         .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
         .map(Delivery::doubt)
         .filter(Objects::nonNull)
-        .map(doubt -> doubt.plus(doubt.attemptOnceCarriedOn() - doubt.attempt()))
+        .map(Doubt::onceCarriedOn)
         .findFirst()
         .orElse(null);
   }

@@ -41,6 +41,11 @@ public record Doubt(
     return numberOf(write.item(), attempt);
   }
 
+  /** The same doubt, under that number. */
+  public Doubt onceCarriedOn() {
+    return plus(attemptOnceCarriedOn() - attempt);
+  }
+
   static int numberOf(int item, int attempt) {
     return item * NUMBERS_PER_ITEM + attempt;
   }

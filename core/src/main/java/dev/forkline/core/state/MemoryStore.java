@@ -103,7 +103,13 @@ public final class MemoryStore implements Store {
 
   @Override
   public List<Write> writes() {
-    return List.copyOf(writes.values());
+    return writes.values().stream().map(Write::withoutLargeArgs).toList();
+  }
+
+  @Override
+  public Write.@Nullable Order order(WriteId id) {
+    Write write = writes.get(id);
+    return write == null ? null : write.order();
   }
 
   @Override

@@ -39,8 +39,14 @@ public interface Store {
 
   @Nullable Program program(String digest);
 
-  /** Every write that is not forgotten, in a repeatable order. */
+  /**
+   * Every write that is not forgotten, in a repeatable order. Of large arguments it gives only the
+   * size, since together they could fill the heap.
+   */
   List<Write> writes();
+
+  /** With its arguments; null once the write is forgotten. */
+  Write.@Nullable Order order(WriteId write);
 
   @Nullable SharedKey key(KeyId id);
 

@@ -9,6 +9,17 @@ import org.jspecify.annotations.Nullable;
 /** A write that has not been settled and forgotten yet. */
 public record Write(Order order, State state) {
 
+  /** Why a write is in doubt that the cluster of a backup may have made. It is stored. */
+  public static final String RESTORED =
+      "this cluster was restored from a backup, and the old one may have made this write";
+
+  private static final int LISTED_ARGS_BYTES = 4 << 10;
+
+  /** As {@link Store#writes} gives it. */
+  public Write withoutLargeArgs() {
+    return order.args.size() > LISTED_ARGS_BYTES ? new Write(order.withoutArgs(), state) : this;
+  }
+
   /** Null unless it is in doubt. */
   public @Nullable Doubt doubt(boolean restored) {
     return state.stage instanceof Stage.InDoubt(String reason)
@@ -43,8 +54,9 @@ public record Write(Order order, State state) {
       return with(other, args);
     }
 
-    public Order withArgs(Json other) {
-      return with(tool, other);
+    /** With only the size of its arguments, which {@link Store#order} can give again. */
+    public Order withoutArgs() {
+      return with(tool, Json.of(new Json.StandIn(0, args.size())));
     }
 
     private Order with(Json definition, Json arguments) {
