@@ -24,6 +24,7 @@ final class Coordinators {
   private final Map<String, Link> links = new HashMap<>();
   private long revision = Long.MIN_VALUE;
   private long linkedAt;
+  private @Nullable String cluster;
 
   Coordinators(Network network, List<Address> seeds, Link.Handler handler) {
     this.network = network;
@@ -50,6 +51,17 @@ final class Coordinators {
 
   long unlinkedForMillis(long now) {
     return links.isEmpty() ? now - linkedAt : 0;
+  }
+
+  /** Whether the list is of another cluster than the last one that was named. */
+  boolean changesCluster(Downlink.Coordinators list) {
+    String before = cluster;
+    cluster = list.cluster() == null ? before : list.cluster();
+    boolean changed = before != null && !before.equals(cluster);
+    if (changed) {
+      revision = Long.MIN_VALUE;
+    }
+    return changed;
   }
 
   void follow(Downlink.Coordinators list) {

@@ -17,6 +17,7 @@ import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.Sending;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,7 +93,12 @@ final class OpenCalls {
 
   void write(ToolCall call, long deadline, String coordinator) {
     var open = new OpenCall(call, true, coordinator);
-    caller.write(call, deadline, open.room, open::ended);
+    caller.write(call, deadline, open.room, open.sending, open::ended);
+  }
+
+  /** A write that waits for a late reply is open, and would hold up a drain. */
+  void stopLingering() {
+    List.copyOf(calls.values()).forEach(open -> open.sending.stopLingering());
   }
 
   /** Keeps the room of a large order for as long as its call is open. */
@@ -177,7 +183,10 @@ final class OpenCalls {
               () -> encode(ended),
               () -> largeOutcomesOnTheirWay.remove(shipment)));
     } else {
-      link.send(encode(new FromWorker.WriteOpen(ended.call(), ended.write())));
+      // The tool has answered, so no time-out is to run.
+      OpenCall open = calls.get(ended.call());
+      Long toolMillis = open != null && open.sending.isWatched() ? Long.valueOf(0) : null;
+      link.send(encode(new FromWorker.WriteOpen(ended.call(), ended.write(), toolMillis)));
     }
   }
 
@@ -193,10 +202,11 @@ final class OpenCalls {
     return Codec.encode(new Uplink.Report(report));
   }
 
-  private final class OpenCall {
+  private final class OpenCall implements Sending.Watcher {
     final CallId id;
     final boolean write;
     final ReplyRoom room;
+    final Sending sending;
     final List<Room.Portion> heldUntilEnd = new ArrayList<>(1);
     final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
@@ -214,7 +224,18 @@ final class OpenCalls {
               clock,
               began ->
                   tellLater(began ? new DeskEvent.WaitBegan(id) : new DeskEvent.WaitEnded(id)));
+      sending = new Sending(write && call.wantsTimes() != null ? this : null);
       calls.put(id, this);
+    }
+
+    @Override
+    public void left() {
+      tellLater(new DeskEvent.WriteLeft(id));
+    }
+
+    @Override
+    public void overdue(long timeoutMillis) {
+      tellLater(new DeskEvent.WriteOverdue(id, timeoutMillis));
     }
 
     /**
@@ -227,6 +248,9 @@ final class OpenCalls {
 
     private void onEnded(Outcome outcome) {
       hasEnded = true;
+      if (sending.isWatched() && !(outcome instanceof Outcome.Succeeded)) {
+        sending.cut(); // Its leader takes this report for the end of its sender.
+      }
       heldUntilEnd.forEach(Room.Portion::close);
       desk.accept(new DeskEvent.CallEnded(id, outcome));
       if (write && outcome instanceof Outcome.Unknown) {

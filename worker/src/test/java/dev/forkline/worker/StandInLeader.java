@@ -118,6 +118,14 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
     return call.id();
   }
 
+  /** As a leader of format 3 releases a write. */
+  CallId releaseTimed(Json tool, String args) throws Exception {
+    var call =
+        new ToolCall(nextCall(), WORKFLOW, "wake", tool, Json.parse(args), false, "k1", TRACE);
+    order(new ToWorker.Release(call.wantingTimes(), WRITE, Long.MAX_VALUE));
+    return call.id();
+  }
+
   Outcome outcomeOf(CallId write) throws InterruptedException {
     return report(FromWorker.WriteEnded.class, ended -> ended.call().equals(write)).outcome();
   }

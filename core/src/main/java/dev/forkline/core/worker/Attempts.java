@@ -68,6 +68,7 @@ final class Attempts {
     }
     var attempt = new Attempt(call, release.write(), release.deadline(), from, now);
     attempt.tellsAge = release.call().wantsAge() != null;
+    attempt.tellsTimes = release.call().wantsTimes() != null;
     attempts.put(call, attempt);
     open++;
     effects.accept(new DeskEffect.SendWrite(release.call(), release.deadline()));
@@ -79,9 +80,38 @@ final class Attempts {
       attempt = new Attempt(inquiry.call(), inquiry.write(), inquiry.deadline(), from, now);
       attempt.outcome = new Outcome.NotSent();
       attempts.put(inquiry.call(), attempt);
+    } else if (!attempt.write.equals(inquiry.write())) {
+      refuseNamesake(from, inquiry, attempt);
+      return;
     }
     attempt.asker = from;
     tellAsker(attempt, now);
+  }
+
+  /**
+   * A shard that has lost its log can use an id twice. The first attempt stays, with its outcome,
+   * and so keeps the second from ever being sent.
+   */
+  private void refuseNamesake(String from, ToWorker.Inquire inquiry, Attempt first) {
+    first.keepUntil = Math.max(first.keepUntil, inquiry.deadline());
+    var unsent =
+        new FromWorker.WriteEnded(inquiry.call(), inquiry.write(), new Outcome.NotSent(), 0);
+    effects.accept(new DeskEffect.Tell(from, unsent));
+  }
+
+  void left(CallId call, long now) {
+    Attempt attempt = attempts.get(call);
+    if (attempt != null) {
+      attempt.leftAfterMillis = attempt.openMillis(now);
+    }
+  }
+
+  void overdue(CallId call, long timeoutMillis, long now) {
+    Attempt attempt = attempts.get(call);
+    if (attempt != null && attempt.outcome == null) {
+      attempt.leastToolMillis = timeoutMillis;
+      tellAsker(attempt, now);
+    }
   }
 
   void ended(CallId call, Outcome outcome, long now) {
@@ -102,7 +132,7 @@ final class Attempts {
     }
     attempt.outcome = outcome;
     attempt.endedAt = now;
-    attempt.tookMillis = now - attempt.heardAt - attempt.waits.millis(now);
+    attempt.tookMillis = attempt.openMillis(now);
     attempt.acknowledged = false;
     if (outcome instanceof Outcome.Unknown) {
       attempt.keepUntil = Math.max(attempt.keepUntil, now + Desk.LATE_REPLY_MILLIS + REPEAT_MILLIS);
@@ -162,6 +192,11 @@ final class Attempts {
     long repeatAt;
     boolean acknowledged;
     boolean tellsAge;
+    boolean tellsTimes;
+    long leftAfterMillis = Long.MAX_VALUE / 2;
+
+    /** The time-out also counts the connecting, so it can pass before the tool has had it all. */
+    long leastToolMillis;
 
     Attempt(CallId call, WriteId write, long deadline, String asker, long heardAt) {
       this.call = call;
@@ -172,9 +207,16 @@ final class Attempts {
       endedAt = heardAt;
     }
 
+    long openMillis(long now) {
+      return now - heardAt - waits.millis(now);
+    }
+
     FromWorker report(long now) {
       return outcome == null
-          ? new FromWorker.WriteOpen(call, write)
+          ? new FromWorker.WriteOpen(
+              call,
+              write,
+              tellsTimes ? Math.max(leastToolMillis, openMillis(now) - leftAfterMillis) : null)
           : new FromWorker.WriteEnded(
               call, write, outcome, tookMillis, tellsAge ? now - endedAt : null);
     }

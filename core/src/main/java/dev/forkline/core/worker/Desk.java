@@ -2,6 +2,7 @@ package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.Room;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,13 @@ public final class Desk {
   private boolean draining;
   private long stopJobsAt = Long.MAX_VALUE;
   private long sweepAt = Long.MAX_VALUE;
+
+  /** A write must not arrive once its tool may have forgotten an attempt that was sent after it. */
+  public static long lingerMillis(Tool tool) {
+    return tool.deduplicatesMillis() == 0
+        ? LATE_REPLY_MILLIS
+        : Math.clamp(tool.deduplicatesMillis() - tool.timeoutMillis(), 0, LATE_REPLY_MILLIS);
+  }
 
   public Desk() {
     this(Room.SMALL_BYTES);
@@ -52,6 +60,13 @@ public final class Desk {
       case DeskEvent.CallEnded(var call, var outcome) -> {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
+      }
+      case DeskEvent.WriteLeft(var call) -> attempts.left(call, now);
+      case DeskEvent.WriteOverdue(var call, long timeoutMillis) ->
+          attempts.overdue(call, timeoutMillis, now);
+      case DeskEvent.ClusterChanged() -> {
+        leaders.forget();
+        reads.forgetAll();
       }
       case DeskEvent.TimePassed() -> sweep(now);
       case DeskEvent.DrainBegan() -> {

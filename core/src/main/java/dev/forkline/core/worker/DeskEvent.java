@@ -22,10 +22,19 @@ public sealed interface DeskEvent {
   record WaitEnded(CallId call) implements DeskEvent {}
 
   /**
-   * A call has ended. A write that timed out may end again, with a success, up to {@link
-   * Desk#LATE_REPLY_MILLIS} later.
+   * A call has ended. A write that timed out, and was not asked for {@code wantsTimes}, may end
+   * again, with a success, up to {@link Desk#LATE_REPLY_MILLIS} later.
    */
   record CallEnded(CallId call, Outcome outcome) implements DeskEvent {}
+
+  /** A write's first bytes have left, so its tool's time runs. */
+  record WriteLeft(CallId call) implements DeskEvent {}
+
+  /** A write has used up its time-out, but bytes of it may leave until it ends. */
+  record WriteOverdue(CallId call, long timeoutMillis) implements DeskEvent {}
+
+  /** The coordinators are those of another cluster, whose terms and calls are counted afresh. */
+  record ClusterChanged() implements DeskEvent {}
 
   /** Due at {@link Desk#nextWakeAt}, and harmless at any other time. */
   record TimePassed() implements DeskEvent {}

@@ -5,6 +5,7 @@ import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** From a coordinator to a worker. */
 public sealed interface Downlink {
@@ -30,8 +31,16 @@ public sealed interface Downlink {
   /**
    * Every coordinator's advertised {@code host:port}, sent when a link opens and when they change.
    * A worker follows the list with the highest revision.
+   *
+   * @param cluster the id of their cluster, if it is known
    */
-  record Coordinators(long revision, List<String> addresses) implements Downlink {}
+  record Coordinators(
+      long revision, List<String> addresses, @Since(Formats.THIRD) @Nullable String cluster)
+      implements Downlink {
+    public Coordinators(long revision, List<String> addresses) {
+      this(revision, addresses, null);
+    }
+  }
 
   /** Asks a worker in the same place whether this other one has exited. */
   record Check(WorkerId worker) implements Downlink {}

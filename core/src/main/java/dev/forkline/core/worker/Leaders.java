@@ -14,6 +14,10 @@ final class Leaders {
     return terms.merge(shard, term, Math::max) == term;
   }
 
+  void forget() {
+    terms.clear();
+  }
+
   List<Term> terms() {
     return terms.entrySet().stream().map(each -> new Term(each.getKey(), each.getValue())).toList();
   }

@@ -21,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's open reads, and the finished ones that a new leader may yet adopt. */
@@ -78,8 +79,11 @@ final class Reads {
 
   void asked(String from, ToWorker.Read order, boolean refused, long now) {
     CallId call = order.call().id();
-    Read known = finished.get(call);
-    if (known != null && known.outcome != null) {
+    Read known = finished.getOrDefault(call, open.get(call));
+    if (known != null && !known.version.equals(order.version())) {
+      // A shard that has lost its log can use an id twice. Its leader asks again under another.
+      tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
+    } else if (known != null && known.outcome != null) {
       report(from, call, known, now);
     } else if (open.containsKey(call)) {
       return;
@@ -164,6 +168,14 @@ final class Reads {
     if (open.containsKey(call) || delayed.containsKey(call)) {
       effects.accept(new DeskEffect.Discard(call));
     }
+  }
+
+  /** No leader will ask for any of them. */
+  void forgetAll() {
+    Stream.concat(finished.keySet().stream(), open.keySet().stream())
+        .toList()
+        .forEach(this::cancel);
+    floors.clear();
   }
 
   private void forget(CallId call) {

@@ -193,6 +193,7 @@ final class Worker extends Host {
   private final class OpenCall {
     private final ToolCall call;
     private boolean ended;
+    private boolean lingers;
     private long lateUntil;
 
     OpenCall(ToolCall call) {
@@ -209,14 +210,35 @@ final class Worker extends Host {
         job.start();
         return;
       }
+      if (call.idempotencyKey() != null) {
+        handle(new DeskEvent.WriteLeft(call.id()));
+      }
       cluster.tools.serve(exchange, outcome -> run(() -> onReply(exchange, outcome)));
       after(exchange.tool().timeoutMillis(), () -> onTimeOut(exchange));
     }
 
     private void onTimeOut(Exchange exchange) {
-      if (!ended) {
-        lateUntil = call.idempotencyKey() == null ? 0 : world.now() + Desk.LATE_REPLY_MILLIS;
-        onReply(exchange, new Outcome.Unknown(exchange.name() + " timed out", 0));
+      if (ended) {
+        return;
+      }
+      long linger = call.idempotencyKey() == null ? 0 : Desk.lingerMillis(exchange.tool());
+      lateUntil = world.now() + linger;
+      var unknown = new Outcome.Unknown(exchange.name() + " timed out", 0);
+      if (linger == 0 || call.wantsTimes() == null) {
+        onReply(exchange, unknown);
+        return;
+      }
+      ended = true;
+      lingers = true;
+      exchange.ended(unknown, world.now());
+      handle(new DeskEvent.WriteOverdue(call.id(), exchange.tool().timeoutMillis()));
+      after(linger, () -> stopLingering(unknown));
+    }
+
+    private void stopLingering(Outcome outcome) {
+      if (lingers) {
+        lingers = false;
+        handle(new DeskEvent.CallEnded(call.id(), outcome));
       }
     }
 
@@ -225,6 +247,11 @@ final class Worker extends Host {
         ended = true;
         exchange.ended(outcome, world.now());
         handle(new DeskEvent.CallEnded(call.id(), outcome));
+      } else if (lingers) {
+        stopLingering(
+            outcome instanceof Outcome.Succeeded
+                ? outcome
+                : new Outcome.Unknown(exchange.name() + " answered late", 0));
       } else if (outcome instanceof Outcome.Succeeded && world.now() < lateUntil) {
         handle(new DeskEvent.CallEnded(call.id(), outcome));
       }

@@ -2,6 +2,7 @@ package dev.forkline.worker.call;
 
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.Sending;
 
 /**
  * One request to make for a call, with its redirects and pages. Only a job has more than one.
@@ -12,6 +13,7 @@ import dev.forkline.worker.http.ReplyRoom;
 record CallPart(
     ToolCall call,
     ReplyRoom room,
+    Sending sending,
     Verdicts verdicts,
     HttpCall.Maker maker,
     Verdicts.AnswerReader reader,

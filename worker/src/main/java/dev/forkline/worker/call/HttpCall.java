@@ -87,7 +87,7 @@ final class HttpCall {
   }
 
   private void ended(Request request, Ending ending) {
-    boolean late = timedOut;
+    boolean late = timedOut || first.sending().isOverdue();
     timedOut = ending instanceof Ending.TimedOut;
     signer.heard(ending);
     // Only a reply leaves this thread, so a late one cannot overtake its time-out.

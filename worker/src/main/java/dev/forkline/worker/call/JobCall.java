@@ -19,6 +19,7 @@ import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.tool.Requests;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.Sending;
 import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
 import java.util.UUID;
@@ -140,6 +141,7 @@ final class JobCall implements JobMachine.Shell {
               new CallPart(
                   call,
                   room,
+                  new Sending(null),
                   new Verdicts(asked, dialect, call.args(), false, used),
                   args -> Requests.build(asked, dialect, args, key, id, used::get),
                   request == JobRequest.FETCH ? Verdicts::success : this::read,

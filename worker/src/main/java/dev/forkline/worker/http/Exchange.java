@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.room.Room;
-import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.tool.Request;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -58,6 +57,7 @@ final class Exchange {
   private final long timeoutAt;
   private final int maxBytes;
   private final ReplyRoom room;
+  private final Sending sending;
   private final @Nullable Tap tap;
   private final List<byte[]> body = new ArrayList<>(1);
   private int bodyBytes;
@@ -88,6 +88,7 @@ final class Exchange {
     this.timeoutAt = order.timeoutAt();
     this.maxBytes = order.maxBytes();
     this.room = order.room();
+    this.sending = order.sending();
     this.tap = tap;
     this.unsent = order.request();
     this.listener = listener;
@@ -119,7 +120,7 @@ final class Exchange {
       connection.dropUnsentOnClose(true);
     }
     // Connecting takes time, and so can a pause of this process. This is the last chance to look.
-    if (clock.getAsLong() > sendBy) {
+    if (clock.getAsLong() > sendBy || (write && sending.isCut())) {
       hangUp(new Ending.TooLate());
     } else if (write && clock.getAsLong() > halfTime) {
       // The tool would have too little time to answer, and our own delay would end in a doubt.
@@ -128,6 +129,9 @@ final class Exchange {
       stage = Stage.SENT;
       if (!connection.isUsed()) {
         placeInBacklog = backlogs.joined(origin, write, clock.getAsLong());
+      }
+      if (write) {
+        sending.leftBy(this);
       }
       writing = connection.write(request, write);
     }
@@ -235,13 +239,23 @@ final class Exchange {
       timer = loop.schedule(this::timedOut, left, MILLISECONDS);
     } else if (stage == Stage.CONNECTING) {
       hangUp(new Ending.NoConnection("the time-out came first"));
-    } else if (stage == Stage.SENT && write && isWritten()) {
+    } else if (stage == Stage.SENT && write && isWritten() && sending.lingerMillis() > 0) {
       stage = Stage.LINGERING;
-      timer = loop.schedule(this::timedOut, Desk.LATE_REPLY_MILLIS, MILLISECONDS);
-      listener.accept(new Ending.TimedOut());
+      timer = loop.schedule(this::timedOut, sending.lingerMillis(), MILLISECONDS);
+      if (sending.isWatched()) {
+        sending.becameOverdue();
+      } else {
+        listener.accept(new Ending.TimedOut());
+      }
     } else {
       hangUp(new Ending.TimedOut());
     }
+  }
+
+  /** Also after a reply, which may have come before the tool had read the whole request. */
+  void cut() {
+    connection.dropUnsentOnClose(true);
+    hangUp(new Ending.TimedOut());
   }
 
   private boolean isWritten() {
@@ -268,6 +282,8 @@ final class Exchange {
     body.clear();
     if (before != Stage.ENDED && (before != Stage.LINGERING || ending instanceof Ending.Replied)) {
       listener.accept(ending);
+    } else if (before == Stage.LINGERING && sending.isWatched()) {
+      listener.accept(new Ending.TimedOut());
     }
   }
 

@@ -18,15 +18,24 @@ public record Order(
     long sendBy,
     long timeoutAt,
     int maxBytes,
-    ReplyRoom room) {
+    ReplyRoom room,
+    Sending sending) {
   /** For a request that is no part of a call. */
   public Order(Origin origin, Request request, boolean write, long sendBy, long timeoutAt) {
-    this(origin, request, write, sendBy, timeoutAt, Limits.MAX_OUTPUT_BYTES, ReplyRoom.unlimited());
+    this(
+        origin,
+        request,
+        write,
+        sendBy,
+        timeoutAt,
+        Limits.MAX_OUTPUT_BYTES,
+        ReplyRoom.unlimited(),
+        new Sending(null));
   }
 
   /** Another request of the same call. */
   public Order then(Request next, boolean isWrite, long nextSendBy, long nextTimeoutAt) {
-    return new Order(origin, next, isWrite, nextSendBy, nextTimeoutAt, maxBytes, room);
+    return new Order(origin, next, isWrite, nextSendBy, nextTimeoutAt, maxBytes, room, sending);
   }
 
   /** When the time-out comes, as far as is known by now. */
@@ -35,6 +44,6 @@ public record Order(
   }
 
   Order to(Origin routed) {
-    return new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room);
+    return new Order(routed, request, write, sendBy, timeoutAt, maxBytes, room, sending);
   }
 }

@@ -70,7 +70,8 @@ final class Leg implements Tap, AutoCloseable {
       switch (parts.poll(left, MILLISECONDS)) {
         case null -> ending = left <= 0 ? new Ending.TimedOut() : null;
         case Bytes(var bytes) -> messages.addAll(events.read(bytes));
-        case End(Ending.TimedOut _) when order.write() -> onWriteTimedOut.run();
+        case End(Ending.TimedOut _) when order.write() && !order.sending().isWatched() ->
+            onWriteTimedOut.run();
         case End(Ending.Replied reply) when reply.isSuccess() && !reply.tooLarge() -> read(reply);
         case End(var other) -> ending = other;
       }

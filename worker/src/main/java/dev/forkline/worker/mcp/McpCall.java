@@ -12,6 +12,7 @@ import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import dev.forkline.worker.http.RetryAfter;
+import dev.forkline.worker.http.Sending;
 import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.spec.McpError;
@@ -38,11 +39,13 @@ final class McpCall {
   private final Verdicts verdicts;
   private final Consumer<Outcome> report;
   private final Session session;
+  private final Sending sending;
   private @Nullable Outcome reported;
 
   McpCall(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report) {
     this.verdicts = verdicts;
     this.report = report;
+    this.sending = order.sending();
     this.session =
         new Session(http, order, signer, () -> report(verdicts.of(new Ending.TimedOut())));
   }
@@ -77,7 +80,8 @@ final class McpCall {
   private synchronized void report(Outcome outcome) {
     if (reported == null) {
       reported = outcome;
-      report.accept(outcome);
+      boolean late = sending.isOverdue() && !outcome.equals(verdicts.of(new Ending.TimedOut()));
+      report.accept(late ? Verdicts.afterTimeOut(outcome) : outcome);
     } else if (!outcome.equals(reported)) {
       report.accept(Verdicts.afterTimeOut(outcome));
     }

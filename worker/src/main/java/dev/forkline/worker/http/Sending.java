@@ -1,0 +1,88 @@
+package dev.forkline.worker.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.worker.Desk;
+import dev.forkline.runbook.Tool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a write, for as long as bytes of it may leave. That is past its time-out: its
+ * socket stays open for a late reply, and the kernel goes on sending. Use it on the worker's
+ * thread.
+ */
+public final class Sending {
+  /** Hears how far a write has got. */
+  public interface Watcher {
+    void left();
+
+    /** Its time-out has passed, and its socket stays open. */
+    void overdue(long timeoutMillis);
+  }
+
+  private final @Nullable Watcher watcher;
+  private volatile long timeoutMillis;
+  private volatile long lingerMillis;
+  private volatile boolean overdue;
+  private boolean hurried;
+  private boolean cut;
+  private @Nullable Exchange exchange;
+
+  /** With no watcher, a time-out is an ending, and a late reply a second one. */
+  public Sending(@Nullable Watcher watcher) {
+    this.watcher = watcher;
+  }
+
+  /** From any thread, before it is sent. */
+  public void takeLimitsOf(Tool tool) {
+    timeoutMillis = tool.timeoutMillis();
+    lingerMillis = Desk.lingerMillis(tool);
+  }
+
+  /** Whether it has one ending, which comes only when its socket is done with. */
+  public boolean isWatched() {
+    return watcher != null;
+  }
+
+  /** Whether its watcher has heard that. Any thread may ask. */
+  public boolean isOverdue() {
+    return overdue;
+  }
+
+  /** From now on it waits for no late reply. */
+  public void stopLingering() {
+    hurried = true;
+    if (overdue) {
+      cut();
+    }
+  }
+
+  /** No byte leaves after this. */
+  public void cut() {
+    cut = true;
+    if (exchange != null) {
+      exchange.cut();
+      exchange = null;
+    }
+  }
+
+  boolean isCut() {
+    return cut;
+  }
+
+  long lingerMillis() {
+    return hurried ? 0 : lingerMillis;
+  }
+
+  void leftBy(Exchange sender) {
+    if (watcher != null) {
+      exchange = sender;
+      watcher.left();
+    }
+  }
+
+  void becameOverdue() {
+    overdue = true;
+    requireNonNull(watcher).overdue(timeoutMillis);
+  }
+}
