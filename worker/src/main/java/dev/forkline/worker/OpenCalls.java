@@ -56,14 +56,17 @@ final class OpenCalls {
   private final Caller caller;
   private final EventLoop loop;
   private final LongSupplier clock;
+  private final Stalls stalls;
   private final Consumer<DeskEvent> desk;
   private final Map<CallId, OpenCall> calls = new HashMap<>();
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
 
-  OpenCalls(Caller caller, EventLoop loop, LongSupplier clock, Consumer<DeskEvent> desk) {
+  OpenCalls(
+      Caller caller, EventLoop loop, LongSupplier clock, Stalls stalls, Consumer<DeskEvent> desk) {
     this.caller = caller;
     this.loop = loop;
     this.clock = clock;
+    this.stalls = stalls;
     this.desk = desk;
   }
 
@@ -222,10 +225,12 @@ final class OpenCalls {
           new ReplyRoom(
               REPLIES.portion(call.line().within(coordinator)),
               clock,
+              stalls::millis,
               began ->
                   tellLater(began ? new DeskEvent.WaitBegan(id) : new DeskEvent.WaitEnded(id)));
       sending = new Sending(write && call.wantsTimes() != null ? this : null);
       calls.put(id, this);
+      stalls.watch();
     }
 
     @Override

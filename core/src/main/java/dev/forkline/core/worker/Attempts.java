@@ -56,6 +56,10 @@ final class Attempts {
     return Optional.ofNullable(attempts.get(call)).map(attempt -> attempt.waits);
   }
 
+  void stalled(long millis) {
+    attempts.values().forEach(attempt -> attempt.waits.add(millis));
+  }
+
   boolean allAcknowledged() {
     return attempts.values().stream().allMatch(attempt -> attempt.acknowledged);
   }
@@ -208,7 +212,7 @@ final class Attempts {
     }
 
     long openMillis(long now) {
-      return now - heardAt - waits.millis(now);
+      return Math.max(0, now - heardAt - waits.millis(now));
     }
 
     FromWorker report(long now) {

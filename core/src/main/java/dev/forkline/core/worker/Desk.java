@@ -57,6 +57,10 @@ public final class Desk {
         reads.waitEnded(call, now);
         attempts.waitsOf(call).ifPresent(waits -> waits.end(now));
       }
+      case DeskEvent.Stalled(long millis) -> {
+        reads.stalled(millis);
+        attempts.stalled(millis);
+      }
       case DeskEvent.CallEnded(var call, var outcome) -> {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);

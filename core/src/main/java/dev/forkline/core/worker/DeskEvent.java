@@ -21,6 +21,9 @@ public sealed interface DeskEvent {
   /** Also due for each large {@code ReadEnded} that was told, once it has left or been dropped. */
   record WaitEnded(CallId call) implements DeskEvent {}
 
+  /** The worker itself has just stood still for so long, which is no open call's time. */
+  record Stalled(long millis) implements DeskEvent {}
+
   /**
    * A call has ended. A write that timed out, and was not asked for {@code wantsTimes}, may end
    * again, with a success, up to {@link Desk#LATE_REPLY_MILLIS} later.

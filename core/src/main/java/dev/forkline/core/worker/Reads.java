@@ -152,6 +152,11 @@ final class Reads {
     }
   }
 
+  void stalled(long millis) {
+    open.values().forEach(read -> read.waits.add(millis));
+    delayed.putAll(open);
+  }
+
   void waitEnded(CallId call, long now) {
     Read read = delayed.get(call);
     if (read != null) {
@@ -302,7 +307,7 @@ final class Reads {
     }
 
     long toolMillis(long now) {
-      return now - askedAt - waits.millis(now);
+      return Math.max(0, now - askedAt - waits.millis(now));
     }
 
     boolean expiredAt(long now) {

@@ -18,6 +18,11 @@ public final class Waits {
     }
   }
 
+  /** Adds a wait that has just ended, unless an open one covers it. */
+  public void add(long millis) {
+    endedMillis += isWaiting() ? 0 : millis;
+  }
+
   public boolean isWaiting() {
     return open > 0;
   }

@@ -118,7 +118,7 @@ final class HttpCall {
         verdicts.tool().endpoint().output() != null
             || list.pages() > 0
             || !Codings.of(reply.headers()).isEmpty();
-    boolean queues = !reader.equals(thread);
+    boolean queues = !reader.equals(INLINE);
     if (queues) {
       room.beginWait();
     }

@@ -28,14 +28,24 @@ public final class ReplyRoom implements AutoCloseable {
 
   private final Room.Portion portion;
   private final LongSupplier clock;
+  private final LongSupplier stalledMillis;
   private final Consumer<Boolean> onWait;
   private final Waits waits = new Waits();
   private final List<Runnable> waiting = new ArrayList<>(0);
   private long bytes;
   private volatile boolean unwanted;
 
-  /** {@code onWait} hears true when a wait begins, and false when it ends. */
-  public ReplyRoom(Room.Portion portion, LongSupplier clock, Consumer<Boolean> onWait) {
+  /**
+   * @param stalledMillis for how long the worker has ever stood still
+   * @param onWait hears true when a wait begins, and false when it ends
+   */
+  public ReplyRoom(
+      Room.Portion portion,
+      LongSupplier clock,
+      LongSupplier stalledMillis,
+      Consumer<Boolean> onWait) {
+    long before = stalledMillis.getAsLong();
+    this.stalledMillis = () -> stalledMillis.getAsLong() - before;
     this.portion = portion;
     this.clock = clock;
     this.onWait = onWait;
@@ -43,7 +53,8 @@ public final class ReplyRoom implements AutoCloseable {
 
   /** For a request that is no part of a call. */
   static ReplyRoom unlimited() {
-    return new ReplyRoom(Room.unlimited().portion(new Room.Line("", "")), () -> 0, _ -> {});
+    return new ReplyRoom(
+        Room.unlimited().portion(new Room.Line("", "")), () -> 0, () -> 0, _ -> {});
   }
 
   public Room.Line line() {
@@ -104,7 +115,7 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   public synchronized long waitedMillis() {
-    return waits.millis(clock.getAsLong());
+    return waits.millis(clock.getAsLong()) + stalledMillis.getAsLong();
   }
 
   /** Nobody will use the reply, so it need not be kept. */
