@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain TCP
  * @param witnesses asked before a replica runs as its group's only member
  * @param format gives the highest format that every node is known to read, from 1. No message of a
- *     later one is sent.
+ *     later one is sent, and from 3 on no older node is heard.
  */
 public record HostConfig(
     String nodeId,
@@ -29,6 +29,9 @@ public record HostConfig(
     Witnesses witnesses,
     IntSupplier format,
     Tuning tuning) {
+
+  /** The newest format that this build reads, which it tells each node that it greets. */
+  public static final int NEWEST_FORMAT = 3;
 
   /** PEM files for mutual TLS. */
   public record Tls(Path certificate, Path key, Path authority) {}

@@ -9,8 +9,12 @@ import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 
-/** A greeted connection, which carries one request and its reply at a time. */
-record Connection(SocketChannel channel, DataInputStream in, DataOutputStream out) {
+/**
+ * A greeted connection, which carries one request and its reply at a time.
+ *
+ * @param format the newest that the other end may read
+ */
+record Connection(SocketChannel channel, DataInputStream in, DataOutputStream out, int format) {
   private static final int BUFFER_BYTES = 16 << 10;
 
   static Connection greet(
@@ -22,7 +26,6 @@ record Connection(SocketChannel channel, DataInputStream in, DataOutputStream ou
     var in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES));
     var out =
         new DataOutputStream(new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES));
-    credentials.greet(in, out, dialedId, dialed);
-    return new Connection(channel, in, out);
+    return new Connection(channel, in, out, credentials.greet(in, out, dialedId, dialed));
   }
 }

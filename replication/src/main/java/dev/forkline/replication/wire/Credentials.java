@@ -7,9 +7,11 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -24,12 +26,20 @@ import org.jspecify.annotations.Nullable;
 final class Credentials {
   private static final int MAGIC_AND_FORMAT = 0x464c_5201;
   private static final int NONCE_BYTES = 16;
+
+  /**
+   * Starts the nonce of a build that tells its format next. Another magic would split a cluster.
+   */
+  private static final int TAG = 0xf0_4c_46_a7;
+
+  private static final int LAST_UNTAGGED_FORMAT = 2;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** One for each token. This node signs with the first. */
   private final List<HashFunction> macs;
 
   private final Supplier<@Nullable String> cluster;
+  private final IntSupplier format;
   private final @Nullable SSLContext tls;
 
   Credentials(HostConfig config) throws IOException {
@@ -41,6 +51,7 @@ final class Credentials {
             .map(token -> Hashing.hmacSha256(token.strip().getBytes(UTF_8)))
             .toList();
     cluster = config.cluster();
+    format = config.format();
     tls = config.tls() == null ? null : load(config.tls());
   }
 
@@ -69,11 +80,14 @@ final class Credentials {
   /**
    * Each end signs the other's nonce, so the token never travels. The signature covers the dialed
    * node's id, so a node that has taken over another's address is not mistaken for it.
+   *
+   * @return the newest format that the other end may read
    */
-  void greet(DataInputStream in, DataOutputStream out, String dialedId, boolean dialed)
+  int greet(DataInputStream in, DataOutputStream out, String dialedId, boolean dialed)
       throws IOException {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
+    ByteBuffer.wrap(nonce).putInt(TAG).put((byte) HostConfig.NEWEST_FORMAT);
     out.writeInt(MAGIC_AND_FORMAT);
     out.write(nonce);
     out.flush();
@@ -94,6 +108,15 @@ final class Credentials {
         .noneMatch(mac -> MessageDigest.isEqual(sign(mac, nonce, theirs, place, !dialed), proof))) {
       throw new IOException(
           "the other end has another token or cluster, or is not node " + dialedId);
+    }
+    var told = ByteBuffer.wrap(theirs);
+    return told.getInt() == TAG ? told.get() : LAST_UNTAGGED_FORMAT;
+  }
+
+  /** An older node gets no metadata, so it would serve nothing of a group that it came to lead. */
+  void checkReadsTheFormat(Connection connection) throws IOException {
+    if (connection.format() < format.getAsInt()) {
+      throw new IOException("the other end runs an older release, and must be upgraded");
     }
   }
 

@@ -58,6 +58,7 @@ public final class Dialer implements Network, AutoCloseable {
       throws IOException {
     deadlines.set(connection.channel(), timeoutMillis);
     try {
+      credentials.checkReadsTheFormat(connection);
       connection.out().writeInt(group);
       Codec.write(request, connection.out());
       if (!(Codec.read(connection.in()) instanceof Message.Reply reply)) {

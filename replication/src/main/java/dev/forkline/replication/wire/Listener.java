@@ -85,6 +85,7 @@ public final class Listener implements AutoCloseable {
       while (server.isOpen()) {
         deadlines.set(channel, IDLE_MILLIS);
         int group = connection.in().readInt();
+        credentials.checkReadsTheFormat(connection);
         if (!(Codec.read(connection.in()) instanceof Message.Request request)) {
           return;
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
+import dev.forkline.replication.Witnesses;
 import dev.forkline.testkit.FreePorts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -74,6 +75,36 @@ class LinkTest {
       assertRefused(config("token", stranger), "a");
       assertThat(call(config("token", ours), "a", 30_000)).isEqualTo(new Message.Appended(1));
     }
+  }
+
+  @Test
+  void aNodeIsShutOutOnceTheClusterHasAFormatThatItDoesNotRead() throws IOException {
+    var format = new AtomicInteger(HostConfig.NEWEST_FORMAT);
+    HostConfig older = config("token", null);
+    var newer =
+        new HostConfig(
+            "a",
+            older.bind(),
+            dir,
+            "token",
+            () -> "test",
+            null,
+            Witnesses.NONE,
+            format::get,
+            older.tuning());
+    var a = new Member("a", "127.0.0.1:" + port);
+    try (var _ = listen(newer);
+        var dialer = new Dialer(older)) {
+      assertThat(dialer.call(a, 0, REQUEST, 30_000)).isEqualTo(new Message.Appended(1));
+
+      format.incrementAndGet();
+
+      assertThatThrownBy(() -> dialer.call(a, 0, REQUEST, 30_000)).isInstanceOf(IOException.class);
+    }
+    try (var _ = listen(older)) {
+      assertRefused(newer, "a");
+    }
+    assertThat(handled).hasValue(1);
   }
 
   @Test
