@@ -215,6 +215,26 @@ class RecoveryTest extends ClusterStory {
     assertThat(cluster.ledger("a").entries()).doesNotContain("step");
   }
 
+  /** Workers refuse a term below one that they have seen, and name calls by their terms. */
+  @Test
+  void aGroupThatResumesFromItsOnlySurvivorUsesNoTermAgain() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("c");
+    for (String node : List.of("b", "a", "b", "a")) {
+      cluster.lead(node);
+    }
+    long lost = cluster.status("a").term();
+    cluster.kill("a", "b");
+    cluster.wipe("a");
+    cluster.wipe("b");
+
+    cluster.start("a", "b", "c");
+
+    cluster.assertNothingLost("a", "b", "c");
+    assertThat(cluster.status("c").term()).isGreaterThan(lost);
+  }
+
   @Test
   void oneOfFiveRecoversWhileAnotherIsDead() throws Exception {
     cluster.found("a", "b", "c", "d", "e");

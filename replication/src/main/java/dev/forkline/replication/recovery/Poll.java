@@ -30,7 +30,7 @@ public record Poll(List<Standing> answers) {
   /** A bound on all that the asker may have promised, if these answers prove one. */
   public Optional<Trust.Bound> bound() {
     return everyoneAnswered() || witnessed()
-        ? Optional.of(new Trust.Bound(term(), best().last()))
+        ? Optional.of(new Trust.Bound(Math.max(term(), lostTerms()), best().last()))
         : Optional.empty();
   }
 
@@ -63,6 +63,15 @@ public record Poll(List<Standing> answers) {
   private boolean witnessed() {
     return !roster().anyMajority(id -> !answered(id, Standing::whole))
         && answers.stream().anyMatch(a -> a.whole() && a.leads() && a.term() == term());
+  }
+
+  /** A majority that was wiped may have had terms that nobody remembers, but its workers do. */
+  private long lostTerms() {
+    Position last = best().last();
+    boolean wiped =
+        roster()
+            .anyMajority(id -> answered(id, a -> !a.whole() && a.last().equals(Position.EMPTY)));
+    return wiped && !last.equals(Position.EMPTY) ? last.term() + FORCED_TERM_GAP : 0;
   }
 
   private long term() {
