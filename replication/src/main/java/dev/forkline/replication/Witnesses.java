@@ -30,6 +30,11 @@ public interface Witnesses {
     return false;
   }
 
+  /** Whether a node can be reached by other means than its replicas. Must not block. */
+  default boolean hears(String node) {
+    return true;
+  }
+
   /** What is known of a group, apart from this node's files. */
   sealed interface Answer {}
 

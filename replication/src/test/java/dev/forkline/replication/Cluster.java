@@ -30,7 +30,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.ProtoUtils;
 
 /** One real group on loopback. Closing it fails the test if replicas ever disagreed. */
 final class Cluster implements AutoCloseable {
@@ -44,6 +47,7 @@ final class Cluster implements AutoCloseable {
   final List<String> replaced = new CopyOnWriteArrayList<>();
   final Map<String, Path> disks = new ConcurrentHashMap<>();
   final List<String> placed = new CopyOnWriteArrayList<>();
+  final List<String> unheard = new CopyOnWriteArrayList<>();
   volatile int format = 2;
   volatile long snapshotEvery = 1_000_000;
   volatile long electionMillis = ELECTION_MILLIS;
@@ -106,6 +110,11 @@ final class Cluster implements AutoCloseable {
       public boolean belongsHere(int group) {
         return placed.contains(node);
       }
+
+      @Override
+      public boolean hears(String other) {
+        return !unheard.contains(other);
+      }
     };
   }
 
@@ -165,6 +174,22 @@ final class Cluster implements AutoCloseable {
 
   GroupStatus status(String node) throws Exception {
     return ledger(node).log.status();
+  }
+
+  /** A private part of a running replica, found by the names of the fields that lead to it. */
+  Object inside(String node, String... fields) throws ReflectiveOperationException {
+    Object part = requireNonNull(host(node).log(GROUP));
+    for (String name : fields) {
+      var field = part.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      part = field.get(part);
+    }
+    return part;
+  }
+
+  RaftGroupIdProto.Builder raftGroup() {
+    return ProtoUtils.toRaftGroupIdProtoBuilder(
+        RaftGroupId.valueOf(new GroupDir(root, GROUP).uuid()));
   }
 
   Path dir(String node) {

@@ -6,6 +6,7 @@ import dev.forkline.replication.wire.Message;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -82,5 +83,27 @@ class EarlyElectionTest extends ClusterStory {
       cluster.ledger(leader.equals("b") ? "c" : "b").log.standAgainst(leader);
     }
     return !leaders.isEmpty();
+  }
+
+  @Test
+  void aNodeThatStopsHandsNothingToOneThatOnlyRaftReaches() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.unheard.add("c");
+    var told = new CopyOnWriteArrayList<String>();
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.from().equals("a") && call.request() instanceof Message.TakeOver) {
+            told.add(call.to());
+          }
+          return delivery.deliver();
+        });
+
+    for (int i = 0; i < 8; i++) {
+      cluster.lead("a");
+      cluster.assertNothingLost("a", "b", "c");
+      cluster.host("a").handOff();
+    }
+
+    assertThat(told).containsOnly("b");
   }
 }

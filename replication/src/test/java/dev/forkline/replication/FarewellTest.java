@@ -163,6 +163,24 @@ class FarewellTest extends ClusterStory {
   }
 
   @Test
+  void aFoundersEarlyDiskDoesNotUseUpItsFarewell() throws Exception {
+    cluster.found("a");
+    cluster.kill("a");
+    Path alone = cluster.copyDisk("a");
+    cluster.witnesses = new String[] {"b"};
+    cluster.start("a", "b", "c");
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.kill("c");
+
+    cluster.stop("a");
+    cluster.rollBack("a", alone);
+    cluster.start("a");
+
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
   void aKeeperThatIsReplacedIsNotTakenForDead() throws Exception {
     cluster.found("a", "b", "c");
     cluster.stop("b");

@@ -127,7 +127,7 @@ class MembershipTest extends ClusterStory {
   @Test
   void aRemovalThatOnlyACutOffLeaderLoggedOverwritesNothing() throws Exception {
     cluster.found("a", "b", "c", "d");
-    var cut = cluster.wires.isolate("a");
+    var cut = cluster.wires.drop(call -> call.touches("a") && !call.isProbe());
     assertThat(succeeds(cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c"))))
         .isFalse();
     cluster.commit("without a");

@@ -2,7 +2,8 @@ package dev.forkline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.RandomAccessFile;
+import dev.forkline.replication.wire.Message;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,17 +29,38 @@ class RottenSnapshotTest extends ClusterStory {
   @ValueSource(strings = {"entries", Ledger.TABLE})
   void aFlippedBitIsFoundAfterAStart(String name) throws Exception {
     cluster.kill("b");
-    try (var file = new RandomAccessFile(inSnapshot("b", name).toFile(), "rw")) {
-      file.seek(file.length() - 2);
-      int sound = file.read();
-      file.seek(file.length() - 2);
-      file.write(sound ^ 64);
-    }
+    flipABit(inSnapshot("b", name));
 
     cluster.start("b");
 
     cluster.await("b to find it", () -> !cluster.files("b", "damaged/snapshots").isEmpty());
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aDamagedTableStopsNoReplicaThatTheGroupNeeds() throws Exception {
+    cluster.kill("b");
+    flipABit(inSnapshot("b", Ledger.TABLE));
+    // Once b has recovered, it hears no more from c.
+    cluster.wires.drop(
+        call ->
+            call.touches("c")
+                && call.request() instanceof Message.Probe(var asker, _)
+                && asker.whole());
+
+    cluster.start("b");
+
+    cluster.assertNothingLost("a", "b");
+    cluster.assertStays("b goes on", () -> cluster.files("b", "damaged").isEmpty());
+    cluster.wires.heal();
+    cluster.await("b to be spared", () -> !cluster.files("b", "damaged/snapshots").isEmpty());
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  private static void flipABit(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 2] ^= 64;
+    Files.write(file, bytes);
   }
 
   @Test

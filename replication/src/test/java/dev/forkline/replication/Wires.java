@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Lets a test decide the fate of each message between real hosts. */
@@ -55,6 +56,9 @@ final class Wires {
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final Map<String, Network> networks = new ConcurrentHashMap<>();
 
+  /** Sees every call, whatever becomes of it. */
+  volatile Consumer<Call> watcher = _ -> {};
+
   Rule add(Rule rule) {
     rules.add(rule);
     return rule;
@@ -94,6 +98,7 @@ final class Wires {
     networks.put(from, real);
     return (to, group, request, timeout) -> {
       var call = new Call(from, to.id(), request);
+      watcher.accept(call);
       Delivery delivery = () -> real.call(to, group, request, timeout);
       for (Rule rule : rules) {
         Delivery inner = delivery;

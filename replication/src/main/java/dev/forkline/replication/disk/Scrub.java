@@ -3,8 +3,8 @@ package dev.forkline.replication.disk;
 import dev.forkline.replication.CorruptSnapshotException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.RateLimiter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,19 +20,22 @@ public final class Scrub implements AutoCloseable {
   private static final RateLimiter PACE = RateLimiter.create(32 << 20);
 
   private final Snapshots snapshots;
-  private final Consumer<CorruptSnapshotException> onDamage;
   private final Thread thread = Thread.ofVirtual().name("scrub").unstarted(this::run);
-  private boolean closed;
+  private volatile @Nullable CorruptSnapshotException damage;
 
-  private Scrub(Snapshots snapshots, Consumer<CorruptSnapshotException> onDamage) {
+  private Scrub(Snapshots snapshots) {
     this.snapshots = snapshots;
-    this.onDamage = onDamage;
   }
 
-  public static Scrub start(Snapshots snapshots, Consumer<CorruptSnapshotException> onDamage) {
-    var scrub = new Scrub(snapshots, onDamage);
+  public static Scrub start(Snapshots snapshots) {
+    var scrub = new Scrub(snapshots);
     scrub.thread.start();
     return scrub;
+  }
+
+  /** Null unless some has been found. */
+  public @Nullable CorruptSnapshotException damage() {
+    return damage;
   }
 
   private void run() {
@@ -65,23 +68,17 @@ public final class Scrub implements AutoCloseable {
       snapshot.read(table, (_, data) -> PACE.acquire(Math.max(1, data.length)));
     } catch (CorruptSnapshotException e) {
       if (snapshot.equals(snapshots.latest())) { // Otherwise it may only have been deleted.
-        report(e);
+        LOG.error(
+            "{}. It is fetched again once the other replicas can spare this one.", e.getMessage());
+        damage = e;
       }
     } catch (IOException e) {
       LOG.debug("Cannot check {}", table.name(), e);
     }
   }
 
-  private synchronized void report(CorruptSnapshotException damage) {
-    if (!closed) {
-      onDamage.accept(damage);
-    }
-  }
-
-  /** Nothing is reported afterwards, when the files may be replaced. */
   @Override
-  public synchronized void close() {
-    closed = true;
+  public void close() {
     thread.interrupt();
   }
 }

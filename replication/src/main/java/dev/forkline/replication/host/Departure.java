@@ -4,9 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.forkline.replication.GroupStatus.Role;
+import dev.forkline.replication.Member;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.recovery.Farewell;
+import dev.forkline.replication.recovery.Roster;
 import dev.forkline.replication.recovery.Standing;
+import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,9 +24,14 @@ final class Departure {
   private static final long PAUSE_MILLIS = 100;
   private static final long STEP_DOWN_NANOS = SECONDS.toNanos(1);
 
+  private static final long CHANGE_NANOS = SECONDS.toNanos(3);
+
   private Departure() {}
 
   static void leave(Gate gate, Peers peers) throws IOException, InterruptedException {
+    if (gate.trust() instanceof Trust.Whole) {
+      seeAnyChangeThrough(gate, peers);
+    }
     if (!gate.shut() || !becomesFollower(gate.engine())) {
       return;
     }
@@ -34,9 +42,38 @@ final class Departure {
     }
   }
 
+  /** Once the leader has heard this, it begins no change of members that needs this replica. */
+  private static void seeAnyChangeThrough(Gate gate, Peers peers) throws InterruptedException {
+    gate.announceLeaving();
+    long due = System.nanoTime() + CHANGE_NANOS;
+    while (isChanging(gate.standing(), peers) && due - System.nanoTime() > 0) {
+      MILLISECONDS.sleep(PAUSE_MILLIS);
+    }
+  }
+
+  private static boolean isChanging(Standing own, Peers peers) throws InterruptedException {
+    List<Message.Reply> replies = peers.callAll(othersThan(own), new Message.Leaving(own));
+    Roster roster = own.roster();
+    // A member that has been dropped may never hear of it, and nobody waits for that one.
+    boolean stays = roster.current().stream().anyMatch(member -> member.id().equals(own.id()));
+    return (stays && !roster.previous().isEmpty())
+        || replies.stream()
+            .anyMatch(
+                reply ->
+                    reply instanceof Message.Busy
+                        || (reply instanceof Message.Ticket(Standing other, _)
+                            && other.leads()
+                            && other.roster().includes(own.id())
+                            && !(other.roster().previous().isEmpty()
+                                && other.roster().equals(own.roster()))));
+  }
+
+  private static List<Member> othersThan(Standing own) {
+    return own.roster().all().stream().filter(member -> !member.id().equals(own.id())).toList();
+  }
+
   private static boolean leave(Standing own, Peers peers) throws InterruptedException {
-    var others = new ArrayList<>(own.roster().all());
-    others.removeIf(member -> member.id().equals(own.id()));
+    var others = new ArrayList<>(othersThan(own));
     var tickets = new HashMap<String, Long>();
     var willing = new ArrayList<Standing>();
     for (Message.Reply reply : peers.callAll(others, new Message.Leaving(own))) {

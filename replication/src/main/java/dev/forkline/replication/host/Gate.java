@@ -14,6 +14,8 @@ import dev.forkline.replication.recovery.Standing;
 import dev.forkline.replication.recovery.Trust;
 import dev.forkline.replication.wire.Message;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -29,7 +31,9 @@ final class Gate {
   private final Peers peers;
   private final GroupDir dir;
   private final Voting voting;
+  private final Steps steps;
   private volatile boolean stale;
+  private volatile boolean leaving;
   private volatile boolean shut;
   private volatile boolean dropsState;
 
@@ -40,6 +44,11 @@ final class Gate {
     this.peers = peers;
     this.dir = dir;
     voting = new Voting(self, this, engine, recovery);
+    steps = new Steps(this, engine);
+  }
+
+  Steps steps() {
+    return steps;
   }
 
   Voting voting() {
@@ -56,6 +65,12 @@ final class Gate {
 
   Trust trust() {
     return shut ? new Trust.Suspect() : recovery.trust(engine);
+  }
+
+  /** The replica still acknowledges, but takes no lead, and begins no change that needs it. */
+  void announceLeaving() {
+    leaving = true;
+    steps.spare(standing());
   }
 
   /** From now on the replica promises nothing more. Returns whether it had forgotten nothing. */
@@ -102,6 +117,10 @@ final class Gate {
     if (!engine.roster().known() && asker.introduces(self)) {
       learnMembers(asker);
     }
+    if (asker.incarnation() == Solitude.NO_INCARNATION) {
+      return new Message.Report(
+          standing()); // It trusts nothing on this answer, so its farewell stays.
+    }
     Optional<Farewell> farewell = recovery.farewells().askedBy(asker, reign());
     return farewell.isPresent()
         ? new Message.ReportWithFarewell(standing(), farewell.get())
@@ -110,6 +129,9 @@ final class Gate {
 
   /** The reign is read first, so that any change after the standing that is sent will show. */
   Message.Reply onLeaving(Standing leaver) {
+    if (!steps.spare(leaver)) {
+      return new Message.Busy();
+    }
     long ticket = ThreadLocalRandom.current().nextLong();
     recovery.farewells().promise(leaver, ticket, reign());
     return new Message.Ticket(standing(), ticket);
@@ -138,6 +160,7 @@ final class Gate {
     if (refusal != null) {
       return refusal;
     }
+    engine.hearOfCommit(request.getLeaderCommit());
     // Entries can arrive faster than they are applied, and only applied ones can be purged.
     boolean glutted = engine.unapplied() > MAX_UNAPPLIED_WITHOUT_ROOM && dir.room().isScarce();
     return glutted && request.getEntriesCount() > 0 ? new Message.Busy() : engine.onAppend(request);
@@ -203,9 +226,34 @@ final class Gate {
   }
 
   Message.Reply onTakeOver(Message.TakeOver order) throws IOException {
-    return trust() instanceof Trust.Whole && engine.onTakeOver(order.raft())
+    return !leaving && trust() instanceof Trust.Whole && engine.onTakeOver(order.raft())
         ? new Message.Done()
         : new Message.Recovering();
+  }
+
+  /** The standings of those that answer, after this replica's own. */
+  List<Standing> ask(List<Member> members) throws InterruptedException {
+    Standing own = standing();
+    var answers = new ArrayList<>(List.of(own));
+    var others = members.stream().filter(member -> !member.id().equals(self)).toList();
+    for (Message.Reply reply : peers.callAll(others, new Message.Probe(own, false))) {
+      if (reply instanceof Message.Reporting answer) {
+        answers.add(answer.standing());
+      }
+    }
+    return answers;
+  }
+
+  /** Whether the others could go on without this replica, and hold all that it has applied. */
+  boolean isDispensable() throws InterruptedException {
+    long applied = engine.appliedIndex();
+    Roster roster = engine.roster();
+    List<String> holders =
+        ask(roster.all()).stream()
+            .filter(answer -> answer.whole() && answer.last().index() >= applied)
+            .map(Standing::id)
+            .toList();
+    return roster.quorum(id -> !id.equals(self) && holders.contains(id));
   }
 
   /** A peer that has lost its data may not know whom to poll, so this one introduces the group. */

@@ -202,15 +202,16 @@ public final class LocalHost implements Host {
 
   /** Stops as a crash would, with no hand-off and no farewell. */
   public void halt() {
+    listener.close();
     stop(Supervisor::stop);
   }
 
   private synchronized void stop(Consumer<Supervisor> how) {
     closed = true;
-    listener.close();
     replicas.values().forEach(replica -> how.accept(replica.supervisor()));
     replicas.values().forEach(replica -> replica.close(false));
     replicas.clear();
+    listener.close(); // Only now, since a replica that departs sees a change of members through.
     dialer.close();
     syncs.close();
     IOUtils.cleanup(null, lock);

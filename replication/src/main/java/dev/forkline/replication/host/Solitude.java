@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * replica without asking anyone, so this comes before Ratis starts.
  */
 record Solitude(String self, Peers peers, Witnesses witnesses, Tip tip, Past past) {
+  /** The questions come before the replica has started. */
+  static final long NO_INCARNATION = 0;
+
   /**
    * What the replica must still wait for; null if it is alone indeed.
    *
@@ -33,7 +36,9 @@ record Solitude(String self, Peers peers, Witnesses witnesses, Tip tip, Past pas
 
   private @Nullable String ask(List<Member> nodes)
       throws CorruptSnapshotException, InterruptedException {
-    var own = new Standing(self, 0, false, false, tip.last().term(), tip.last(), tip.roster());
+    var own =
+        new Standing(
+            self, NO_INCARNATION, false, false, tip.last().term(), tip.last(), tip.roster());
     String obstacle = null;
     for (Member node : nodes) {
       List<Message.Reply> reply = peers.callAll(List.of(node), new Message.Probe(own, false));

@@ -68,12 +68,10 @@ final class Voting {
     if (!mayVote(request)) {
       return refusedVote();
     }
-    var reply = engine.onVote(request);
+    Engine.Vote vote = engine.onVote(request);
     // A vote that was being given as the gate shut may be missing from the farewell.
     return new Message.Ballot(
-        reply.getServerReply().getSuccess() && !gate.isShut(),
-        reply.getTerm(),
-        recovery.incarnation());
+        vote.granted() && !gate.isShut(), vote.term(), recovery.incarnation());
   }
 
   /** A candidate votes for itself, so the same rule holds it back. */

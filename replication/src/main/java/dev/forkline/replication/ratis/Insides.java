@@ -5,16 +5,20 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
-/**
- * All that we do to the private parts of Ratis 3.3.0. Every replica's start or stop exercises it.
- */
+/** All that we do to the private parts of Ratis 3.3.0. Each has a story test that needs it. */
 final class Insides {
   private Insides() {}
 
@@ -37,14 +41,91 @@ final class Insides {
 
   /**
    * Ratis closes its log under the write lock, and there joins a thread that may be waiting for
-   * that lock, as it is just after a new term. So that thread must be stopped first.
+   * that lock. It also closes by itself, so that thread is put behind one that nobody waits for.
    */
-  static void stopCacheEviction(RaftLog log) {
+  static void detachCacheEviction(RaftLog log) {
     try {
-      ((AwaitToRun) field(log, "cacheEviction").get(log)).close();
+      Field field = field(log, "cacheEviction");
+      var eviction = (AwaitToRun) field.get(log);
+      field.set(
+          log,
+          new AwaitToRun(eviction, () -> {}) {
+            @Override
+            public void signal() {
+              eviction.signal();
+            }
+
+            @Override
+            public void close() {
+              Thread.startVirtualThread(eviction::close);
+            }
+          });
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed: see whether its log still needs this", e);
     }
+  }
+
+  /** Starts the election timer of a replica that Ratis has left waiting for a leader. */
+  static void startAsFollower(RaftServer.Division division) throws IOException {
+    call(division, "startAsPeer", RaftPeerRole.FOLLOWER);
+  }
+
+  /**
+   * Ends any lead or candidacy, and starts the election timer again. Nothing is saved. This and all
+   * below need the division's lock.
+   */
+  static void becomeFollower(RaftServer.Division division, long term) throws IOException {
+    call(division, "changeToFollower", term, true, false, "Forkline", new AtomicBoolean());
+  }
+
+  static @Nullable RaftPeerId votedFor(RaftServer.Division division) throws IOException {
+    return (RaftPeerId) call(get(division, "state"), "getVotedFor");
+  }
+
+  static void grantVote(RaftServer.Division division, RaftPeerId candidate) throws IOException {
+    call(get(division, "state"), "grantVote", candidate);
+  }
+
+  static void saveTermAndVote(RaftServer.Division division) throws IOException {
+    call(get(division, "state"), "persistMetadata");
+  }
+
+  /** Whether a candidate's thread has ended, or never began. */
+  static boolean hasNoElection(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election == null
+        || ((LifeCycle) get(election, "lifeCycle")).getCurrentState().isClosingOrClosed();
+  }
+
+  /** The term in which a candidate was told to stand; the largest long if it stood by itself. */
+  static long forcedTerm(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election != null && (boolean) get(election, "skipPreVote")
+        ? (long) get(get(election, "round0"), "term")
+        : Long.MAX_VALUE;
+  }
+
+  /** Fails a change of members whose newcomer is still catching up, if there is one. */
+  static void giveUpNewcomer(RaftServer.Division division) throws IOException {
+    Object leader = ofRole(division, "leaderState");
+    if (leader != null && (boolean) call(leader, "inStagingState")) {
+      Object staging = get(leader, "stagingState");
+      Object noProgress = method(staging, "fail", 1).getParameterTypes()[0].getEnumConstants()[0];
+      call(staging, "fail", noProgress);
+    }
+  }
+
+  /** Stops a leader's senders to those that are no members. No change may be open. */
+  static void dropOtherSenders(RaftServer.Division division) throws IOException {
+    Object leader = ofRole(division, "leaderState");
+    if (leader != null && !(boolean) call(leader, "inStagingState")) {
+      call(leader, "updateSenders", division.getRaftConf());
+    }
+  }
+
+  /** Has a leader step down to a later term. It needs no lock. */
+  static void stepDown(LeaderState leader, long term) throws IOException {
+    call(leader, "submitStepDownEvent", term, LeaderState.StepDownReason.HIGHER_TERM);
   }
 
   /** Tells the rest of Ratis that an entry is about to be cut from its log. */
@@ -52,20 +133,40 @@ final class Insides {
     call(division, "notifyTruncatedLogEntry", entry);
   }
 
+  private static @Nullable Object ofRole(RaftServer.Division division, String name) {
+    return ((AtomicReference<?>) get(get(division, "role"), name)).get();
+  }
+
+  private static Object get(Object holder, String name) {
+    try {
+      return field(holder, name).get(holder);
+    } catch (ReflectiveOperationException e) {
+      throw changed(name, e);
+    }
+  }
+
   private static Object call(Object holder, String name, Object... arguments) throws IOException {
     try {
-      for (Method method : holder.getClass().getDeclaredMethods()) {
-        if (method.getName().equals(name) && method.getParameterCount() == arguments.length) {
-          method.setAccessible(true);
-          return method.invoke(holder, arguments);
-        }
-      }
-      throw new NoSuchMethodException(name);
+      return method(holder, name, arguments.length).invoke(holder, arguments);
     } catch (InvocationTargetException e) {
       throw IOUtils.asIOException(e.getCause());
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Ratis has changed: find what became of " + name, e);
+    } catch (IllegalAccessException e) {
+      throw changed(name, e);
     }
+  }
+
+  private static Method method(Object holder, String name, int parameters) {
+    for (Method method : holder.getClass().getDeclaredMethods()) {
+      if (method.getName().equals(name) && method.getParameterCount() == parameters) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    throw changed(name, new NoSuchMethodException(name));
+  }
+
+  private static LinkageError changed(String name, ReflectiveOperationException e) {
+    return new LinkageError("Ratis has changed: find what became of " + name, e);
   }
 
   private static Field field(Object holder, String name) throws NoSuchFieldException {

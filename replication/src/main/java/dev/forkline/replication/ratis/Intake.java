@@ -1,6 +1,7 @@
 package dev.forkline.replication.ratis;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.forkline.replication.CorruptSnapshotException;
 import dev.forkline.replication.wire.Message;
@@ -22,7 +23,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 final class Intake {
   private final RaftServer.Division division;
   private final Owner owner;
-  private Future<?> writing = CompletableFuture.completedFuture(null);
+  private volatile Future<?> writing = CompletableFuture.completedFuture(null);
+  private volatile long writingSinceNanos;
   private volatile long leaderCommit = Long.MAX_VALUE;
 
   Intake(RaftServer.Division division, Owner owner) {
@@ -35,6 +37,15 @@ final class Intake {
     return leaderCommit;
   }
 
+  /** Or a replica that takes no request would believe that it lacks nothing. */
+  synchronized void hearOfCommit(long index) {
+    leaderCommit = Math.max(leaderCommit, index);
+  }
+
+  long writingMillis() {
+    return writing.isDone() ? 0 : NANOSECONDS.toMillis(System.nanoTime() - writingSinceNanos);
+  }
+
   /** A slow disk gets a quick "busy", so that the leader does not take us for dead. */
   synchronized Message.Reply append(AppendEntriesRequestProto request) throws IOException {
     long term = division.getInfo().getCurrentTerm();
@@ -45,6 +56,7 @@ final class Intake {
       return new Message.Busy();
     }
     checkAgreesWithCommitted(request);
+    writingSinceNanos = System.nanoTime();
     long end = request.getEntriesCount() - 1L;
     end += request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0;
     AppendEntriesRequestProto news = withoutKnownEntries(request, end);
@@ -55,6 +67,13 @@ final class Intake {
     writing = result;
     if (!finishes(result)) {
       return new Message.Busy();
+    }
+    // Ratis appends outside its lock, so a vote may have been given on the log without these.
+    synchronized (division) {
+      term = division.getInfo().getCurrentTerm();
+    }
+    if (request.getLeaderTerm() < term) {
+      return new Message.Outdated(term);
     }
     AppendEntriesReplyProto reply = result.join();
     return switch (reply.getResult()) {

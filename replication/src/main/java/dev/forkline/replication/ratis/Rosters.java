@@ -7,6 +7,7 @@ import dev.forkline.replication.recovery.Roster;
 import java.io.UncheckedIOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -31,6 +32,12 @@ final class Rosters {
     RaftConfiguration conf = division.getRaftConf();
     return new Roster(
         Protos.members(conf.getCurrentPeers()), Protos.members(conf.getPreviousPeers()));
+  }
+
+  /** Whether a node is a member now, or after the change that is open. */
+  static boolean isCurrent(RaftServer.Division division, RaftPeerId node) {
+    return division.getRaftConf().getCurrentPeers().stream()
+        .anyMatch(peer -> peer.getId().equals(node));
   }
 
   boolean committed() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -35,6 +36,7 @@ final class Sender extends LogAppenderBase {
   private final Owner owner;
   private final Snapshots snapshots;
   private final Backlog backlog;
+  private final LongSupplier heldByTheStaying;
   private final long term;
   private final long heartbeatNanos;
   private final RaftRpcRequestProto header;
@@ -50,11 +52,13 @@ final class Sender extends LogAppenderBase {
       FollowerInfo follower,
       Owner owner,
       Snapshots snapshots,
-      Backlog backlog) {
+      Backlog backlog,
+      LongSupplier heldByTheStaying) {
     super(server, leader, follower);
     this.owner = owner;
     this.snapshots = snapshots;
     this.backlog = backlog;
+    this.heldByTheStaying = heldByTheStaying;
     held = backlog.heldByAll();
     term = server.getInfo().getCurrentTerm();
     heartbeatNanos = MILLISECONDS.toNanos(server.properties().minRpcTimeoutMs()) / 3;
@@ -68,7 +72,30 @@ final class Sender extends LogAppenderBase {
     if (leader.isFollowerBootstrapping(follower)) {
       follower.setNextIndex(server.getRaftLog().getNextIndex());
     }
-    follower.setAttemptedToInstallSnapshot();
+    if (server.getRaftConf().getPeer(follower.getId()) != null) {
+      follower.setAttemptedToInstallSnapshot();
+    }
+  }
+
+  boolean isJoining() {
+    return getLeaderState().isFollowerBootstrapping(getFollower());
+  }
+
+  boolean isLeaving() {
+    return !isJoining() && !Rosters.isCurrent(getServer(), getFollowerId());
+  }
+
+  boolean hasCaughtUp() {
+    long synced = getFollower().getMatchIndex();
+    return answering
+        && synced + Settings.CATCH_UP_GAP > getRaftLog().getLastCommittedIndex()
+        && synced >= getServer().getRaftConf().getLogEntryIndex();
+  }
+
+  /** Ratis logs no newcomer's admission without this mark, which has no other use here. */
+  void admit() {
+    getFollower().setAttemptedToInstallSnapshot();
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
   }
 
   boolean answering() {
@@ -124,7 +151,7 @@ final class Sender extends LogAppenderBase {
       throw ours;
     } catch (IOException e) {
       // A newcomer is still opening its files. If it never answers, the change of members fails.
-      if (!complained && isRunning() && !getLeaderState().isFollowerBootstrapping(getFollower())) {
+      if (!complained && isRunning() && !isJoining()) {
         LOGGER.warn("{} gets no answer: {}", getFollower().getName(), e.getMessage());
         complained = true;
       }
@@ -132,7 +159,8 @@ final class Sender extends LogAppenderBase {
     }
   }
 
-  private boolean onReply(AppendEntriesRequestProto request, Message.Reply reply) {
+  private boolean onReply(AppendEntriesRequestProto request, Message.Reply reply)
+      throws IOException {
     FollowerInfo follower = getFollower();
     switch (reply) {
       case Message.Appended(long synced) -> {
@@ -142,8 +170,7 @@ final class Sender extends LogAppenderBase {
           unpin();
         }
         heard();
-        if (follower.updateMatchIndex(synced)
-            || getLeaderState().isFollowerBootstrapping(follower)) {
+        if (follower.updateMatchIndex(synced) || isJoining()) {
           getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
         return true;
@@ -161,7 +188,11 @@ final class Sender extends LogAppenderBase {
         heard();
         return false;
       }
-      case Message.Outdated(long laterTerm) -> onFollowerTerm(laterTerm);
+      case Message.Outdated(long laterTerm) -> {
+        if (laterTerm > term) { // Ratis would ignore a newcomer's, and never get it to follow.
+          Insides.stepDown(getLeaderState(), laterTerm);
+        }
+      }
       default -> voidAcknowledgements();
     }
     return lostTouch();
@@ -201,16 +232,40 @@ final class Sender extends LogAppenderBase {
     } else if (next > 0) {
       return null;
     }
-    long end = getRaftLog().getNextIndex();
+    long end = end();
     for (long bytes = 0; next < end && bytes < Parts.PART_BYTES; next++) {
       LogEntryProto entry = read(next);
       if (entry == null) {
         return null;
       }
+      // Ratis logs the entry a moment before it counts by it.
+      if (omitsFollower(entry) && !isJoining() && next > heldByTheStaying.getAsLong()) {
+        break;
+      }
       request.addEntries(entry);
       bytes += entry.getSerializedSize();
     }
     return request.build();
+  }
+
+  /**
+   * A member that leaves cannot stand, so it must never have the most complete log. What it is not
+   * sent could not commit yet anyway.
+   */
+  private long end() {
+    long end = getRaftLog().getNextIndex();
+    return isLeaving() ? Math.min(end, heldByTheStaying.getAsLong() + 1) : end;
+  }
+
+  private boolean omitsFollower(LogEntryProto entry) {
+    return entry.hasConfigurationEntry()
+        && entry.getConfigurationEntry().getPeersList().stream()
+            .noneMatch(peer -> peer.getId().equals(getFollowerId().toByteString()));
+  }
+
+  @Override
+  public boolean hasAppendEntries() {
+    return getFollower().getNextIndex() < end();
   }
 
   /** Null if the entry has been purged, perhaps while it was being read. */

@@ -21,6 +21,9 @@ import org.apache.ratis.util.TimeDuration;
 final class Settings {
   private static final long MAX_SEGMENT_BYTES = 2 << 20;
 
+  /** A newcomer counts towards commits once it is this close, so a wide gap would stall them. */
+  static final int CATCH_UP_GAP = 50;
+
   private Settings() {}
 
   static RaftProperties of(Path logRoot, Tuning tuning, boolean alone) {
@@ -33,8 +36,7 @@ final class Settings {
       Rpc.setFirstElectionTimeoutMax(properties, millis(20));
     }
     log(properties, tuning);
-    // A newcomer counts towards commits once it is this close, so a wide gap would stall them.
-    RaftServerConfigKeys.setStagingCatchupGap(properties, 50);
+    RaftServerConfigKeys.setStagingCatchupGap(properties, CATCH_UP_GAP);
     RaftServerConfigKeys.setStagingTimeout(properties, millis(30_000));
     LeaderElection.setMemberMajorityAdd(properties, true); // From one member to two.
     RetryCache.setExpiryTime(properties, millis(1_000)); // No append is ever retried.

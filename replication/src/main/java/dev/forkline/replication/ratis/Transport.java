@@ -73,9 +73,29 @@ public final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    var sender = new Sender(server, leader, follower, owner, snapshots, backlog);
+    var sender =
+        new Sender(
+            server, leader, follower, owner, snapshots, backlog, () -> heldByTheStaying(server));
     senders.put(follower.getId().toString(), sender);
     return sender;
+  }
+
+  /** The last index that a majority of those who are members after any open change has synced. */
+  private long heldByTheStaying(RaftServer.Division leader) {
+    long[] synced =
+        leader.getRaftConf().getCurrentPeers().stream()
+            .mapToLong(peer -> syncedBy(peer.getId(), leader))
+            .sorted()
+            .toArray();
+    return synced[(synced.length - 1) / 2];
+  }
+
+  private long syncedBy(RaftPeerId member, RaftServer.Division leader) {
+    if (member.equals(leader.getId())) {
+      return leader.getRaftLog().getFlushIndex();
+    }
+    Sender sender = senders.get(member.toString());
+    return sender == null ? -1 : sender.getFollower().getMatchIndex();
   }
 
   /**

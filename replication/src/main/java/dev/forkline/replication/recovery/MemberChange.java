@@ -4,6 +4,7 @@ import dev.forkline.replication.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Splits a change of members into steps of one member each.
@@ -39,6 +40,12 @@ public final class MemberChange {
       }
       steps.add(List.copyOf(members));
     }
+  }
+
+  /** Whether these members and the newcomer, if there is one, are enough to commit a step. */
+  public static boolean canCommit(List<Member> from, List<Member> to, Set<String> up) {
+    return new Roster(to, from)
+        .quorum(id -> up.contains(id) || from.stream().noneMatch(member -> member.id().equals(id)));
   }
 
   private static int majority(int members) {

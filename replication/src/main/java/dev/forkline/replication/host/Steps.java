@@ -1,0 +1,108 @@
+package dev.forkline.replication.host;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.replication.Member;
+import dev.forkline.replication.ratis.Engine;
+import dev.forkline.replication.recovery.MemberChange;
+import dev.forkline.replication.recovery.Standing;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+
+/**
+ * Takes a leader's steps from one set of members to the next. A step that is logged and cannot
+ * commit leaves the group unable to elect anyone, and voids its farewells. So each is logged only
+ * when enough members have just answered, and have not said that they are about to stop.
+ */
+final class Steps {
+  private static final long LOOK_MILLIS = 20;
+
+  private final Gate gate;
+  private final Engine engine;
+  private final Map<String, Long> stoppingIncarnations = new HashMap<>();
+  private int open;
+
+  Steps(Gate gate, Engine engine) {
+    this.gate = gate;
+    this.engine = engine;
+  }
+
+  /** No later step counts on this replica. Returns false while an earlier one may. */
+  synchronized boolean spare(Standing leaver) {
+    stoppingIncarnations.put(leaver.id(), leaver.incarnation());
+    return open == 0;
+  }
+
+  /** A leader that has only just been elected has not heard from its followers, so it asks them. */
+  List<Member> silentAmong(List<Member> members) throws InterruptedException {
+    var silent = new ArrayList<>(members);
+    gate.ask(members).forEach(answer -> silent.removeIf(member -> member.id().equals(answer.id())));
+    return silent;
+  }
+
+  /** The two differ by one member. */
+  void take(List<Member> from, List<Member> to)
+      throws IOException, InterruptedException, ExecutionException {
+    List<Member> joining = MemberChange.lacking(from, to);
+    if (joining.isEmpty()) {
+      try (var _ = begin(from, to)) {
+        engine.setMembers(from, to).get();
+      }
+      return;
+    }
+    begin(from, to)
+        .close(); // Catching up is dear, and may take so long that all must be asked again.
+    String newcomer = joining.getFirst().id();
+    CompletableFuture<?> step = engine.setMembers(from, to);
+    while (!step.isDone() && !engine.hasCaughtUp(newcomer)) {
+      MILLISECONDS.sleep(LOOK_MILLIS);
+    }
+    if (step.isDone()) {
+      step.get();
+      return;
+    }
+    try (var _ = begin(from, to)) {
+      engine.admit(newcomer);
+      step.get();
+    } catch (IOException tooFew) {
+      engine.giveUpNewcomer();
+      throw tooFew;
+    }
+  }
+
+  private interface Open extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private Open begin(List<Member> from, List<Member> to) throws IOException, InterruptedException {
+    List<Standing> answers = gate.ask(from);
+    synchronized (this) {
+      Set<String> up =
+          answers.stream()
+              .filter(answer -> answer.whole() && !isStopping(answer))
+              .map(Standing::id)
+              .collect(Collectors.toSet());
+      if (!MemberChange.canCommit(from, to, up)) {
+        throw new IOException("too few members are ready for that, only " + up);
+      }
+      open++;
+    }
+    return this::end;
+  }
+
+  private synchronized void end() {
+    open--;
+  }
+
+  private boolean isStopping(Standing member) {
+    return Long.valueOf(member.incarnation()).equals(stoppingIncarnations.get(member.id()));
+  }
+}

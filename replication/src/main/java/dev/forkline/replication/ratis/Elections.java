@@ -1,0 +1,122 @@
+package dev.forkline.replication.ratis;
+
+import dev.forkline.replication.recovery.Position;
+import java.io.IOException;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The steps of an election that Raft needs and Ratis leaves out. Each is under Ratis's own lock.
+ */
+final class Elections {
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+
+  private final RaftServer.Division division;
+  private final DivisionInfo info;
+  private final Supplier<Position> last;
+  private boolean unsaved;
+
+  Elections(RaftServer.Division division, Supplier<Position> last) {
+    this.division = division;
+    this.last = last;
+    info = division.getInfo();
+  }
+
+  /**
+   * Ratis starts no timer on a replica that only the new half of a joint entry names. After a power
+   * cut, that replica may be the only one with the entry, and so the only one that can win.
+   */
+  void standIfAdmitted() throws IOException {
+    synchronized (division) {
+      if (info.getLifeCycleState() == LifeCycle.State.STARTING
+          && Rosters.isCurrent(division, division.getId())) {
+        Insides.startAsFollower(division);
+      }
+    }
+  }
+
+  /**
+   * Ratis refuses a candidate that this replica's log does not name. One with a more complete log
+   * knows the members better, and is judged like any other.
+   */
+  boolean voteForStranger(RaftPeerId candidate, RequestVoteRequestProto request)
+      throws IOException {
+    synchronized (division) {
+      if (info.getLifeCycleState() != LifeCycle.State.RUNNING
+          || last.get().reaches(Protos.position(request.getCandidateLastEntry()))) {
+        return false;
+      }
+      if (request.getPreVote()) {
+        return !hearsALeaderOtherThan(candidate);
+      }
+      if (request.getCandidateTerm() <= info.getCurrentTerm()
+          && !isFreeFor(candidate, request.getCandidateTerm())) {
+        return false;
+      }
+      Insides.becomeFollower(division, request.getCandidateTerm());
+      Insides.grantVote(division, candidate);
+      Insides.saveTermAndVote(division);
+      return true;
+    }
+  }
+
+  private boolean isFreeFor(RaftPeerId candidate, long term) throws IOException {
+    RaftPeerId votedFor = Insides.votedFor(division);
+    return term == info.getCurrentTerm()
+        && (votedFor == null || votedFor.equals(candidate))
+        && !hearsALeaderOtherThan(candidate);
+  }
+
+  private boolean hearsALeaderOtherThan(RaftPeerId candidate) {
+    RaftPeerId leader = info.getLeaderId();
+    if (leader == null || leader.equals(candidate)) {
+      return false;
+    }
+    var heard = info.getRoleInfoProto().getFollowerInfo().getLeaderInfo();
+    return info.isLeader()
+        || heard.getLastRpcElapsedTimeMs() < division.properties().minRpcTimeoutMs();
+  }
+
+  /**
+   * Makes a follower of a candidate that would otherwise stay one. If it cannot write its vote,
+   * Ratis ends the election and starts no timer. If it was told to stand, Ratis skips the pre-vote
+   * in every round, so its term rises for as long as it is cut off. One thread calls this.
+   */
+  void endStuckCandidacy() throws IOException {
+    if (!info.isCandidate() && !unsaved) {
+      return;
+    }
+    synchronized (division) {
+      if (!info.isAlive()) {
+        return;
+      }
+      long term = info.getCurrentTerm();
+      boolean failed = info.isCandidate() && Insides.hasNoElection(division);
+      if (failed || (info.isCandidate() && term > Insides.forcedTerm(division))) {
+        Insides.becomeFollower(division, term);
+      }
+      if (failed || unsaved) {
+        saveTerm();
+      }
+    }
+  }
+
+  /** No vote was asked for in that term, so nothing rests on it meanwhile. */
+  private void saveTerm() {
+    try {
+      Insides.saveTermAndVote(division);
+      unsaved = false;
+    } catch (IOException e) {
+      if (!unsaved) {
+        LOG.error("{} cannot write its vote, and keeps trying", division.getMemberId(), e);
+      }
+      unsaved = true;
+    }
+  }
+}

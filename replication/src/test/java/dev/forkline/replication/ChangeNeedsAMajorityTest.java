@@ -1,0 +1,127 @@
+package dev.forkline.replication;
+
+import static dev.forkline.replication.Cluster.succeeds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.wire.Message;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A change of members that was logged and cannot commit leaves the group with no leader. */
+class ChangeNeedsAMajorityTest extends ClusterStory {
+  @BeforeEach
+  void allowForABusyMachine() {
+    cluster.electionMillis = 1_000; // A replica that stops waits this long for its keepers.
+  }
+
+  @Test
+  void aLivingMemberOfFiveIsNotRemovedWhileTwoAreDead() throws Exception {
+    cluster.found("a", "b", "c", "d", "e");
+    cluster.kill("d", "e");
+
+    assertThat(succeeds(cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "d", "e"))))
+        .isFalse();
+
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aDeadMemberIsNotDroppedWhileAnotherIsStopping() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.kill("c");
+    Log a = cluster.ledger("a").log;
+    var change = new AtomicReference<CompletableFuture<Void>>();
+    cluster.wires.add(
+        (call, delivery) -> {
+          Message.Reply reply = delivery.deliver();
+          if (call.request() instanceof Message.Leaving && change.get() == null) {
+            change.set(a.changeMembers(cluster.members("a", "b")));
+            change
+                .get()
+                .exceptionally(_ -> null)
+                .copy()
+                .completeOnTimeout(null, 300, MILLISECONDS)
+                .join();
+          }
+          return reply;
+        });
+
+    cluster.stop("b");
+    cluster.start("b");
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(change.get()).isCompletedExceptionally();
+  }
+
+  @Test
+  void aMemberThatIsToStopSeesAnOpenChangeThrough() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.kill("c");
+    var stopping = new AtomicBoolean();
+    cluster.wires.drop(
+        call -> {
+          stopping.compareAndSet(false, call.request() instanceof Message.Leaving);
+          return false;
+        });
+    cluster.wires.add(
+        (call, delivery) ->
+            call.to().equals("b") && call.carriesEntries() && !stopping.get()
+                ? new Message.Busy()
+                : delivery.deliver());
+    cluster.ledger("a").log.changeMembers(cluster.members("a", "b"));
+    cluster.await("the joint entry", () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+
+    cluster.stop("b");
+    cluster.start("b");
+
+    cluster.assertNothingLost("a", "b");
+  }
+
+  @Test
+  void aNewcomerIsNotAdmittedIfTheMajorityWentWhileItCaughtUp() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.start("d");
+    var slow = cluster.wires.drop(call -> call.to().equals("d") && call.carriesEntries());
+    var change = cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c", "d"));
+    cluster.await("d to be called", () -> cluster.isPastSuspicion("d"));
+    cluster.kill("c");
+    cluster.stop("b");
+
+    cluster.wires.remove(slow);
+
+    assertThat(succeeds(change)).isFalse();
+    cluster.start("b");
+    cluster.assertNothingLost("a", "b");
+  }
+
+  private CompletableFuture<Void> callANewcomerThatIsAlwaysBusy() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.wires.add(
+        (call, delivery) -> call.to().equals("d") ? new Message.Busy() : delivery.deliver());
+    var change = cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "d"));
+    cluster.await("d to be called", () -> cluster.status("a").lag().containsKey("d"));
+    return change;
+  }
+
+  @Test
+  void aNewcomerThatNeverCatchesUpDoesNotHoldUpAHandOver() throws Exception {
+    callANewcomerThatIsAlwaysBusy();
+
+    assertThat(succeeds(cluster.ledger("a").log.transferLeadership("b"))).isTrue();
+  }
+
+  @Test
+  void aNewcomerThatNeverCatchesUpIsGivenUpOnceAnotherIsWanted() throws Exception {
+    var change = callANewcomerThatIsAlwaysBusy();
+    cluster.start("e");
+
+    cluster.changeMembers("a", "b", "e");
+
+    assertThat(succeeds(change)).isFalse();
+    cluster.assertNothingLost("a", "b", "e");
+  }
+}
