@@ -78,6 +78,11 @@ public final class Bystanders implements Witnesses {
         && topology.group(group).members().contains(mesh.self());
   }
 
+  @Override
+  public boolean hears(String node) {
+    return mesh.live().contains(node);
+  }
+
   private Answer ofShard(int shard) {
     Topology topology = metadata.isCurrent() ? metadata.topology() : null;
     if (topology == null) {

@@ -59,6 +59,10 @@ public final class Mover implements AutoCloseable {
   private final ScheduledExecutorService thread = Threads.pool("mover", 1);
   private final Map<Integer, CompletableFuture<?>> steps = new HashMap<>();
   private final Map<Integer, String> heirs = new HashMap<>();
+
+  /** Of the steps that change a group's members, the move that each serves. */
+  private final Map<Integer, Long> moves = new HashMap<>();
+
   private final Map<String, Member> addresses = new HashMap<>();
   private long nextHandOverAt = Long.MIN_VALUE;
 
@@ -100,6 +104,7 @@ public final class Mover implements AutoCloseable {
       learnAddresses();
       steps.values().removeIf(CompletableFuture::isDone);
       heirs.keySet().retainAll(steps.keySet());
+      moves.keySet().retainAll(steps.keySet());
       Topology topology = metadata.topology();
       if (topology == null) {
         return;
@@ -108,10 +113,8 @@ public final class Mover implements AutoCloseable {
       boolean current = metadata.isCurrent() || hasDeparted(topology);
       for (Log log : host.logs()) {
         GroupStatus status = log.status();
-        if (status.role() == GroupStatus.Role.LEADER && !steps.containsKey(log.group())) {
-          if (!shed(log, status, topology) && current) {
-            lead(log, status, topology);
-          }
+        if (status.role() == GroupStatus.Role.LEADER) {
+          advance(log, status, topology, current);
         }
         if (current) {
           strays.check(status, topology, ClusterClock.monotonicMillis());
@@ -122,6 +125,22 @@ public final class Mover implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.warn("Could not move a replica, and will try again", e);
     }
+  }
+
+  /** A newcomer may take any time to catch up, so that step gives way to a more urgent one. */
+  private void advance(Log log, GroupStatus status, Topology topology, boolean current) {
+    int group = log.group();
+    Long move = moves.get(group);
+    boolean free =
+        !steps.containsKey(group) || (move != null && move != topology.group(group).moves());
+    boolean sick = move != null && shedding(group) == Shedding.ALL;
+    if ((free || sick) && !shed(log, status, topology) && free && current) {
+      lead(log, status, topology);
+    }
+  }
+
+  private Shedding shedding(int group) {
+    return mayLead.getAsBoolean() || group == Topology.METADATA ? health.shedding() : Shedding.ALL;
   }
 
   /** From the nodes themselves, so that the metadata group can find a member that has moved. */
@@ -144,8 +163,7 @@ public final class Mover implements AutoCloseable {
    */
   private boolean shed(Log log, GroupStatus status, Topology topology) {
     Assignment wanted = topology.group(log.group());
-    boolean barred = !mayLead.getAsBoolean() && log.group() != Topology.METADATA;
-    Shedding shedding = barred ? Shedding.ALL : health.shedding();
+    Shedding shedding = shedding(log.group());
     boolean leaves = !wanted.members().contains(mesh.self());
     Predicate<String> suits;
     if (shedding == Shedding.ALL || leaves) {
@@ -192,6 +210,7 @@ public final class Mover implements AutoCloseable {
     Set<String> members = status.members().stream().map(Member::id).collect(Collectors.toSet());
     if (wanted.moving() || !members.equals(Set.copyOf(wanted.members()))) {
       LOG.info("{} moves from {} to {}", Topology.nameOf(group), members, wanted.members());
+      moves.put(group, wanted.moves());
       step(
           group,
           log.changeMembers(topology.members(group))
@@ -201,6 +220,7 @@ public final class Mover implements AutoCloseable {
 
   private void handOver(Log log, String heir) {
     heirs.put(log.group(), heir);
+    moves.remove(log.group());
     step(log.group(), log.transferLeadership(heir));
   }
 

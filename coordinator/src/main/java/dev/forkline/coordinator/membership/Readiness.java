@@ -1,5 +1,7 @@
 package dev.forkline.coordinator.membership;
 
+import static java.util.Comparator.comparing;
+
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.placement.Topology;
@@ -25,7 +27,9 @@ public final class Readiness {
               .formatted(topology.group(Topology.METADATA).members().getFirst())
           : "This coordinator is joining the cluster.";
     }
-    for (GroupStatus replica : replicas) {
+    // A shard may only be waiting for the metadata group.
+    var metadataFirst = comparing((GroupStatus replica) -> replica.group() != Topology.METADATA);
+    for (GroupStatus replica : replicas.stream().sorted(metadataFirst).toList()) {
       if (!replica.ready() && (topology == null || isMember(topology, replica.group(), self))) {
         return Topology.nameOf(replica.group()) + ": " + replica.waitingFor();
       }

@@ -6,6 +6,7 @@ import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Member;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,9 +27,16 @@ public final class Succession {
    */
   private static final int OVERTHROW_PULSE = Pulse.count(1_200);
 
+  /** A node that has just started is still dialling the others. */
+  private static final int DIALLING_PULSES = Pulse.count(2_500);
+
+  private static final int LOOK_EVERY_PULSES = Pulse.count(500);
+
   private final Host host;
   private final Mesh mesh;
   private final BooleanSupplier hasDetours;
+  private final Map<String, Long> unheardSince = new HashMap<>();
+  private long pulse;
 
   /** Without detours, a quiet leader may be well, and only this node's link to it is not. */
   public Succession(Host host, Mesh mesh, BooleanSupplier hasDetours) {
@@ -39,7 +47,7 @@ public final class Succession {
 
   /** Called at every pulse. */
   public void check() {
-    Map<String, Integer> quiet = mesh.quietPulses(FIRST_PULSE);
+    Map<String, Integer> quiet = quietPulses();
     if (quiet.isEmpty()) {
       return;
     }
@@ -56,6 +64,25 @@ public final class Succession {
         log.overthrow(leader);
       }
     }
+  }
+
+  /** The mesh knows only those that it has heard, so a leader that it never has is counted here. */
+  private Map<String, Integer> quietPulses() {
+    var quiet = new HashMap<>(mesh.quietPulses(0));
+    if (pulse++ % LOOK_EVERY_PULSES == 0) {
+      for (Log log : host.logs()) {
+        String leader = log.status().leader();
+        if (leader != null && !leader.equals(mesh.self())) {
+          unheardSince.putIfAbsent(leader, pulse);
+        }
+      }
+    }
+    unheardSince.keySet().removeAll(quiet.keySet());
+    unheardSince.forEach(
+        (id, since) ->
+            quiet.put(id, Math.clamp(pulse - since - DIALLING_PULSES, 0, Integer.MAX_VALUE)));
+    quiet.values().removeIf(pulses -> pulses < FIRST_PULSE);
+    return quiet;
   }
 
   static boolean hearsMajority(GroupStatus group, List<String> live, Set<String> quiet) {

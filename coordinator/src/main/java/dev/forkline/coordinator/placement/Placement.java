@@ -102,11 +102,16 @@ public final class Placement {
   private @Nullable List<String> improve(int group) {
     List<String> members = topology.group(group).members();
     int wanted = topology.sizeOf(group);
-    for (String member : members) {
-      if (topology.removed().contains(member)) {
-        List<String> others = without(members, member);
-        return others.size() < wanted ? growSafely(group, others) : others;
-      }
+    if (hasRemovedMember(topology, topology.group(group))) {
+      // A move that leaves no live majority could not end, and could not be called off either.
+      return members.stream()
+          .filter(topology.removed()::contains)
+          .map(member -> without(members, member))
+          .<@Nullable List<String>>map(
+              others -> others.size() < wanted ? growSafely(group, others) : others)
+          .filter(next -> next != null && hasLiveMajority(next))
+          .findFirst()
+          .orElse(null);
     }
     if (!available.containsAll(members)) {
       return null; // A group that lacks a member is not put at further risk for balance.
@@ -129,6 +134,15 @@ public final class Placement {
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** A removed member counts, since a move that still has one is given a new aim. */
+  private boolean hasLiveMajority(List<String> members) {
+    long absent =
+        members.stream()
+            .filter(id -> !available.contains(id) && !topology.removed().contains(id))
+            .count();
+    return 2 * absent < members.size();
   }
 
   /** The members with a spare in a dead one's place; null if that is not needed, or not safe. */

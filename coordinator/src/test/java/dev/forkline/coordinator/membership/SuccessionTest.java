@@ -2,8 +2,13 @@ package dev.forkline.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.coordinator.clock.Pulse;
+import dev.forkline.coordinator.peers.Trio;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Member;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +46,29 @@ class SuccessionTest {
     assertThat(Succession.hearsMajority(status(0), List.of("b", "other"), Set.of("a"))).isFalse();
   }
 
+  @Test
+  void aLeaderThatOnlyRaftHasEverReachedIsOverthrownWithinFiveSeconds() throws IOException {
+    try (var trio = new Trio()) {
+      var host = new NotingHost();
+      host.hold(status(0, "x", List.of("b", "c", "x")));
+      host.hold(status(1, "a", MEMBERS));
+      var succession = new Succession(host, trio.mesh("b"), () -> true);
+
+      for (int pulse = 0; pulse < Pulse.count(4_500); pulse++) {
+        trio.pulse(1);
+        succession.check();
+      }
+
+      assertThat(host.notes).contains("overthrow x").allMatch(note -> note.endsWith(" x"));
+    }
+  }
+
+  /** Or this build would be shut out of the replicas' port, once its cluster had its format. */
+  @Test
+  void replicasTellEachOtherTheFormatThatThisBuildReads() {
+    assertThat(HostConfig.NEWEST_FORMAT).isEqualTo(Formats.NEWEST);
+  }
+
   private static List<String> standing(int group, int quietPulses) {
     return MEMBERS.stream()
         .filter(id -> Succession.isTurnOf(id, status(group), quietPulses))
@@ -48,8 +76,12 @@ class SuccessionTest {
   }
 
   private static GroupStatus status(int group) {
-    List<Member> members = MEMBERS.stream().map(id -> new Member(id, "127.0.0.1:1")).toList();
+    return status(group, "a", MEMBERS);
+  }
+
+  private static GroupStatus status(int group, String leader, List<String> ids) {
+    List<Member> members = ids.stream().map(id -> new Member(id, "127.0.0.1:1")).toList();
     return new GroupStatus(
-        group, GroupStatus.Role.FOLLOWER, "a", 1, 1, members, true, null, Map.of());
+        group, GroupStatus.Role.FOLLOWER, leader, 1, 1, members, true, null, Map.of());
   }
 }

@@ -159,6 +159,22 @@ class PlacementTest {
     assertThat(back.groups().values()).noneMatch(group -> group.members().contains("c3"));
   }
 
+  @Test
+  void aRemovalThatWouldLeaveNoLiveMajorityWaitsUntilTheDeadAreRemovedToo() {
+    List<String> living = List.of("c0", "c1", "c2");
+    Topology five = found(5, 1, 3);
+
+    Topology waiting = Placement.next(five.removing("c2"), living);
+
+    assertThat(waiting.group(Topology.METADATA)).isEqualTo(five.group(Topology.METADATA));
+    Topology settled =
+        settle(
+            waiting.with(contact(5, 1)).removing("c3").removing("c4"),
+            List.of("c0", "c1", "c2", "c5"));
+    assertThat(settled.group(Topology.METADATA).members())
+        .containsExactlyInAnyOrder("c0", "c1", "c5");
+  }
+
   private static Topology settle(Topology start, List<String> healthy) {
     return settle(start, healthy, List.of());
   }
