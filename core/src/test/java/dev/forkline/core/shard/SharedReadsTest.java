@@ -373,7 +373,9 @@ class SharedReadsTest {
     story.pass(200);
     assertThat(callers(story)).containsExactly("a");
     story.pass(1_000);
-    story.report(new FromWorker.ReadEnded(callOf(story, "a", "load").call().id(), new Outcome.Unknown("503", 0), 1_100));
+    story.report(
+        new FromWorker.ReadEnded(
+            callOf(story, "a", "load").call().id(), new Outcome.Unknown("503", 0), 1_100));
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }
