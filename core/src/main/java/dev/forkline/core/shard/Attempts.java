@@ -151,6 +151,11 @@ final class Attempts {
     toForget.clear();
   }
 
+  /** Whether it holds a place at its tool, whichever leader made it. */
+  boolean isOpen(CallId id) {
+    return open.containsKey(id) || strays.containsKey(id);
+  }
+
   int count() {
     return open.size();
   }

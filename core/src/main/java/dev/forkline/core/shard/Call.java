@@ -11,6 +11,8 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.sharing.Requirement;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
@@ -132,6 +134,31 @@ final class Call implements Outlook.Call {
     require();
   }
 
+  /** Goes on with the retries that an earlier leader logged. */
+  void inherit(Progress.Retry logged, long skewMillis) {
+    time.inherit(logged, skewMillis);
+    failures++;
+    if (logged.abandoned() != null && abandoned == null) {
+      abandoned = standIn(logged.abandoned(), context.now());
+      setback = limits.timeoutReason();
+    }
+  }
+
+  Progress.@Nullable Retry retryToLog(int item) {
+    return isSettled() ? null : time.toLog(item, abandoned == null ? null : abandoned.id);
+  }
+
+  /** An attempt that no worker keeps for this leader, and so none to forget. */
+  private Attempt standIn(CallId id, long at) {
+    var attempt = new Attempt(id, NO_WORKER, this, Attempt.Kind.ADOPTED, false, at, null);
+    attempt.repliedAt = at;
+    return attempt;
+  }
+
+  private boolean isAbandonedAtTool() {
+    return abandoned != null && reads.isAtTool(abandoned.id);
+  }
+
   /** Makes sure that a confirmed attempt is open, queued or due. */
   void require() {
     if (retired || isSettled() || ownOpen() > 0) {
@@ -205,7 +232,7 @@ final class Call implements Outlook.Call {
   }
 
   private void excuseQueueing() {
-    if (limits.excusesQueueing() && abandoned == null) {
+    if (limits.excusesQueueing() && !isAbandonedAtTool()) {
       time.extend(context.now() - queuedAt);
     }
   }
@@ -217,11 +244,13 @@ final class Call implements Outlook.Call {
     }
     // If that attempt was not the serial run's, the serial run's own would have taken as long.
     time.start(reads.turnAt() + Math.max(limits.timeoutMillis(), limits.retryForMillis()));
-    if (context.now() >= time.until()) {
+    if (context.now() < time.until()) {
+      reads.wakeAt(time.until());
+    } else if (isAbandonedAtTool()) {
       giveUp(abandoned, limits.timeoutReason());
       reads.wake();
     } else {
-      reads.wakeAt(time.until());
+      reads.wakeAt(context.now() + ASK_TO_RETRY_MILLIS); // Its worker may yet tell a new leader.
     }
   }
 

@@ -33,7 +33,7 @@ final class Precedents {
   /** Only once the version's barrier is committed. Null if any call will do. */
   @Nullable Milestone of(Version version, Prefix prefix) {
     boolean polls = prefix.runbook().steps().get(version.step()).poll() != null;
-    // A new leader counts a poll's rounds from 0 again, though some may have been answered.
+    // A new leader may not know of a poll's last rounds, though they have been answered.
     boolean goesOn = polls || prefix.submission().resumedFrom() != null;
     return Stream.of(
             version.after() >= 0 ? ofBarrier(version.after()) : null,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.speculation.EqualItems;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Evaluated;
@@ -41,6 +42,7 @@ final class ReadTurn implements Turn {
   private final Step step;
   private final Demand.Calls demand;
   private final ItemCalls items;
+  private final RetryLog log;
 
   /** For each item, how many earlier ones have its arguments. No poll has a list. */
   private final int[] repeats;
@@ -58,7 +60,13 @@ final class ReadTurn implements Turn {
     this.entry = entry;
     this.step = entry.step();
     this.demand = demand;
-    roundAt = entry.turnAt();
+    log = new RetryLog(entry.context(), run.logbook(), run.prefix().confirmedAt());
+    Progress.Round reached = log.round();
+    round = reached == null ? 0 : reached.number();
+    roundAt = reached == null ? entry.turnAt() : Math.max(entry.turnAt(), reached.dueAt());
+    if (step.poll() != null || log.inherits()) {
+      this.entry = entry.since(cameAt());
+    }
     run.reads().dropRefutedJobs(step, demand.items());
     var equal = new EqualItems();
     repeats = demand.items().stream().mapToInt(item -> equal.before(item.args())).toArray();
@@ -74,6 +82,7 @@ final class ReadTurn implements Turn {
     long freshFor = run.prefix().tool(step).freshForMillis();
     long freshFrom = roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS);
     List<Call> calls = items.advance(call -> giveTurn(call, freshFrom));
+    log.note(calls);
     var outputs = new ArrayList<Json>(calls.size());
     long bytes = 0;
     Roster roster = demand.roster();
@@ -118,7 +127,9 @@ final class ReadTurn implements Turn {
 
   private Call call(int item) {
     Json args = demand.items().get(item).args();
-    return run.reads().call(step, run.prefix().version(step, args, round + repeats[item]));
+    Call call = run.reads().call(step, run.prefix().version(step, args, round + repeats[item]));
+    log.passOn(item, call);
+    return call;
   }
 
   private void giveTurn(Call call, long freshFrom) {
@@ -142,13 +153,20 @@ final class ReadTurn implements Turn {
    * Unless the workflow was prepared, any call for the first step was sent in its turn, whatever
    * the leaders' clocks say.
    */
-  private void keepAdopted(Call call, long freshFrom) {
+  private boolean isFirst() {
+    return step.index() == 0 && run.prefix().submission().preparedAt() == null;
+  }
+
+  /** When the step's turn came, under whichever leader. */
+  private long cameAt() {
     long logged = run.prefix().confirmedAt();
-    boolean first = step.index() == 0 && run.prefix().submission().preparedAt() == null;
-    long cameAt = first ? logged : Math.min(run.turnAt(), entry.context().endOf(logged, logged));
-    if (step.poll() != null
-        || call.keepAdopted(first ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt))) {
-      entry = entry.since(cameAt);
+    return isFirst() ? logged : Math.min(run.turnAt(), entry.context().endOf(logged, logged));
+  }
+
+  private void keepAdopted(Call call, long freshFrom) {
+    if (step.poll() == null
+        && call.keepAdopted(isFirst() ? Long.MIN_VALUE : freshFrom - (roundAt - cameAt()))) {
+      entry = entry.since(cameAt());
     }
   }
 
@@ -192,6 +210,7 @@ final class ReadTurn implements Turn {
     run.reads().onRoundAnswered(step);
     round++;
     roundAt = next;
+    log.noteRound(round, next);
     run.wakeAt(next);
     return Verdict.RUNNING;
   }

@@ -14,6 +14,7 @@ import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.sharing.Milestone;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
@@ -321,6 +322,10 @@ final class Reads {
                   && !wanted.contains(call.version().args()),
           List.of());
     }
+  }
+
+  boolean isAtTool(CallId attempt) {
+    return attempts.isOpen(attempt);
   }
 
   void forget(Attempt attempt) {

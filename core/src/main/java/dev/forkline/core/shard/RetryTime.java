@@ -1,5 +1,9 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Progress;
+import org.jspecify.annotations.Nullable;
+
 /**
  * When one read may next be sent, and until when it is retried.
  *
@@ -10,7 +14,13 @@ package dev.forkline.core.shard;
 final class RetryTime {
   private static final long NOT_DUE = Long.MAX_VALUE;
 
+  /** The logged end is rounded up to this, so that a brief delay is no news. */
+  private static final long LOGGED_MILLIS = 250;
+
   private long until = Alarms.NEVER;
+
+  /** What has been added to an earlier leader's end. The next leader adds its own. */
+  private long skewMillis;
 
   /** The latest that it can be made to end at: a poll's {@code for}. */
   private long latest = Alarms.NEVER;
@@ -84,6 +94,26 @@ final class RetryTime {
 
   long allowedAt() {
     return allowedAt;
+  }
+
+  /** Goes on from what an earlier leader logged, by a clock that may be this far off. */
+  void inherit(Progress.Retry logged, long skew) {
+    if (logged.until() != Alarms.NEVER) {
+      until = logged.until() + skew;
+      skewMillis = skew;
+    }
+    if (logged.notBefore() > 0) {
+      allowFrom(logged.notBefore() + skew);
+    }
+  }
+
+  /** What a new leader must know, or null if there is nothing. */
+  Progress.@Nullable Retry toLog(int item, @Nullable CallId abandoned) {
+    if (!hasStarted()) {
+      return allowedAt == 0 ? null : new Progress.Retry(item, until, allowedAt, null);
+    }
+    long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
+    return new Progress.Retry(item, rounded, allowedAt, abandoned);
   }
 
   void allowFrom(long time) {

@@ -1,0 +1,69 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.state.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Carries the retries and the round of the read whose turn it is from one leader to the next. */
+final class RetryLog {
+  private final Context context;
+  private final Logbook logbook;
+  private final long skewMillis;
+
+  /** By item, until that has a call under this leader. */
+  private final Map<Integer, Progress.Retry> inherited = new TreeMap<>();
+
+  RetryLog(Context context, Logbook logbook, long turnCameAt) {
+    this.context = context;
+    this.logbook = logbook;
+    skewMillis = context.skewAt(turnCameAt);
+    requireNonNullElse(logbook.progress().retries(), List.<Progress.Retry>of())
+        .forEach(retry -> inherited.put(retry.item(), retry));
+  }
+
+  /** The round that an earlier leader had reached, by this one's clock. */
+  Progress.@Nullable Round round() {
+    Progress.Round logged = logbook.progress().round();
+    return logged == null ? null : new Progress.Round(logged.number(), logged.dueAt() + skewMillis);
+  }
+
+  boolean inherits() {
+    return !inherited.isEmpty();
+  }
+
+  void passOn(int item, Call call) {
+    Progress.Retry retry = inherited.remove(item);
+    if (retry != null) {
+      call.inherit(retry, skewMillis);
+    }
+  }
+
+  /** Logs where the calls of the first items stand, if that is news. */
+  void note(List<Call> calls) {
+    var retries = new ArrayList<Progress.Retry>(0);
+    for (int item = 0; item < calls.size(); item++) {
+      Progress.Retry retry = calls.get(item).retryToLog(item);
+      if (retry != null) {
+        retries.add(retry);
+      }
+    }
+    retries.addAll(inherited.values());
+    log(retries.isEmpty() ? null : List.copyOf(retries), logbook.progress().round());
+  }
+
+  void noteRound(int number, long dueAt) {
+    log(null, new Progress.Round(number, dueAt));
+  }
+
+  private void log(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {
+    if (context.node.catalog().format() >= Formats.THIRD) {
+      logbook.noteReads(retries, round);
+    }
+  }
+}
