@@ -9,6 +9,7 @@ import java.util.Map;
 final class History {
   private final List<String> sequence = new ArrayList<>();
   private final Map<Long, String> leaders = new HashMap<>();
+  private final Map<Long, String> senders = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
 
   synchronized void applied(String node, int place, String entry) {
@@ -23,6 +24,12 @@ final class History {
   synchronized void led(String node, long term) {
     String other = leaders.put(term, node);
     check(other == null, "term " + term + " was led by " + other + " and then by " + node);
+  }
+
+  /** Unlike {@link #led}, this sees a leader that never commits. */
+  synchronized void sentEntries(String node, long term) {
+    String other = senders.put(term, node);
+    check(other == null || other.equals(node), other + " and " + node + " both lead term " + term);
   }
 
   synchronized void check(boolean holds, String violation) {

@@ -1,5 +1,6 @@
 package dev.forkline.replication;
 
+import dev.forkline.replication.wire.Message;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +28,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomFaultsTest extends ClusterStory {
   private static final List<String> NODES = List.of("a", "b", "c", "d", "e");
 
+  private static final List<String> WITH_SPARES = List.of("a", "b", "c", "d", "e", "f", "g");
+
   private final Random random = new Random();
   private final Random manner = new Random();
   private final Set<String> running = new HashSet<>();
   private final Set<String> shortOfData = new HashSet<>();
   private final Map<String, Path> copies = new HashMap<>();
   private List<String> members = List.of();
+  private int mostShort;
   private volatile boolean loading = true;
 
   @ParameterizedTest
@@ -55,6 +59,23 @@ class RandomFaultsTest extends ClusterStory {
     run(seed, 60, this::faultOrMove);
   }
 
+  @Tag("long")
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void membersChangeWhileDisksAndNetworkFail(long seed) throws Exception {
+    found(seed);
+    try (var moves = new Moves(cluster, members)) {
+      strike(60, () -> anyFaultOrMove(moves));
+      cluster.wires.heal();
+      startAll(WITH_SPARES);
+      cluster.await("the last move to end", () -> !moves.isMoving());
+      cluster.assertNothingLost(moves.members().toArray(String[]::new));
+      System.out.printf(
+          "seed %d: %d entries acknowledged, %d moves%n",
+          seed, cluster.acknowledged.size(), moves.ended());
+    }
+  }
+
   static LongStream seeds() {
     long first = Long.getLong("firstSeed", 100);
     return LongStream.range(first, first + Long.getLong("seeds", 8));
@@ -65,12 +86,32 @@ class RandomFaultsTest extends ClusterStory {
   }
 
   private void run(long seed, int faults, Fault fault) throws Exception {
+    found(seed);
+    strike(faults, fault);
+    cluster.wires.heal();
+    startAll(members);
+    cluster.changeMembers(members.toArray(String[]::new));
+    cluster.assertNothingLost(members.toArray(String[]::new));
+    System.out.printf("seed %d: %d entries acknowledged%n", seed, cluster.acknowledged.size());
+  }
+
+  private void found(long seed) throws Exception {
     random.setSeed(seed);
     manner.setSeed(~seed);
     members = NODES.subList(0, seed % 2 == 0 ? 5 : 3);
+    mostShort = members.size() / 2;
     cluster.snapshotEvery = 20;
+    cluster.wires.watcher =
+        call -> {
+          if (call.request() instanceof Message.Append append) {
+            cluster.history.sentEntries(call.from(), append.raft().getLeaderTerm());
+          }
+        };
     cluster.found(members.toArray(String[]::new));
     running.addAll(members);
+  }
+
+  private void strike(int faults, Fault fault) throws Exception {
     Thread load = Thread.ofPlatform().start(this::load);
     try {
       for (int i = 0; i < faults; i++) {
@@ -81,11 +122,6 @@ class RandomFaultsTest extends ClusterStory {
       loading = false;
       load.join();
     }
-    cluster.wires.heal();
-    startAll(members);
-    cluster.changeMembers(members.toArray(String[]::new));
-    cluster.assertNothingLost(members.toArray(String[]::new));
-    System.out.printf("seed %d: %d entries acknowledged%n", seed, cluster.acknowledged.size());
   }
 
   /** Appends at every replica that believes it leads, deposed ones too. */
@@ -138,6 +174,34 @@ class RandomFaultsTest extends ClusterStory {
     cluster.latestLeader().ifPresent(leader -> leader.log.changeMembers(wanted));
   }
 
+  /**
+   * A move is nearly always open. Those that have left keep their replicas for a while, or for
+   * good.
+   */
+  private void anyFaultOrMove(Moves moves) throws Exception {
+    boolean free = !moves.isMoving();
+    members = moves.holders();
+    String spare = pick(WITH_SPARES.stream().filter(node -> !members.contains(node)).toList());
+    String out = pick(members);
+    shortOfData.removeIf(node -> members.contains(node) && cluster.isReady(node));
+    if (random.nextInt(4) == 0 && running.contains(spare) && free) {
+      cluster.host(spare).remove(Cluster.GROUP, cluster.members(members.toArray(String[]::new)));
+    }
+    if (free && (!shortOfData.contains(spare) || hasRoomForOneShort())) {
+      startAll(List.of(spare));
+      moves.begin(out, spare);
+      members = moves.holders();
+      Thread.sleep(random.nextLong(Cluster.ELECTION_MILLIS));
+    }
+    if (random.nextInt(3) == 0) {
+      cluster.wires.heal(); // Or the group would seldom get as far as a move's later steps.
+      startAll(members);
+      Thread.sleep(4 * Cluster.ELECTION_MILLIS);
+    } else {
+      anyFault();
+    }
+  }
+
   private void networkFault() {
     String node = pick(members);
     String other = pick(members);
@@ -183,7 +247,7 @@ class RandomFaultsTest extends ClusterStory {
     int damage = random.nextInt(3);
     shortOfData.removeIf(cluster::isReady);
     stop(node);
-    if (shortOfData.contains(node) || shortOfData.size() < members.size() / 2) {
+    if (shortOfData.contains(node) || hasRoomForOneShort()) {
       shortOfData.add(node);
       Path copy = copies.get(node);
       if (damage == 0 || copy == null) {
@@ -193,6 +257,10 @@ class RandomFaultsTest extends ClusterStory {
       }
     }
     startAll(List.of(node));
+  }
+
+  private boolean hasRoomForOneShort() {
+    return members.stream().filter(shortOfData::contains).count() < mostShort;
   }
 
   private void stop(String node) {
