@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
@@ -127,6 +128,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   @Override
   public ReadRoom readRoom() {
     return intake.reads;
+  }
+
+  @Override
+  public ArgsRoom argsRoom() {
+    return intake.args;
   }
 
   @Override

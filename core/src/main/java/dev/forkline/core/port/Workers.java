@@ -29,6 +29,11 @@ public interface Workers {
     return ReadRoom.unlimited();
   }
 
+  /** The same for their steps' evaluated arguments. */
+  default ArgsRoom argsRoom() {
+    return ArgsRoom.unlimited();
+  }
+
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
   boolean hasStopped(WorkerId worker);
 }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.StepRecord;
-import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
@@ -49,22 +48,23 @@ record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open)
         return false;
       }
     }
-    return open == null || isOrdered(calls.items().get(items.size()), open.order());
+    return open == null || isOrdered(calls.items().get(items.size()), open);
   }
 
-  private boolean isOrdered(Invocation wanted, Write.Order order) {
-    KeyId key = prefix.keyId(requireNonNull(prefix.next().tool()), wanted);
-    return Objects.equals(key, order.sharedKey()) && order.args().sameValue(wanted.args());
+  private boolean isOrdered(Invocation wanted, Delivery write) {
+    KeyId key = prefix.keyId(requireNonNull(prefix.next().tool()), wanted.sharedKey());
+    return Objects.equals(key, write.order().sharedKey()) && write.args().sameValue(wanted.args());
   }
 
   /** The calls that are logged, and no others. */
   Demand.Calls demand() {
+    Step step = prefix.next();
     var calls = new ArrayList<Invocation>();
     items.forEach(item -> calls.add(new Invocation(args(item), null)));
     if (open != null) {
-      calls.add(new Invocation(open.order().args(), null));
+      // A single write's record takes its arguments from the write.
+      calls.add(new Invocation(step.isForEach() ? open.args() : Json.NULL, null));
     }
-    Step step = prefix.next();
     var unknown = new Roster(Collections.nCopies(calls.size(), new Roster.Item(Json.NULL, null)));
     return new Demand.Calls(calls, step.isForEach(), step.continuesPerItem() ? unknown : null);
   }

@@ -43,6 +43,7 @@ final class Context {
   final Allowances allowances;
   final Agenda agenda;
   final StepRooms rooms;
+  final ArgsPortions args;
   final Sharers sharers = new Sharers(this);
 
   private final Deque<Runnable> chores = new ArrayDeque<>();
@@ -70,6 +71,7 @@ final class Context {
     keyLinks = new KeyLinks(this);
     agenda = new Agenda(this);
     rooms = new StepRooms(this);
+    args = new ArgsPortions(this);
   }
 
   long now() {
@@ -202,6 +204,7 @@ final class Context {
       ticket.onGrant.run();
     } else {
       rooms.admitted(number);
+      args.admitted(number);
     }
   }
 
@@ -212,6 +215,7 @@ final class Context {
   void leaveGate() {
     endLeases();
     rooms.closeAll();
+    args.closeAll();
     List.copyOf(tickets.values()).forEach(Ticket::giveUp);
     sharers.closeAll();
     node.gate().resigned(seat.shard(), now);

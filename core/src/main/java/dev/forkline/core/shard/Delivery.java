@@ -34,15 +34,14 @@ final class Delivery {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
   private final Context context;
+  private final KeptOrder kept;
   private final Runnable onForgotten;
   private final Alarms.Alarm alarm;
 
   /** Another node's clock set an inherited pause, and a Retry-After must not be cut short. */
   private final long notBefore;
 
-  // These four are shared with the threads that ask mayLeave.
-  private volatile Write.Order order;
-  private volatile Tool tool;
+  // These two are shared with the threads that ask mayLeave.
   private volatile Write.State state;
   private volatile @Nullable CallId keptBack;
   private Runnable onChange = () -> {};
@@ -55,26 +54,20 @@ final class Delivery {
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private int lateAttempts;
-  private int bindings;
   private long reportAt;
   private boolean held;
   private boolean recorded;
   private boolean forgotten;
 
-  /** Whether the store has its order, which need then not be logged again. */
-  private boolean stored;
-
   Delivery(Context context, Write write, boolean stored, Runnable onForgotten) {
-    this.stored = stored;
     this.context = context;
     this.onForgotten = onForgotten;
-    order = write.order();
+    kept = new KeptOrder(context, write.order(), stored);
     state = write.state();
-    tool = Tool.of(order.tool());
     notBefore =
         state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
     alarm = context.alarms.make(this::proceed);
-    senders = new Senders(context, order.id(), tool, this::wake);
+    senders = new Senders(context, order().id(), tool(), this::wake);
     if (!isCleared()) {
       change(WriteMachine::onRestored);
     }
@@ -83,8 +76,17 @@ final class Delivery {
     wake();
   }
 
+  /** Its arguments may be only a size; {@link #args} has them. */
   Write.Order order() {
-    return order;
+    return kept.brief();
+  }
+
+  Json args() {
+    return kept.whole().args();
+  }
+
+  private Tool tool() {
+    return kept.tool();
   }
 
   Write.State state() {
@@ -100,8 +102,10 @@ final class Delivery {
     return held;
   }
 
+  /** Without its arguments. */
   @Nullable Doubt doubt() {
-    return new Write(order, state).doubt(!isCleared());
+    Doubt doubt = new Write(order(), state).doubt(!isCleared());
+    return doubt == null ? null : doubt.withoutArgs();
   }
 
   /** False while the cluster of a backup may have made it, and no person has decided. */
@@ -111,7 +115,7 @@ final class Delivery {
 
   /** Whether a cancel would have withdrawn it after a restore, were its key not shared. */
   boolean isInDoubtForItsKeyAlone() {
-    return order.sharedKey() != null && !isCleared() && !state.maybeApplied();
+    return order().sharedKey() != null && !isCleared() && !state.maybeApplied();
   }
 
   /** Names the worker to use for the first attempt, if it is still there. */
@@ -150,7 +154,7 @@ final class Delivery {
   }
 
   void halt(boolean byPerson) {
-    change(machine -> machine.halt(byPerson, order.sharedKey() != null, context.now()));
+    change(machine -> machine.halt(byPerson, order().sharedKey() != null, context.now()));
   }
 
   void detach() {
@@ -168,7 +172,7 @@ final class Delivery {
   }
 
   private WriteMachine machine() {
-    return new WriteMachine(tool, state, context.skewAt(state.firstAt()), context.restoreId());
+    return new WriteMachine(tool(), state, context.skewAt(state.firstAt()), context.restoreId());
   }
 
   private void change(Consumer<WriteMachine> move) {
@@ -179,7 +183,7 @@ final class Delivery {
       state = machine.state(state.revision() + 1);
       log();
       if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
-        Notices.reportLost(context, order.id(), Write.RESTORED);
+        Notices.reportLost(context, order().id(), Write.RESTORED);
       }
       reportAt = 0;
       onChange.run();
@@ -188,17 +192,7 @@ final class Delivery {
   }
 
   void log() {
-    long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
-    if (stored && context.node.catalog().format() >= Formats.SECOND) {
-      context.journal.record(
-          namespace(), order.id(), new Fact.WriteMoved(order.id(), state), output);
-      return;
-    }
-    var fact = new Fact.WriteChanged(new Write(order, state));
-    context.journal.record(
-        namespace(), order.id(), fact, order.args().size() + order.tool().size() + output);
-    int binding = bindings;
-    context.journal.eventually(namespace(), () -> stored |= binding == bindings);
+    kept.log(state);
   }
 
   private void wake() {
@@ -217,15 +211,16 @@ final class Delivery {
     }
     if (state.stage() instanceof Write.Stage.Due(long at, _)) {
       releaseFrom(Math.max(at, notBefore));
-    } else {
+    } else if (!(state.stage() instanceof Write.Stage.Released)) {
       leaveQueue();
+      kept.putDown();
     }
-    if (order.sharedKey() != null && context.now() >= reportAt) {
+    if (order().sharedKey() != null && context.now() >= reportAt) {
       reportToKeyShard();
     }
     if (isSpent()) {
       forget();
-    } else if (order.sharedKey() != null) {
+    } else if (order().sharedKey() != null) {
       alarm.ringBy(reportAt);
     }
   }
@@ -253,8 +248,8 @@ final class Delivery {
     if (state.stage() instanceof Write.Stage.Released released) {
       CallLimits limits =
           step == null
-              ? new CallLimits(tool, tool.timeoutMillis(), tool.retryForMillis(), false)
-              : step.limits(tool);
+              ? new CallLimits(tool(), tool().timeoutMillis(), tool().retryForMillis(), false)
+              : step.limits(tool());
       if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
         change(machine -> machine.onOverdue(limits.timeoutReason(), context.now()));
       }
@@ -264,12 +259,13 @@ final class Delivery {
   private void releaseFrom(long at) {
     boolean paused = context.node.catalog().pausesWrites();
     boolean wasHeld = held;
-    held = context.holds(order, tool);
+    held = context.holds(order(), tool());
     if (held != wasHeld) {
       onChange.run();
     }
     if (held || paused || context.now() < at) {
       leaveQueue();
+      kept.putDown();
       alarm.ringBy(held || paused ? context.now() + Backoff.RECHECK_MILLIS : at);
       return;
     }
@@ -277,20 +273,23 @@ final class Delivery {
       change(machine -> machine.askPerson(context.now()));
       return;
     }
-    if (step == null && !order.id().isNotice()) {
+    if (step == null && !order().id().isNotice()) {
       return; // Until it is attached.
+    }
+    if (!kept.takeUp(this::wake)) {
+      return;
     }
     if (machine().hasNeverLeft() && isRedefined()) {
       rebind();
     }
     String dropped =
-        ticket == null && machine().mayFail() ? UnusedArgs.ofWrite(tool, order.args()) : null;
+        ticket == null && machine().mayFail() ? UnusedArgs.ofWrite(tool(), order().args()) : null;
     if (dropped != null) {
       change(machine -> machine.refuse(dropped));
       return;
     }
     if (ticket == null) {
-      ticket = context.queue(target(), order.workflowStartedAt(), this::wake);
+      ticket = context.queue(target(), order().workflowStartedAt(), this::wake);
     }
     if (!ticket.isGranted()) {
       return;
@@ -311,22 +310,19 @@ final class Delivery {
 
   /** A notice has no step to say which definition it would use. */
   private Tool toolInCatalog() {
-    Tool current = context.node.catalog().tool(namespace(), tool.name());
-    return current != null && current.effect() == ToolEffect.WRITE ? current : tool;
+    Tool current = context.node.catalog().tool(namespace(), tool().name());
+    return current != null && current.effect() == ToolEffect.WRITE ? current : tool();
   }
 
   private boolean isRedefined() {
-    return !currentTool.get().source().equals(tool.source());
+    return !currentTool.get().source().equals(tool().source());
   }
 
   /** Its first attempt uses the definition of that moment, however long it has waited. */
   private void rebind() {
     leaveQueue();
-    tool = currentTool.get();
-    order = order.withTool(tool.source());
-    senders = new Senders(context, order.id(), tool, this::wake);
-    bindings++;
-    stored = false;
+    kept.redefine(currentTool.get());
+    senders = new Senders(context, order().id(), tool(), this::wake);
     log();
   }
 
@@ -339,19 +335,20 @@ final class Delivery {
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     change(machine -> machine.release(attempt, third, now));
     senders.expect(attempt, within, permit);
-    WriteId id = order.id();
+    WriteId id = order().id();
     var plain =
         new ToolCall(
                 attempt.call(),
                 id.workflow(),
                 id.step(),
-                order.tool(),
-                order.args(),
+                order().tool(),
+                order().args(),
                 false,
-                order.idempotencyKey(),
-                order.traceParent())
-            .withRules(order.rules());
-    boolean dated = order.sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
+                order().idempotencyKey(),
+                order().traceParent())
+            .withRules(order().rules());
+    boolean dated =
+        order().sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall aged = dated ? plain.wantingAge() : plain;
     ToolCall call = third ? aged.wantingTimes() : aged;
     context.journal.then(
@@ -387,7 +384,7 @@ final class Delivery {
   }
 
   private boolean mustWait() {
-    return context.node.catalog().pausesWrites() || context.holds(order, tool);
+    return context.node.catalog().pausesWrites() || context.holds(order(), tool());
   }
 
   private void withhold(CallId call) {
@@ -396,21 +393,20 @@ final class Delivery {
   }
 
   void reportToKeyShard() {
-    KeyId key = requireNonNull(order.sharedKey());
+    KeyId key = requireNonNull(order().sharedKey());
     Doubt doubt = doubt();
     reportAt = context.keyLinks.repeatAt();
     KeyMessage report =
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
-              new KeyMessage.Unsettled(
-                  key, order.id(), state.revision(), doubt == null ? null : doubt.withoutArgs());
+              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
-              new KeyMessage.Settled(key, order.id(), null);
+              new KeyMessage.Settled(key, order().id(), null);
           case Write.Stage.Applied(Json output, var error, _, long at) ->
               new KeyMessage.Settled(
                   key,
-                  order.id(),
-                  new SharedKey.Receipt(order.args(), output, error, state.resolved(), at));
+                  order().id(),
+                  new SharedKey.Receipt(args(), output, error, state.resolved(), at));
         };
     int revision = state.revision();
     context.journal.then(
@@ -434,27 +430,29 @@ final class Delivery {
           case Write.Stage.Due _, Write.Stage.Released _ -> false;
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ -> true;
           case Write.Stage.InDoubt _ ->
-              order.sharedKey() == null && !isNoticeKeptBack() && !awaitsItsSender();
-          case Write.Stage.Applied _ -> order.sharedKey() == null || recorded;
+              order().sharedKey() == null && !isNoticeKeptBack() && !awaitsItsSender();
+          case Write.Stage.Applied _ -> order().sharedKey() == null || recorded;
         };
   }
 
   /** A silent worker may yet say that it never sent a notice, which can then be sent. */
   private boolean awaitsItsSender() {
-    return order.id().isNotice()
+    return order().id().isNotice()
         && !state.halted()
         && !state.senders().isEmpty()
         && context.now() < state.firstAt() + SILENT_SENDER_MILLIS;
   }
 
   boolean isNoticeKeptBack() {
-    return order.id().isNotice() && !isCleared();
+    return order().id().isNotice() && !isCleared();
   }
 
   private void forget() {
     forgotten = true;
+    leaveQueue();
+    kept.putDown();
     alarm.clear();
-    context.journal.record(namespace(), order.id(), new Fact.WriteForgotten(order.id()), 0);
+    context.journal.record(namespace(), order().id(), new Fact.WriteForgotten(order().id()), 0);
     onForgotten.run();
   }
 
@@ -470,11 +468,15 @@ final class Delivery {
   }
 
   private String namespace() {
-    return order.id().workflow().namespace();
+    return order().id().workflow().namespace();
   }
 
   private Gate.Target target() {
     return new Gate.Target(
-        namespace(), order.runbook(), tool, order.args(), Priority.of(order.priority()));
+        namespace(),
+        order().runbook(),
+        tool(),
+        tool().maxRatePer() == null ? Json.NULL : args(),
+        Priority.of(order().priority()));
   }
 }

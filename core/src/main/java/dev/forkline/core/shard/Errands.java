@@ -1,8 +1,12 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.room.Room;
 import dev.forkline.runbook.expression.Ration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,7 @@ final class Errands {
   private final String namespace;
   private final Runnable wake;
   private @Nullable Map<Key, Errand> errands;
+  private @Nullable NavigableMap<Integer, ArgsPortions.Portion> rooms;
   private @Nullable Ration ration;
   private long rationAt;
 
@@ -85,8 +90,31 @@ final class Errands {
         });
   }
 
+  /** Lets go of one result, which has been given. */
+  void drop(int step, Object what) {
+    if (errands != null) {
+      errands.remove(new Key(step, what));
+    }
+  }
+
+  /** Whether a result of this size may be kept until its step is forgotten. */
+  boolean mayKeep(int step, long bytes) {
+    if (!context.args.isLarge(bytes)) {
+      return true;
+    }
+    ArgsPortions.Portion portion = context.args.spare(new Room.Line(namespace, "plans"), bytes);
+    if (portion != null) {
+      rooms = rooms == null ? new TreeMap<>() : rooms;
+      Optional.ofNullable(rooms.put(step, portion)).ifPresent(ArgsPortions.Portion::close);
+    }
+    return portion != null;
+  }
+
   /** Drops the work for the steps up to this one. */
   void forget(int step) {
+    while (rooms != null && !rooms.isEmpty() && rooms.firstKey() <= step) {
+      rooms.pollFirstEntry().getValue().close();
+    }
     if (errands != null) {
       errands.forEach((key, errand) -> errand.wanted = key.step() > step);
       errands.values().removeIf(errand -> !errand.wanted);

@@ -1,12 +1,9 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
-import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +22,11 @@ final class KeyClaim {
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
-  KeyClaim(Context context, Run run, Write.Order order, long windowMillis) {
+  KeyClaim(Context context, Run run, KeyId key, WriteId write, long windowMillis) {
     this.context = context;
     this.run = run;
-    String runbook = context.hasFormat(Formats.THIRD) ? order.runbook() : null;
-    claim =
-        new KeyMessage.Claim(requireNonNull(order.sharedKey()), order.id(), windowMillis, runbook);
+    String runbook = context.hasFormat(Formats.THIRD) ? run.prefix().submission().runbook() : null;
+    claim = new KeyMessage.Claim(key, write, windowMillis, runbook);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
   }
@@ -81,6 +77,12 @@ final class KeyClaim {
   /** An earlier leader may have evaluated another key for the same write. */
   boolean isOf(WriteId write, KeyId key) {
     return claim.claimant().equals(write) && claim.key().equals(key);
+  }
+
+  boolean isHeld() {
+    KeyId key = claim.key();
+    String runbook = run.prefix().submission().runbook();
+    return context.node.catalog().holds(key.namespace(), runbook, key.tool());
   }
 
   boolean isGranted() {

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One workflow's progress. Each change goes to the journal, and to those who wait for it. */
@@ -77,6 +79,26 @@ final class Logbook {
     var items = new ArrayList<>(progress.items());
     items.add(item);
     update(progress.committed(), Phase.RUNNING, List.copyOf(items), progress.stop());
+    lightenOnceCommitted();
+  }
+
+  /** It can wait for days with its items or its doubt, so it keeps only the store's stand-ins. */
+  private void lightenOnceCommitted() {
+    if (context.args.isLarge(progress.bytes())) {
+      context.journal.eventually(namespace(), this::lighten);
+    }
+  }
+
+  private void lighten() {
+    Progress stored = context.store.progress(submission.key());
+    if (stored == null || stored.committed() != progress.committed()) {
+      return;
+    }
+    if (stored.phase() instanceof Phase.Doubting && shows(stored.phase())) {
+      progress = progress.withPhase(stored.phase());
+    }
+    List<StepRecord> later = progress.items().stream().skip(stored.items().size()).toList();
+    progress = progress.withItems(Stream.concat(stored.items().stream(), later.stream()).toList());
   }
 
   /** Logs how far the read whose turn it is has come, if that is news. No client waits for it. */
@@ -101,10 +123,13 @@ final class Logbook {
     return step < committedAt.size();
   }
 
-  /** The phase that shows this doubt. */
-  Phase doubting(String step, Doubt doubt) {
+  /** The phase that shows this doubt. Its arguments are read only if it is news. */
+  Phase doubting(String step, Doubt doubt, Supplier<Json> args) {
     numbering = Progress.Numbering.next(numbering, doubt);
-    return new Phase.Doubting(step, doubt.plus(numbering.offset()));
+    Doubt numbered = doubt.plus(numbering.offset());
+    return shows(new Phase.Doubting(step, numbered))
+        ? progress.phase()
+        : new Phase.Doubting(step, numbered.withArgs(args.get()));
   }
 
   /** After a restore, a later item of the same step can still show a doubt. */
@@ -125,10 +150,17 @@ final class Logbook {
   }
 
   void enter(Phase phase) {
-    if (!withoutArgs(phase).equals(withoutArgs(progress.phase()))) {
+    if (!shows(phase)) {
       update(progress.committed(), phase, progress.items(), progress.stop());
       context.journal.eventually(namespace(), () -> observe(new Effect.Observation.Entered(phase)));
+      if (phase instanceof Phase.Doubting) {
+        lightenOnceCommitted();
+      }
     }
+  }
+
+  boolean shows(Phase phase) {
+    return withoutArgs(phase).equals(withoutArgs(progress.phase()));
   }
 
   /** A write's arguments never change, and a new leader may have only their stand-in. */
@@ -174,6 +206,7 @@ final class Logbook {
   void begin() {
     itemsLogged = 0;
     log();
+    lightenOnceCommitted();
   }
 
   private void log() {

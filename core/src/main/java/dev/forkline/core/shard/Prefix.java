@@ -214,7 +214,7 @@ final class Prefix {
         tool.source(),
         invocation.args(),
         Digests.of(key.toString(), nonce, step, Integer.toString(item)),
-        keyId(tool.name(), invocation),
+        keyId(tool.name(), invocation.sharedKey()),
         submission.traceParent(),
         submission.startedAt(),
         submission.priority(),
@@ -226,8 +226,7 @@ final class Prefix {
   }
 
   /** Null unless the write has a shared key. */
-  @Nullable KeyId keyId(String tool, Invocation invocation) {
-    String text = invocation.sharedKey();
+  @Nullable KeyId keyId(String tool, @Nullable String text) {
     return text == null ? null : new KeyId(submission.key().namespace(), tool, Digests.of(text));
   }
 

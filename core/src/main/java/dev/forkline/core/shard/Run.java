@@ -50,6 +50,10 @@ final class Run implements ReadsOwner {
   private Planner.@Nullable Lookahead lookahead;
 
   private @Nullable Turn turn;
+
+  /** What the step whose turn it is asks for, if that is calls. */
+  private @Nullable KeptCalls kept;
+
   private @Nullable Doubt noticed;
 
   private long turnAt;
@@ -116,7 +120,7 @@ final class Run implements ReadsOwner {
 
   /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
   void catchUp() {
-    if (!begun && !over && !prefix.isWhole()) {
+    if (!begun && !over && !prefix.isWhole() && !prefix.isRead(prefix.next())) {
       begin(requireNonNullElseGet(loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
       claimant.insist(this::advance);
     }
@@ -148,6 +152,10 @@ final class Run implements ReadsOwner {
     }
     if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
       rest();
+    } else if (turn == null && kept != null) {
+      if (kept.waitsForRoom()) {
+        rest();
+      }
     } else if (!services.attempts().isAdopting()) {
       if (!planned && prefix.submission().preparedAt() != null) {
         Preparation.dropAging(prefix, reads, context.now());
@@ -162,7 +170,9 @@ final class Run implements ReadsOwner {
     }
   }
 
-  /** No read can pass a timer or a person, so there is nothing to plan or to keep. */
+  /**
+   * No read can pass a timer, a person or a wait for room, so there is nothing to plan or to keep.
+   */
   private void rest() {
     dropPlans();
     prefix.rest();
@@ -235,11 +245,36 @@ final class Run implements ReadsOwner {
     if (logged != null) {
       return begin(logged);
     }
+    Demand demand = kept != null ? kept.take() : evaluate();
+    if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
+      demand = keep(calls, true).take();
+    }
+    return demand == null ? null : begin(demand);
+  }
+
+  /** What the step whose turn it is asks for; null while that is being worked out. */
+  @Nullable Demand evaluate() {
     Step step = prefix.next();
     Scope scope = prefix.scope();
     Demand demand =
         reads.errands().get(step.index(), step, Demand.class, () -> step.evaluate(scope));
-    return demand == null ? null : begin(demand);
+    if (demand != null) {
+      reads.errands().drop(step.index(), step);
+    }
+    return demand;
+  }
+
+  KeptCalls keep(Demand.Calls calls, boolean evaluated) {
+    kept = new KeptCalls(this, context, calls, evaluated);
+    return kept;
+  }
+
+  private void endTurn() {
+    turn = null;
+    if (kept != null) {
+      kept.close();
+      kept = null;
+    }
   }
 
   private Turn begin(Demand demand) {
@@ -266,7 +301,7 @@ final class Run implements ReadsOwner {
       case Demand.Calls calls when prefix.isRead(step) -> new ReadTurn(this, entry, calls);
       case Demand.Calls calls when prefix.submission().dryRun() && !calls.items().isEmpty() ->
           () -> endDryRun(step, calls.items().getFirst());
-      case Demand.Calls calls -> new WriteTurn(this, entry, calls, services.writes());
+      case Demand.Calls calls -> new WriteTurn(this, entry, calls, true, services.writes());
     };
   }
 
@@ -275,8 +310,8 @@ final class Run implements ReadsOwner {
     boolean plain = calls.size() == 1 && Objects.equals(calls.getFirst().output(), record.output());
     Planner.Lookahead planner = lookahead(); // It must have seen the step as unconfirmed.
     prefix.extend(record, plain ? calls.getFirst().view() : null);
-    turn = null;
     logbook.addStep(step, record);
+    endTurn();
     if (record.result() != StepRecord.Result.SKIPPED) {
       reads.onStepRan(step);
     }
@@ -413,7 +448,7 @@ final class Run implements ReadsOwner {
     if (!over) {
       over = true;
       claimant.leave();
-      turn = null;
+      endTurn();
       alarm.clear();
       dropPlans();
     }

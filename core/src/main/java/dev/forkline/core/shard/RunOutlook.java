@@ -4,11 +4,13 @@ import dev.forkline.core.port.Admission;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.state.Submission;
+import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class RunOutlook implements Outlook {
   private final Context context;
   private final Prefix prefix;
   private final Reads reads;
+  private final BitSet tooLarge = new BitSet(0);
   private boolean tooDear;
 
   RunOutlook(Context context, Prefix prefix, Reads reads) {
@@ -42,7 +45,16 @@ final class RunOutlook implements Outlook {
 
   @Override
   public <T> @Nullable T workOut(Step step, Object what, Class<T> type, Supplier<T> work) {
-    return reads.errands().get(step.index(), what, type, work);
+    Errands errands = reads.errands();
+    T result = tooLarge.get(step.index()) ? null : errands.get(step.index(), what, type, work);
+    // A planner keeps what a step asks for, and with no room for that it waits for the step's turn.
+    if (result instanceof Demand.Calls calls
+        && !errands.mayKeep(step.index(), KeptCalls.bytesOf(calls))) {
+      tooLarge.set(step.index());
+      errands.drop(step.index(), what);
+      return null;
+    }
+    return result;
   }
 
   @Override

@@ -6,11 +6,13 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
@@ -21,6 +23,7 @@ import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +42,13 @@ final class WriteTurn implements Turn {
   private final Run run;
   private final Entry entry;
   private final Step step;
-  private final Demand.Calls demand;
+  private final KeptCalls calls;
+  private final int items;
   private final Writes writes;
+
+  /** The {@code idempotency_key} of the item whose turn it is. */
+  private @Nullable String sharedKey;
+
   private @Nullable Delivery delivery;
   private @Nullable KeyClaim claim;
   private Reply.@Nullable Retrying retrying;
@@ -54,12 +62,18 @@ final class WriteTurn implements Turn {
   private long openUntil;
   private boolean open;
 
-  WriteTurn(Run run, Entry entry, Demand.Calls demand, Writes writes) {
+  WriteTurn(Run run, Entry entry, Demand.Calls demand, boolean evaluated, Writes writes) {
     this.run = run;
     this.entry = entry;
     this.step = entry.step();
-    this.demand = demand;
     this.writes = writes;
+    calls = run.keep(demand, evaluated);
+    items = demand.items().size();
+    turnToNextItem(demand);
+  }
+
+  private void turnToNextItem(Demand.Calls demand) {
+    sharedKey = done().size() < items ? demand.items().get(done().size()).sharedKey() : null;
   }
 
   /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
@@ -69,9 +83,9 @@ final class WriteTurn implements Turn {
     // With no stop, it was halted by a leader whose evaluation did not fit.
     boolean halted = open != null && open.state().halted() && run.progress().stop() == null;
     if (!halted && logged.fits(demand)) {
-      return new WriteTurn(run, entry, (Demand.Calls) demand, writes);
+      return new WriteTurn(run, entry, (Demand.Calls) demand, true, writes);
     }
-    var turn = new WriteTurn(run, entry, logged.demand(), writes);
+    var turn = new WriteTurn(run, entry, logged.demand(), false, writes);
     turn.diverged = entry.step().isForEach();
     if (turn.diverged && open != null) {
       open.halt(false);
@@ -91,7 +105,7 @@ final class WriteTurn implements Turn {
 
   /** Null unless it has a {@code for_each}. */
   @Nullable Integer items() {
-    return demand.forEach() && !diverged ? Integer.valueOf(demand.items().size()) : null;
+    return step.isForEach() && !diverged ? Integer.valueOf(items) : null;
   }
 
   NextStep.@Nullable Sending sending() {
@@ -101,9 +115,7 @@ final class WriteTurn implements Turn {
     Write.State state = delivery.state();
     boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
     return new NextStep.Sending(
-        delivery.order().idempotencyKey(),
-        demand.items().get(done().size()).sharedKey(),
-        mayHaveArrived ? state.firstAt() : 0);
+        delivery.order().idempotencyKey(), sharedKey, mayHaveArrived ? state.firstAt() : 0);
   }
 
   @Override
@@ -114,39 +126,55 @@ final class WriteTurn implements Turn {
 
   @Override
   public Verdict poll() {
-    Verdict verdict = pollItems();
-    return diverged && !(verdict instanceof Verdict.Pending)
-        ? new Verdict.Confirmed(all(StepRecord.Result.FAILED, DIVERGED).record().ending())
-        : verdict;
+    Verdict verdict = step.isForEach() ? pollItems() : pollItem(0);
+    if (verdict instanceof Verdict.Pending) {
+      calls.putDown(step.isForEach() || delivery == null);
+      return verdict;
+    }
+    finishItem();
+    return diverged ? ending(requireNonNull(calls.take()), DIVERGED) : verdict;
   }
 
   private Verdict pollItems() {
-    while (done().size() < demand.items().size()) {
-      if (isTooLarge() && writes.get(run.prefix().writeId(step.id(), done().size())) == null) {
-        return all(StepRecord.Result.FAILED, TOO_LARGE);
-      }
-      Verdict verdict = pollItem(done().size());
-      if (verdict instanceof Verdict.Pending) {
+    while (true) {
+      int index = done().size();
+      // A resume inherits the replies that were too large, and must not add to them.
+      boolean full = isTooLarge() && writes.get(run.prefix().writeId(step.id(), index)) == null;
+      Verdict verdict = index == items || full ? null : pollItem(index);
+      if (verdict instanceof Verdict.Pending
+          || (verdict instanceof Verdict.Abandoned && index == 0)) {
         return verdict;
       }
-      finishItem();
-      if (!demand.forEach() || (verdict instanceof Verdict.Abandoned && done().isEmpty())) {
-        return verdict;
+      Demand.Calls demand = calls.take();
+      if (demand == null) {
+        return Verdict.RUNNING;
+      }
+      if (verdict == null) {
+        return index == items ? whole(demand) : all(demand, StepRecord.Result.FAILED, TOO_LARGE);
       }
       if (!(verdict instanceof Verdict.Confirmed(StepRecord item, _))) {
-        // A stop is no error of the step's, so on_error does not apply: items are still owed.
-        return new Verdict.Confirmed(all(StepRecord.Result.FAILED, STOPPED).record().ending());
+        return ending(demand, STOPPED);
       }
-      if (item.result() == StepRecord.Result.FAILED && demand.roster() == null) {
-        return all(StepRecord.Result.FAILED, item.error());
+      if (item.result() == StepRecord.Result.FAILED && !step.continuesPerItem()) {
+        return all(demand, StepRecord.Result.FAILED, item.error());
       }
+      finishItem();
       run.logbook().addItem(item);
+      turnToNextItem(demand);
       if (isTooLarge()) {
-        return all(StepRecord.Result.FAILED, TOO_LARGE);
+        return all(demand, StepRecord.Result.FAILED, TOO_LARGE);
       }
     }
+  }
+
+  private Verdict whole(Demand.Calls demand) {
     boolean doubt = done().stream().anyMatch(item -> item.result() == StepRecord.Result.IN_DOUBT);
-    return all(doubt ? StepRecord.Result.IN_DOUBT : StepRecord.Result.COMPLETED, null);
+    return all(demand, doubt ? StepRecord.Result.IN_DOUBT : StepRecord.Result.COMPLETED, null);
+  }
+
+  /** It is no error of the step's, so {@code on_error} does not apply: items are still owed. */
+  private Verdict ending(Demand.Calls demand, String reason) {
+    return new Verdict.Confirmed(all(demand, StepRecord.Result.FAILED, reason).record().ending());
   }
 
   /** Its own arguments are within their bound, but an item can hold those of a key's holder. */
@@ -163,21 +191,25 @@ final class WriteTurn implements Turn {
   private Verdict pollItem(int item) {
     if (delivery == null) {
       Prefix prefix = run.prefix();
-      delivery = writes.get(prefix.writeId(step.id(), item));
+      WriteId id = prefix.writeId(step.id(), item);
+      delivery = writes.get(id);
       if (delivery == null && stopping) {
         return new Verdict.Abandoned();
       }
       if (delivery == null) {
-        Write.Order order = prefix.order(step.id(), item, currentTool(), demand.items().get(item));
-        if (order.sharedKey() != null) {
-          if (claim == null) {
-            claim = new KeyClaim(entry.context(), run, order, step.idempotencyWindowMillis());
-          }
-          if (!claim.isGranted()) {
-            return pollClaim(claim, order);
-          }
+        KeyId key = prefix.keyId(requireNonNull(step.tool()), sharedKey);
+        if (key != null && claim == null) {
+          claim = new KeyClaim(entry.context(), run, key, id, step.idempotencyWindowMillis());
+        }
+        if (claim != null && !claim.isGranted()) {
+          return pollClaim(claim);
+        }
+        Demand.Calls demand = calls.take();
+        if (demand == null) {
+          return Verdict.RUNNING;
         }
         claim = null;
+        Write.Order order = prefix.order(step.id(), item, currentTool(), demand.items().get(item));
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
       }
@@ -186,7 +218,7 @@ final class WriteTurn implements Turn {
     return pollDelivery(delivery);
   }
 
-  private Verdict pollClaim(KeyClaim claim, Write.Order order) {
+  private Verdict pollClaim(KeyClaim claim) {
     KeyMessage.Shared shared = claim.shared();
     if (shared != null) {
       SharedKey.Receipt receipt = shared.receipt();
@@ -203,7 +235,7 @@ final class WriteTurn implements Turn {
     Doubt doubt = claim.doubt();
     // A held write does not ask for the key, which it would keep from runbooks that are not held.
     if (doubt == null) {
-      boolean held = entry.context().holds(order, run.prefix().tool(step));
+      boolean held = claim.isHeld();
       run.wakeAt(entry.context().now() + (held ? Backoff.RECHECK_MILLIS : KeyLinks.REPEAT_MILLIS));
       if (held) {
         claim.withdraw();
@@ -213,7 +245,7 @@ final class WriteTurn implements Turn {
     claim.ask();
     return doubt == null
         ? Verdict.RUNNING
-        : inDoubt(doubt, Json.NULL, doubt.write().workflow().id(), entry.timing());
+        : inDoubt(doubt, () -> Json.NULL, doubt.write().workflow().id(), entry.timing());
   }
 
   private Tool currentTool() {
@@ -222,7 +254,6 @@ final class WriteTurn implements Turn {
 
   private Verdict pollDelivery(Delivery delivery) {
     Write.State state = delivery.state();
-    Json args = delivery.order().args();
     StepRecord.Timing timing = timing(state);
     if (state.stage() instanceof Write.Stage.Due due && !due.reason().isEmpty()) {
       retrying = new Reply.Retrying(step.id(), state.attempts(), due.reason());
@@ -232,17 +263,24 @@ final class WriteTurn implements Turn {
       case Write.Stage.Due _, Write.Stage.Released _ -> Verdict.RUNNING;
       case Write.Stage.InDoubt _ when run.isCancelled() && delivery.isInDoubtForItsKeyAlone() ->
           new Verdict.Abandoned();
-      case Write.Stage.InDoubt _ -> inDoubt(requireNonNull(delivery.doubt()), args, null, timing);
+      case Write.Stage.InDoubt _ ->
+          inDoubt(requireNonNull(delivery.doubt()), delivery::args, null, timing);
       case Write.Stage.Withdrawn _ -> new Verdict.Abandoned();
       case Write.Stage.Failed(String error) ->
           new Verdict.Confirmed(
               entry.of(
-                  StepRecord.Result.FAILED, args, null, error, null, state.resolved(), timing));
+                  StepRecord.Result.FAILED,
+                  delivery.args(),
+                  null,
+                  error,
+                  null,
+                  state.resolved(),
+                  timing));
       case Write.Stage.Applied(Json output, var error, _, _) ->
           new Verdict.Confirmed(
               entry.of(
                   StepRecord.Result.COMPLETED,
-                  args,
+                  delivery.args(),
                   output,
                   error,
                   null,
@@ -273,21 +311,28 @@ final class WriteTurn implements Turn {
   }
 
   private Verdict inDoubt(
-      Doubt doubt, Json args, @Nullable String sharedFrom, StepRecord.Timing timing) {
+      Doubt doubt, Supplier<Json> args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
     boolean awaitsDecision = doubt.restored() != null && !run.isCleared();
     if (!awaitsDecision) {
       run.noticeDoubt(step.id(), doubt);
     }
     if (awaitsDecision || !step.continuesOnDoubt()) {
-      return new Verdict.Pending(run.logbook().doubting(step.id(), doubt));
+      return new Verdict.Pending(run.logbook().doubting(step.id(), doubt, args));
     }
     run.logbook().carryOnPast(doubt);
     if (step.idempotencyWindowMillis() > 0) {
       run.logbook().remember(step.id(), doubt);
     }
     return new Verdict.Confirmed(
-        entry.of(StepRecord.Result.IN_DOUBT, args, null, doubt.reason(), sharedFrom, null, timing));
+        entry.of(
+            StepRecord.Result.IN_DOUBT,
+            args.get(),
+            null,
+            doubt.reason(),
+            sharedFrom,
+            null,
+            timing));
   }
 
   private void finishItem() {
@@ -304,15 +349,16 @@ final class WriteTurn implements Turn {
   }
 
   /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */
-  private Verdict.Confirmed all(StepRecord.Result result, @Nullable String error) {
+  private Verdict.Confirmed all(
+      Demand.Calls demand, StepRecord.Result result, @Nullable String error) {
     var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
     var outputs = new ArrayList<Json>();
     String sharedFrom = null;
     Resolution resolved = null;
     int attempts = 0;
     long toolMillis = 0;
-    List<StepRecord> items = run.prefix().stored().load(done());
-    for (StepRecord item : items) {
+    List<StepRecord> finished = run.prefix().stored().load(done());
+    for (StepRecord item : finished) {
       args.set(outputs.size(), requireNonNull(item.args()));
       outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
       sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
@@ -322,11 +368,11 @@ final class WriteTurn implements Turn {
       toolMillis += item.timing().toolMillis();
     }
     Roster roster = demand.roster();
-    List<Roster.Row> rows = items.stream().map(WriteTurn::row).toList();
+    List<Roster.Row> rows = finished.stream().map(WriteTurn::row).toList();
     if (result == StepRecord.Result.FAILED) {
       String total = diverged ? "its" : Integer.toString(args.size());
       error = "after %d of %s items: %s".formatted(outputs.size(), total, error);
-      error += roster == null ? doubts(items) : "";
+      error += roster == null ? doubts(finished) : "";
     } else if (roster != null && roster.failures(rows) != null) {
       error = roster.failures(rows);
     }

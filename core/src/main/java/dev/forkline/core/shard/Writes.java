@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
@@ -29,9 +28,7 @@ final class Writes {
 
   Writes(Context context) {
     this.context = context;
-    for (Write write : context.store.writes()) {
-      add(new Write(requireNonNull(context.store.order(write.order().id())), write.state()), true);
-    }
+    context.store.writes().forEach(write -> add(write, true));
   }
 
   /**
@@ -97,10 +94,9 @@ final class Writes {
   @Nullable Doubt leftInDoubt(WorkflowKey workflow) {
     return of(workflow).stream()
         .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
-        .map(Delivery::doubt)
-        .filter(Objects::nonNull)
-        .map(Doubt::onceCarriedOn)
+        .filter(write -> write.doubt() != null)
         .findFirst()
+        .map(write -> requireNonNull(write.doubt()).withArgs(write.args()).onceCarriedOn())
         .orElse(null);
   }
 

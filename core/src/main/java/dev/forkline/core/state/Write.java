@@ -54,9 +54,13 @@ public record Write(Order order, State state) {
       return with(other, args);
     }
 
+    public Order withArgs(Json other) {
+      return with(tool, other);
+    }
+
     /** With only the size of its arguments, which {@link Store#order} can give again. */
     public Order withoutArgs() {
-      return with(tool, Json.of(new Json.StandIn(0, args.size())));
+      return withArgs(Json.of(new Json.StandIn(0, args.size())));
     }
 
     private Order with(Json definition, Json arguments) {

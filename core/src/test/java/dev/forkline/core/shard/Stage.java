@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
+import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
@@ -53,6 +54,8 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   /** For the next leader. */
   ReadRoom room = ReadRoom.unlimited();
+
+  ArgsRoom args = ArgsRoom.unlimited();
 
   /** Of the workflow that was opened last. */
   @Nullable Outlook outlook;
@@ -176,6 +179,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public ReadRoom readRoom() {
     return room;
+  }
+
+  @Override
+  public ArgsRoom argsRoom() {
+    return args;
   }
 
   @Override

@@ -355,6 +355,10 @@ final class Story {
     return leader.lastLook(writes.getLast()).getAsBoolean();
   }
 
+  long jsonBytesHeld() {
+    return HeldJson.bytes(leader);
+  }
+
   Census census() {
     return leader.census();
   }

@@ -108,8 +108,9 @@ final class Coordinator extends Host {
       return "%s has %d permits not given back and %d lookaheads not closed"
           .formatted(name, gate.outstanding(), planner.open());
     }
-    if (!isDead() && links.readRoom().heldBytes() != 0) {
-      return name + " has " + links.readRoom().heldBytes() + " bytes of room not given back";
+    long held = links.readRoom().heldBytes() + links.argsRoom().room().heldBytes();
+    if (!isDead() && held != 0) {
+      return name + " has " + held + " bytes of room not given back";
     }
     if (!isDead() && (courier.commons.queries() > 0 || courier.commons.keptBytes() > 0)) {
       return name + " still holds shared calls or replies";

@@ -2,9 +2,11 @@ package dev.forkline.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
@@ -21,6 +23,7 @@ final class Links implements Workers {
   private final Coordinator node;
   private final Dice dice;
   private final ReadRoom room;
+  private final ArgsRoom args;
   private boolean paymentDue;
   private final List<WorkerId> up = new ArrayList<>();
   private final List<WorkerId> takingCalls = new ArrayList<>();
@@ -36,6 +39,10 @@ final class Links implements Workers {
             ? new ReadRoom(
                 dice.oneOf(40, 200, 600, 2_000), dice.oneOf(1, 50, 80), dice.oneOf(1, 2, 1_000))
             : ReadRoom.unlimited();
+    args =
+        cluster.world.mix().has(Fault.SHORT_OF_ROOM)
+            ? new ArgsRoom(new Room(cluster.world.dice().oneOf(1, 60, 600)), 0)
+            : ArgsRoom.unlimited();
     while (room.pace().tryToPay(BulkPace.CALL_BYTES)) {
       // What it has saved would pay for a whole simulation.
     }
@@ -54,6 +61,11 @@ final class Links implements Workers {
             payBillsSoon();
           });
     }
+  }
+
+  @Override
+  public ArgsRoom argsRoom() {
+    return args;
   }
 
   @Override

@@ -115,14 +115,8 @@ final class ShardLog {
 
   private Fact whole(Fact fact) {
     return switch (fact) {
-      case Fact.WriteMoved(var id, var state) -> {
-        Write first =
-            committed.writes().stream()
-                .filter(it -> it.order().id().equals(id))
-                .findAny()
-                .orElseThrow();
-        yield new Fact.WriteChanged(new Write(first.order(), state));
-      }
+      case Fact.WriteMoved(var id, var state) ->
+          new Fact.WriteChanged(new Write(requireNonNull(committed.order(id)), state));
       // A new leader logs a doubt again with the stand-in that it found.
       case Fact.Advanced(var key, var runbook, long startedAt, var progress)
           when progress.phase() instanceof Phase.Doubting(var step, var doubt)

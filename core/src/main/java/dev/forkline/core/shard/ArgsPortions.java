@@ -1,0 +1,77 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.port.ArgsRoom;
+import dev.forkline.core.room.Room;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one leader holds of its node's {@link ArgsRoom}, and the way to each part for a grant. */
+final class ArgsPortions {
+  private final Context context;
+  private final ArgsRoom room;
+  private final Map<Long, Portion> open = new LinkedHashMap<>();
+
+  ArgsPortions(Context context) {
+    this.context = context;
+    room = context.node.workers().argsRoom();
+  }
+
+  boolean isLarge(long bytes) {
+    return bytes > room.smallBytes();
+  }
+
+  /** Takes room for so many bytes, or queues for it. In that case {@code onGrant} follows. */
+  Portion take(Room.Line line, long bytes, Runnable onGrant) {
+    var portion = new Portion(line, onGrant);
+    Runnable post = () -> context.node.post().accept(new Event.Admitted(portion.ticket));
+    portion.granted = portion.held.growTo(bytes, post);
+    return portion;
+  }
+
+  /** Null unless there is so much to spare. Nothing that must be done waits for such room. */
+  @Nullable Portion spare(Room.Line line, long bytes) {
+    var portion = new Portion(line, () -> {});
+    portion.granted = portion.held.tryGrowTo(bytes, Room.Need.SPARE);
+    if (!portion.granted) {
+      portion.close();
+    }
+    return portion.granted ? portion : null;
+  }
+
+  void admitted(long ticket) {
+    Portion portion = open.get(ticket);
+    if (portion != null) {
+      portion.granted = true;
+      portion.onGrant.run();
+    }
+  }
+
+  void closeAll() {
+    List.copyOf(open.values()).forEach(Portion::close);
+  }
+
+  /** Room for the arguments of one step or write, or a place in the queue for it. */
+  final class Portion {
+    private final long ticket = context.nextTicket();
+    private final Room.Portion held;
+    private final Runnable onGrant;
+    private boolean granted;
+
+    private Portion(Room.Line line, Runnable onGrant) {
+      this.onGrant = onGrant;
+      held = room.room().portion(line);
+      open.put(ticket, this);
+    }
+
+    boolean isGranted() {
+      return granted;
+    }
+
+    void close() {
+      open.remove(ticket);
+      held.close();
+    }
+  }
+}
