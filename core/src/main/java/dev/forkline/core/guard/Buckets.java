@@ -24,17 +24,38 @@ final class Buckets {
   }
 
   private final Map<String, Bucket> buckets = new TreeMap<>();
+  private final Lending lending;
   private Quota quota;
   private long filledAt;
 
-  /** Starts from what the last keeper said, so that an election is not a way to a full bucket. */
-  Buckets(Map<String, Long> fullAt, Quota quota, long now) {
+  /** When the buckets that this ledger has not heard of will be full. */
+  private final long restFullAt;
+
+  /**
+   * Starts from what the last keeper logged, or else told this node, so that an election is not a
+   * way to a full bucket.
+   */
+  Buckets(Map<String, Long> told, Lending lending, Quota quota, long now) {
+    this.lending = lending;
     this.quota = quota;
     filledAt = now;
-    fullAt.forEach(
-        (key, at) ->
-            bucket(key).free =
-                Math.max(0, quota.burst() - Math.max(0, at - now) * quota.rate() / 1_000));
+    var fullAt = new TreeMap<>(told);
+    fullAt.putAll(lending.logged());
+    Long every = fullAt.remove(Lending.EVERY);
+    // Nodes may have spent the last keeper's tokens until now, or for as long as a lease lasts.
+    restFullAt =
+        every == null || quota.rate() == 0
+            ? 0
+            : Math.clamp(
+                now + quota.millisToEarn(quota.burst()), every, every + Pacing.LEASE_MILLIS);
+    fullAt.forEach((key, at) -> bucket(key).free = level(Math.max(at, restFullAt)));
+  }
+
+  private double level(long fullAt) {
+    double perMilli = quota.rate() / 1_000;
+    return Math.max(
+        -Lending.AHEAD_MILLIS * perMilli,
+        quota.burst() - Math.max(0, fullAt - filledAt) * perMilli);
   }
 
   private Bucket bucket(String key) {
@@ -42,7 +63,7 @@ final class Buckets {
         key,
         _ -> {
           var bucket = new Bucket();
-          bucket.free = quota.burst();
+          bucket.free = level(restFullAt);
           return bucket;
         });
   }
@@ -100,6 +121,7 @@ final class Buckets {
     }
     var transfers = new LinkedHashMap<Holder, List<Transfer>>();
     users.forEach((key, holders) -> share(key, holders, counted, transfers, now));
+    lending.end(fullAt(Long.MIN_VALUE, now), quota, now);
     return transfers;
   }
 
@@ -116,20 +138,40 @@ final class Buckets {
     int[] shares = Shares.divide(level, needs);
     // Guesses may drain the upper half of the bucket. The lower is for a burst of confirmed calls.
     int[] spare = Shares.divide(Math.max(0, level - Math.ceilDiv(quota.burst(), 2)), needs);
+    if (quota.hasRareTokens() && Shares.wanted(needs) <= level) {
+      shareRare(level, needs, shares, spare);
+    }
     for (int i = 0; i < shares.length; i++) {
       Holder holder = holders.get(i);
       if (holder.takesChanges(now)) {
         int held = holder.tokens.getOrDefault(key, 0);
-        int change = Math.min(shares[i] - held, (int) Math.max(0, bucket.free));
+        int free = (int) Math.max(0, bucket.free);
+        // A token that has been given to a call cannot be asked back.
+        int change =
+            Math.min(Math.max(shares[i], Math.min(held, needs.get(i).used())) - held, free);
         if (change > 0) {
+          change = lending.take(key, change, free, quota, now);
           bucket.free -= change;
           holder.tokens.put(key, held + change);
         }
         bucket.changedAt = change > 0 || held > 0 ? now : bucket.changedAt;
         int reserve =
-            Shares.wanted(needs) > level ? quota.burst() : Math.max(0, shares[i] - spare[i]);
+            Shares.wanted(needs) > level
+                ? quota.burst()
+                : Math.max(0, shares[i] - spare[i] - needs.get(i).used());
         out.computeIfAbsent(holder, _ -> new ArrayList<>()).add(new Transfer(key, change, reserve));
       }
+    }
+  }
+
+  /** A node's spare tokens die with it, so it gets one at most, and only from the upper half. */
+  private void shareRare(int level, List<Need> needs, int[] shares, int[] spare) {
+    long left = level - Math.max(Math.ceilDiv(quota.burst(), 2), Shares.wanted(needs));
+    for (int i = 0; i < shares.length; i++) {
+      Need need = needs.get(i);
+      spare[i] = need.weight() > 0 && left > 0 ? 1 : 0;
+      left -= spare[i];
+      shares[i] = need.used() + need.queued() + spare[i];
     }
   }
 
@@ -139,10 +181,14 @@ final class Buckets {
     buckets.forEach(
         (key, bucket) -> {
           if (bucket.changedAt >= changedSince && quota.rate() > 0) {
-            fullAt.put(key, now + (long) ((quota.burst() - bucket.free) * 1_000 / quota.rate()));
+            fullAt.put(key, now + quota.millisToEarn(quota.burst() - bucket.free));
           }
         });
     return fullAt;
+  }
+
+  boolean areAllFull(long now) {
+    return buckets.isEmpty() && now >= restFullAt;
   }
 
   int count() {

@@ -60,22 +60,32 @@ public final class Exchange {
     }
     for (Grant grant : mail.grants()) {
       changed.add(grant.tool());
-      guard.gate(grant.tool(), grant.quota()).obey(from, grant, now).forEach(Runnable::run);
+      guard.heardOfKeeper(grant.tool().shard(cluster.shards()), grant.serial().term());
+      ToolGate gate = gate(grant.tool(), grant.quota());
+      if (guard.format() >= Formats.THIRD) {
+        gate.salvage(grant);
+      }
+      gate.obey(from, grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
       if (report.disuse() == Disuse.RESTING && !ledgers.containsKey(report.tool())) {
         continue; // Or the answers to a ledger's last grants would open the next.
       }
       changed.add(report.tool());
-      ToolGate gate = guard.gate(report.tool(), report.quota());
-      if (!gate.quota().equals(report.quota())) {
-        guard.redefine(gate);
-      }
+      ToolGate gate = gate(report.tool(), report.quota());
       Ledger ledger = openLedger(gate, guard.seats.sender(), now);
       if (ledger != null) {
         ledger.hear(from, mail.sender(), report, now);
       }
     }
+  }
+
+  private ToolGate gate(ToolId tool, Quota senders) {
+    ToolGate gate = guard.gate(tool, senders);
+    if (!gate.quota().equals(senders)) {
+      guard.redefine(gate, senders);
+    }
+    return gate;
   }
 
   /** The mail that is due, by the node that it is for. */
@@ -136,7 +146,7 @@ public final class Exchange {
   private void report(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
     gate.tick(now).forEach(Runnable::run);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));
-    Report report = gate.report(keeper, !self.seats().isEmpty(), guard.format(), now);
+    Report report = gate.report(keeper, self, guard.format(), now);
     if (gate.isResting()) {
       resting.add(gate, now);
     }
@@ -153,22 +163,27 @@ public final class Exchange {
   /** The tool's ledger, if it declares a limit and this node leads its shard. */
   private @Nullable Ledger openLedger(ToolGate gate, Sender self, long now) {
     int shard = gate.id.shard(cluster.shards());
-    for (Seat seat : self.seats()) {
-      if (seat.shard() == shard && gate.quota().isDeclared()) {
-        return ledgers.compute(
-            gate.id,
-            (_, known) ->
-                known != null && known.term == seat.term()
-                    ? known
-                    : new Ledger(
-                        gate,
-                        new Coverage(cluster.shards(), guard.seats::newestTerm),
-                        () -> new Serial(seat.term(), ++serials),
-                        now));
+    long term = self.seats().stream().filter(it -> it.shard() == shard).mapToLong(Seat::term).sum();
+    SeatLog log = gate.quota().isDeclared() ? guard.seats.log(shard, term) : null;
+    Ledger known = ledgers.get(gate.id);
+    if (known != null && (log == null || known.term != term)) {
+      ledgers.remove(gate.id);
+      if (guard.format() >= Formats.THIRD) {
+        known.abandon();
       }
     }
-    ledgers.remove(gate.id);
-    return null;
+    return log == null
+        ? null
+        : ledgers.computeIfAbsent(
+            gate.id,
+            _ ->
+                new Ledger(
+                    gate,
+                    new Coverage(cluster.shards(), guard.seats::newestTerm),
+                    () -> new Serial(term, ++serials),
+                    log,
+                    () -> guard.noteNews(gate.id),
+                    now));
   }
 
   private final class Keepers implements ServerExchange.Keepers {

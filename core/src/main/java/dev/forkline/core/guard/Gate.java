@@ -47,7 +47,7 @@ public interface Gate {
   Permit adopted(ToolId tool, Quota quota, long now);
 
   /** This node has begun to lead a shard. */
-  default void seated(int shard, long term, long now) {}
+  default void seated(int shard, long term, SeatLog log, long now) {}
 
   /**
    * Every call that the shard's earlier leaders can have open is now {@link #adopted}. What those
@@ -111,6 +111,9 @@ public interface Gate {
   /** One attempt's share of a tool. */
   interface Permit {
     boolean isGranted();
+
+    /** Its call has been handed to a worker. Until then its token takes up room in the bucket. */
+    default void dispatched() {}
 
     /** From when to suppose that a server which guesses have crowded has dropped the call. */
     default long lostAt() {

@@ -3,13 +3,18 @@ package dev.forkline.core.guard;
 import dev.forkline.core.guard.Mail.Need;
 import dev.forkline.core.guard.Mail.Report;
 import dev.forkline.core.guard.Mail.Sender;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** One life of one node, as a ledger knows it. */
 final class Holder {
   /** After this long without an answer, a grant is taken to be lost or its node to be stuck. */
   private static final long ANSWER_MILLIS = 500;
+
+  private static final int NUMBERS_KEPT = 16;
 
   final String node;
 
@@ -31,6 +36,12 @@ final class Holder {
   long grantedAt;
   long leaseUntil;
 
+  /** Seats that it had before the keeper last proved its own. */
+  private List<Mail.Seat> vouched = List.of();
+
+  /** The numbers of the latest reports, so that one which was overtaken counts once. */
+  private final NavigableSet<Long> numbers = new TreeSet<>();
+
   private long heardAt;
   private long lastNumber;
   private long awaited;
@@ -48,6 +59,10 @@ final class Holder {
     sender = from;
     report = latest;
     heardAt = now;
+    numbers.add(latest.number());
+    while (numbers.size() > NUMBERS_KEPT) {
+      numbers.removeFirst();
+    }
     int holds = Math.max(latest.slots(), latest.need().used());
     // A grant that is still on its way may give it more than this report shows.
     if (latest.obeyed().number() >= lastNumber) {
@@ -63,6 +78,11 @@ final class Holder {
           each.key(), each.held(), (before, held) -> Math.max(held, before - each.returned()));
       tokenNeeds.put(each.key(), each.need());
     }
+  }
+
+  /** Whether a report that is not its latest comes for the first time. */
+  boolean takesAsOvertaken(Report late) {
+    return late.number() > numbers.first() && numbers.add(late.number());
   }
 
   /** Notes a grant. One that changes what it holds is answered at once. */
@@ -89,8 +109,17 @@ final class Holder {
         : now - Math.max(heardAt, awaitedSince) > ANSWER_MILLIS;
   }
 
+  void vouchFor(List<Mail.Seat> seats) {
+    vouched = seats;
+  }
+
+  boolean isVouchedFor() {
+    return sender.seats().stream().allMatch(seat -> vouched.stream().anyMatch(seat::isSameAs));
+  }
+
   /** Whether a change may be sent: the last one is answered, or it has spoken since without. */
   boolean takesChanges(long now) {
-    return isInStep() || (heardAt - grantedAt > ANSWER_MILLIS && !isSilent(now));
+    return isVouchedFor()
+        && (isInStep() || (heardAt - grantedAt > ANSWER_MILLIS && !isSilent(now)));
   }
 }

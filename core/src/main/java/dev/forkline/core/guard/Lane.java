@@ -11,9 +11,18 @@ final class Lane {
   /** A lane that is not used for this long gives its tokens back, and is then forgotten. */
   private static final long IDLE_MILLIS = 10_000;
 
+  /** A guess that is refused asks again within this time, or not at all. */
+  private static final long RARE_SPARE_MILLIS = 500;
+
   final WaitingCalls waiting = new WaitingCalls();
   int tokens;
   int reserve;
+
+  /** Tokens of calls that have not left yet. To the ledger they are still held. */
+  int undispatched;
+
+  /** Whether the last report had any of those. */
+  boolean toldOfUndispatched;
 
   final String key;
   private int returned;
@@ -32,7 +41,7 @@ final class Lane {
   }
 
   void noteGuess(long now) {
-    firstGuessAt = now - guessedAt > IDLE_MILLIS ? now : firstGuessAt;
+    firstGuessAt = now - guessedAt > RARE_SPARE_MILLIS ? now : firstGuessAt;
     guessedAt = now;
   }
 
@@ -77,20 +86,30 @@ final class Lane {
   }
 
   /**
-   * A token that a node holds is lost if the node dies, and may be if the keeper changes. So {@code
-   * rare} ones are held ahead of need only for guesses, which cannot wait for one.
+   * A token that a node holds is lost if the node dies. So {@code rare} ones are held ahead of need
+   * only for guesses, which cannot wait for one.
    */
-  Mail.Tokens report(double weight, boolean rare, boolean withUnused, long now) {
-    boolean wantsSpare = rare ? now - guessedAt <= IDLE_MILLIS : !isIdle(now);
-    var need = new Need(0, waiting.size(), rank(now), wantsSpare ? weight : 0);
-    var report = new Mail.Tokens(key, tokens, returned, need, withUnused ? unused : null);
+  Mail.Tokens report(double weight, boolean rare, boolean withUnused, int format, long now) {
+    boolean wantsSpare = rare ? now - guessedAt <= RARE_SPARE_MILLIS : !isIdle(now);
+    int[] tiers = new int[WaitingCalls.TIERS];
+    waiting.count(waiting.size(), tiers, now);
+    var need =
+        new Need(
+            undispatched,
+            waiting.size(),
+            rank(now),
+            wantsSpare ? weight : 0,
+            waiting.isEmpty() ? null : Need.ranks(tiers, format));
+    toldOfUndispatched = undispatched > 0;
+    var report =
+        new Mail.Tokens(key, tokens + undispatched, returned, need, withUnused ? unused : null);
     returned = 0;
     unused = withUnused ? null : unused;
     return report;
   }
 
   boolean hasTokens() {
-    return tokens > 0 || returned > 0 || unused != null;
+    return tokens > 0 || undispatched > 0 || returned > 0 || unused != null;
   }
 
   boolean isIdle(long now) {

@@ -60,6 +60,10 @@ final class Lanes {
   void spend(Lane lane, Pass pass) {
     pass.paidFrom = metered ? lane.key : null;
     lane.tokens = Math.max(0, lane.tokens - 1);
+    if (metered) {
+      pass.holdsIn = lane;
+      lane.undispatched++;
+    }
   }
 
   void join(Lane lane, Pass pass) {
@@ -106,19 +110,22 @@ final class Lanes {
    *
    * @param ofOneNamespace false if other nodes' calls may be of others, which priority cannot pass
    */
-  Need need(int open, double weight, boolean ofOneNamespace, long now) {
+  Need need(int open, double weight, boolean ofOneNamespace, int format, long now) {
     int ready = 0;
+    int[] tiers = new int[WaitingCalls.TIERS];
     for (Lane lane : lanes.values()) {
-      if (hasToken(lane)) {
-        ready += metered ? Math.min(lane.tokens, lane.waiting.size()) : lane.waiting.size();
+      int able = metered ? Math.min(lane.tokens, lane.waiting.size()) : lane.waiting.size();
+      ready += able;
+      if (ofOneNamespace) {
+        lane.waiting.count(able, tiers, now);
       }
     }
     Lane first = first(now);
     if (first == null) {
-      return new Need(open, ready, Long.MAX_VALUE, weight);
+      return new Need(open, ready, Long.MAX_VALUE, weight, null);
     }
     long rank = ofOneNamespace ? first.rank(now) : first.waiting.first(now).workflowStartedAt;
-    return new Need(open, ready, rank, weight);
+    return new Need(open, ready, rank, weight, ofOneNamespace ? Need.ranks(tiers, format) : null);
   }
 
   Backlog ahead(String namespace, Priority priority) {
@@ -136,6 +143,15 @@ final class Lanes {
     return metered && lanes.values().stream().anyMatch(Lane::hasTokens);
   }
 
+  /** Whether it holds one that no call has taken. */
+  boolean hasSpare() {
+    return lanes.values().stream().anyMatch(lane -> lane.tokens > 0);
+  }
+
+  void giveBack(String key, int tokens, long since) {
+    lanes.computeIfAbsent(key, Lane::new).giveBack(tokens, since);
+  }
+
   void deferReturned() {
     lanes.values().forEach(Lane::deferReturned);
   }
@@ -144,12 +160,14 @@ final class Lanes {
     lanes.values().forEach(Lane::dropTokens);
   }
 
-  List<Mail.Tokens> report(double weight, boolean rare, boolean withUnused, long now) {
+  List<Mail.Tokens> report(double weight, boolean rare, boolean withUnused, int format, long now) {
     var reports = new ArrayList<Mail.Tokens>();
     if (metered) {
-      lanes.values().forEach(lane -> reports.add(lane.report(weight, rare, withUnused, now)));
+      lanes
+          .values()
+          .forEach(lane -> reports.add(lane.report(weight, rare, withUnused, format, now)));
     }
-    lanes.values().removeIf(lane -> lane.isIdle(now) && (lane.tokens == 0 || !metered));
+    lanes.values().removeIf(lane -> lane.isIdle(now) && (!lane.hasTokens() || !metered));
     return reports;
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * Shares one tool among the nodes, for one term of its shard. It logs nothing: the next keeper
+ * Shares one tool among the nodes, for one term of its shard. It logs only tokens: the next keeper
  * learns from the nodes what they hold, and they go on using that meanwhile.
  */
 final class Ledger {
@@ -27,6 +27,8 @@ final class Ledger {
   private final ToolGate local;
   private final Supplier<Serial> serials;
   private final Roll roll;
+  private final Vouching vouching;
+  private final Lending lending;
   private final Buckets buckets;
   private long sharedAt;
 
@@ -37,14 +39,22 @@ final class Ledger {
   private boolean wanting;
   private boolean closed;
 
-  /** {@code serials} gives ever later ones of this term. */
-  Ledger(ToolGate local, Coverage coverage, Supplier<Serial> serials, long now) {
+  /** {@code serials} gives ever later ones of this term, and {@code wake} asks for a look. */
+  Ledger(
+      ToolGate local,
+      Coverage coverage,
+      Supplier<Serial> serials,
+      SeatLog log,
+      Runnable wake,
+      long now) {
     this.local = local;
     this.serials = serials;
     Serial first = serials.get();
     term = first.term();
     roll = new Roll(first, coverage, local.takeClosing(term), now);
-    buckets = new Buckets(local.fullAt(), local.quota(), now);
+    vouching = new Vouching(log, wake);
+    lending = new Lending(local.id, log, wake);
+    buckets = new Buckets(local.fullAt(), lending, local.quota(), now);
   }
 
   void hear(String node, Sender sender, Report report, long now) {
@@ -54,6 +64,8 @@ final class Ledger {
       if (report.signs().guessesHeld() > 0 && local.quota().isRoomy(roll.open())) {
         hurryUntil = now + Pacing.BUSY_MILLIS;
       }
+    } else if (report.obeyed().term() == term && roll.takesAsOvertaken(node, sender, report)) {
+      buckets.heard(report.tokens(), now);
     }
     news = true;
   }
@@ -61,7 +73,9 @@ final class Ledger {
   /** When {@link #share} is next due. */
   long dueAt() {
     Quota quota = local.quota();
-    if (!roll.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
+    if (vouching.hasNews() || lending.hasNews()) {
+      return sharedAt;
+    } else if (!roll.isReady() || ((wanting || sharedAt < hurryUntil) && news)) {
       return sharedAt + (news ? Pacing.urgentMillis(0, buckets.count()) : Pacing.BUSY_MILLIS);
     } else if (news && roll.holders().stream().anyMatch(holder -> holder.report.isWaiting())) {
       return sharedAt;
@@ -78,9 +92,11 @@ final class Ledger {
     news = false;
     buckets.fill(quota, roll.holders(), now);
     roll.review(live, quota, now);
-    // A bucket that is not full keeps it open, since only the nodes' leases outlive a keeper.
-    closed = roll.isAtRest(quota) && buckets.count() == 0;
+    vouching.review(roll.holders(), now);
+    lending.begin(now);
+    closed = roll.isAtRest(quota) && buckets.areAllFull(now);
     if (closed) {
+      lending.close();
       local.ledgerClosed(term);
       return;
     }
@@ -92,6 +108,11 @@ final class Ledger {
       wanting = active.stream().anyMatch(holder -> holder.report.isWaiting());
       share(active, quota, out, now);
     }
+  }
+
+  /** Its term is over, and the next keeper starts from its log. */
+  void abandon() {
+    lending.abandon(local);
   }
 
   /** Whether it has nothing left to keep. The next report of a call opens another. */

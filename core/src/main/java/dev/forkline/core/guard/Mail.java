@@ -3,6 +3,7 @@ package dev.forkline.core.guard;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.guard.servers.ServerMail;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,14 @@ public record Mail(
   /**
    * The leadership of a shard.
    *
-   * @param tookOver whether it counts every call that earlier leaders can have open
+   * @param tookOver whether it counts every call that earlier leaders can have open, and has proved
+   *     that it still leads since the newest keeper that it knows of began
    */
-  public record Seat(int shard, long term, boolean tookOver) {}
+  public record Seat(int shard, long term, boolean tookOver) {
+    boolean isSameAs(Seat other) {
+      return shard == other.shard && term == other.term;
+    }
+  }
 
   /** Orders grants: by the term of the ledger's keeper, then as it made them. */
   public record Serial(long term, long number) {
@@ -75,13 +81,23 @@ public record Mail(
    * @param used what it cannot give back yet
    * @param oldest the rank of its next call: for a normal priority, when that workflow started
    * @param weight how much it has been asked for lately, guesses included
+   * @param ranks how many of the queued calls are overdue, high, normal and low
    */
-  public record Need(int used, int queued, long oldest, double weight) {
-    static final Need NONE = new Need(0, 0, Long.MAX_VALUE, 0);
+  public record Need(
+      int used,
+      int queued,
+      long oldest,
+      double weight,
+      @Since(Formats.THIRD) @Nullable List<Integer> ranks) {
+    static final Need NONE = new Need(0, 0, Long.MAX_VALUE, 0, null);
+
+    static @Nullable List<Integer> ranks(int[] tiers, int format) {
+      return format < Formats.THIRD ? null : Arrays.stream(tiers).boxed().toList();
+    }
 
     /** The same, but for no spare share. */
     Need bare() {
-      return new Need(used, queued, oldest, 0);
+      return new Need(used, queued, oldest, 0, ranks);
     }
   }
 

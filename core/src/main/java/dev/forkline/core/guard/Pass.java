@@ -20,6 +20,9 @@ final class Pass implements Gate.Permit {
   /** The bucket that it took a token from. */
   @Nullable String paidFrom;
 
+  /** That bucket's lane, until the call has left. */
+  @Nullable Lane holdsIn;
+
   /** Null for an adopted call, and for a guess with the guard switched off. */
   @Nullable WasteBudget budget;
 
@@ -42,6 +45,13 @@ final class Pass implements Gate.Permit {
   @Override
   public boolean isGranted() {
     return granted && (visit == null || !visit.isWaiting());
+  }
+
+  @Override
+  public void dispatched() {
+    if (paidFrom != null) {
+      gate.dispatched(this);
+    }
   }
 
   @Override

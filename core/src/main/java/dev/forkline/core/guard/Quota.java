@@ -39,6 +39,25 @@ public record Quota(int concurrency, double rate, int burst, long timeoutMillis)
     return rate > 0 && rate < 1;
   }
 
+  /** It must have a rate. */
+  long millisToEarn(double tokens) {
+    return (long) (tokens * 1_000 / rate);
+  }
+
+  /** The stricter of each limit. */
+  Quota and(Quota other) {
+    Quota slower = rate == 0 || (other.rate > 0 && other.rate < rate) ? other : this;
+    Quota narrower =
+        concurrency == 0 || (other.concurrency > 0 && other.concurrency < concurrency)
+            ? other
+            : this;
+    return new Quota(
+        narrower.concurrency,
+        slower.rate,
+        slower.burst,
+        Math.max(timeoutMillis, other.timeoutMillis));
+  }
+
   /** If calls usually take longer than this, a little more load makes some of them time out. */
   long nearTimeoutMillis() {
     return timeoutMillis / 3;

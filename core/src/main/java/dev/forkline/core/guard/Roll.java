@@ -61,6 +61,12 @@ final class Roll {
     return true;
   }
 
+  /** Whether a report that {@link #hear} has passed over was only overtaken by a later one. */
+  boolean takesAsOvertaken(String node, Sender sender, Report report) {
+    Holder holder = holders.get(new Life(node, sender.life()));
+    return holder != null && holder.takesAsOvertaken(report);
+  }
+
   /** Forgets the nodes whose calls are counted by others, or must be over by now. */
   void review(List<String> live, Quota quota, long now) {
     complete = coverage.isComplete(holders.values());

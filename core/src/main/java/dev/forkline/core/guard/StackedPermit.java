@@ -34,6 +34,11 @@ final class StackedPermit implements Gate.Permit {
   }
 
   @Override
+  public void dispatched() {
+    tool.dispatched();
+  }
+
+  @Override
   public void settle(boolean needed, long now) {
     tool.settle(needed, now);
   }

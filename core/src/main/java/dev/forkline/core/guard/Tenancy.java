@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class Tenancy {
   private final Map<String, Long> fullAt = new TreeMap<>();
   private Serial obeyed = Serial.NONE;
+
+  /** The last grant that has come from a keeper before the present one. */
+  private Serial earlier = Serial.NONE;
+
   private @Nullable Lease lease;
   private @Nullable String keeper;
 
@@ -18,9 +22,17 @@ final class Tenancy {
     if (!serial.isAfter(obeyed)) {
       return false;
     }
+    earlier = serial.term() > obeyed.term() ? obeyed : earlier;
     obeyed = serial;
     keeper = from;
     return true;
+  }
+
+  /** Whether a grant is from a keeper that has been replaced, and comes for the first time. */
+  boolean takesAsOvertaken(Serial serial) {
+    boolean first = serial.term() < obeyed.term() && serial.isAfter(earlier);
+    earlier = first ? serial : earlier;
+    return first;
   }
 
   /** Whether this node made the last grant. Any other will pass over the gate's next report. */

@@ -15,6 +15,12 @@ import java.util.concurrent.TimeUnit;
  * a server that namespaces share, they take turns, so a priority counts only within its own.
  */
 final class WaitingCalls {
+  /** Overdue, and then each priority. */
+  static final int TIERS = 4;
+
+  /** Counting takes time, and so many overdue calls fill any place that comes free. */
+  private static final int MAX_OVERDUE_COUNTED = 256;
+
   /** A workflow this old is overdue, and gets a part of the places whatever its priority. */
   private static final long OVERDUE_MILLIS = 30_000;
 
@@ -73,14 +79,40 @@ final class WaitingCalls {
 
   /** Compares the calls of one namespace, on any node. The least goes first. */
   static long rank(Pass pass, long now) {
-    boolean ahead = now - pass.workflowStartedAt > OVERDUE_MILLIS && servesOverdue(now);
-    int tier =
-        switch (pass.priority) {
-          case HIGH -> -1;
-          case NORMAL -> 0;
-          case LOW -> 1;
-        };
-    return pass.workflowStartedAt + (ahead ? -2 : tier) * TIER_MILLIS;
+    int tier = isOverdue(pass, now) && servesOverdue(now) ? 0 : tier(pass.priority);
+    return pass.workflowStartedAt + (tier - tier(Priority.NORMAL)) * TIER_MILLIS;
+  }
+
+  private static boolean isOverdue(Pass pass, long now) {
+    return now - pass.workflowStartedAt > OVERDUE_MILLIS;
+  }
+
+  private static int tier(Priority priority) {
+    return switch (priority) {
+      case HIGH -> 1;
+      case NORMAL -> 2;
+      case LOW -> 3;
+    };
+  }
+
+  /** Adds the first so many calls to the counts of their tiers. */
+  void count(int calls, int[] tiers, long now) {
+    int[] own = new int[TIERS];
+    int most = size > 0 && servesOverdue(now) ? MAX_OVERDUE_COUNTED : 0;
+    for (Map<Priority, TreeSet<Pass>> byPriority : namespaces.values()) {
+      byPriority.forEach(
+          (priority, passes) -> {
+            int overdue =
+                (int) passes.stream().limit(most).takeWhile(it -> isOverdue(it, now)).count();
+            own[0] += overdue;
+            own[tier(priority)] += passes.size() - overdue;
+          });
+    }
+    int left = calls;
+    for (int tier = 0; tier < TIERS; tier++) {
+      tiers[tier] += Math.min(left, own[tier]);
+      left -= Math.min(left, own[tier]);
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
@@ -54,8 +55,8 @@ final class Adoption {
   }
 
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
-  void begin() {
-    context.node.gate().seated(context.seat.shard(), context.seat.term(), context.now());
+  void begin(SeatLog log) {
+    context.node.gate().seated(context.seat.shard(), context.seat.term(), log, context.now());
     context.node.workers().all().stream()
         .filter(worker -> !firstAskedAt.containsKey(worker))
         .forEach(this::onJoined);

@@ -38,6 +38,9 @@ public sealed interface Event {
   /** One of the leader's searches for a shared call has news. */
   record SharingChanged(long search) implements Event {}
 
+  /** The node's guard has asked for something of this shard's log. */
+  record GuardAsked() implements Event {}
+
   /** The gate has granted a permit that was queued, or a step has got the room it waited for. */
   record Admitted(long ticket) implements Event {}
 }

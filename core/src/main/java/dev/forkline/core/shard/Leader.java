@@ -29,6 +29,7 @@ public final class Leader {
   private final Watchers watchers;
   private final Runs runs;
   private final Preparations preparations;
+  private final KeepersLog keepersLog;
   private final Adoption adoption;
   private final Requests requests;
   private boolean untouched = true;
@@ -62,6 +63,7 @@ public final class Leader {
       runs = new Runs(services);
       Orphans.halt(context, writes, runs);
       preparations = new Preparations(services);
+      keepersLog = new KeepersLog(context);
       adoption = new Adoption(context, attempts, runs, asked);
       requests = new Requests(services, runs, preparations);
       context.runChores();
@@ -76,7 +78,7 @@ public final class Leader {
     context.advanceTo(now);
     if (untouched) {
       untouched = false;
-      adoption.begin();
+      adoption.begin(keepersLog);
     }
     switch (event) {
       case Event.Asked(long id, var request) -> requests.handle(id, request);
@@ -86,6 +88,7 @@ public final class Leader {
       case Event.Reported(var worker, var message) -> onReport(worker, message);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);
+      case Event.GuardAsked() -> keepersLog.serve();
       case Event.RanAside(long ticket) -> context.ranAside(ticket);
       case Event.SharingChanged(long search) -> context.sharers.onChanged(search);
       case Event.WorkerJoined(var worker) -> adoption.onJoined(worker);

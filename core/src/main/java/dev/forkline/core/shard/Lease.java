@@ -45,6 +45,11 @@ final class Lease {
     expiry.ringBy(orderedAt + timeoutMillis + Math.max(withinMillis, REPORT_GRACE_MILLIS));
   }
 
+  void onDispatched() {
+    undispatched = false;
+    permit.dispatched();
+  }
+
   /** Its call may only now have left its worker. */
   void renew() {
     if (place != null) {

@@ -195,7 +195,7 @@ final class Reads {
             submission.rules());
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {
-      context.send(attempt.worker, order);
+      send(attempt, order);
     } else {
       context.journal.then(submission.key().namespace(), () -> sendLate(attempt, order, tool));
     }
@@ -204,10 +204,15 @@ final class Reads {
   /** The log may have stalled, and an operator have changed the tool or switched guessing off. */
   private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
     if (usesLatest(order.version()) && (attempt.kind == Attempt.Kind.CONFIRMED || mayGuess(tool))) {
-      context.send(attempt.worker, order);
+      send(attempt, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
     }
+  }
+
+  private void send(Attempt attempt, ToWorker.Read order) {
+    context.send(attempt.worker, order);
+    requireNonNull(attempt.permit).dispatched();
   }
 
   boolean mayGuess(Tool tool) {

@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -72,7 +74,7 @@ final class Senders {
   void expect(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
     // A write waits for its intent in any case, and the allowance is logged with that.
     context.allowances.allow(count(attempt, withinMillis, permit), withinMillis);
-    setDispatched(attempt.call(), false);
+    requireNonNull(contacts.get(attempt.call())).lease.undispatched = true;
   }
 
   private Allowances.Place count(Write.Attempt attempt, long withinMillis, Gate.Permit permit) {
@@ -89,15 +91,11 @@ final class Senders {
     watch(attempt.call(), context.now());
   }
 
-  private void setDispatched(CallId call, boolean dispatched) {
+  void onDispatched(CallId call) {
     Contact contact = contacts.get(call);
     if (contact != null) {
-      contact.lease.undispatched = !dispatched;
+      contact.lease.onDispatched();
     }
-  }
-
-  void onDispatched(CallId call) {
-    setDispatched(call, true);
     watch(call, context.now() + ASK_EVERY_MILLIS);
     wake.run();
   }

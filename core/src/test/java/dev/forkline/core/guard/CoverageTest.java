@@ -9,7 +9,7 @@ class CoverageTest {
   @Test
   void leaderThatIsKnownToBeDeposedCoversNothing() {
     var seats = new Seats(1);
-    seats.seated(0, 3);
+    seats.seated(0, 3, SeatLog.UNCONTESTED);
     seats.tookOver(0);
     var tool = new ToolId("default", "logs");
     var quota = new Quota(1, 0, 0, 1000);
@@ -17,7 +17,7 @@ class CoverageTest {
         new Holder(
             "c0",
             seats.sender(),
-            new ToolGate(tool, quota, seats, () -> {}).report(null, true, 2, 0),
+            new ToolGate(tool, quota, seats, () -> {}).report(null, seats.sender(), 2, 0),
             0);
     for (long knownTerm : List.of(3L, 8L)) {
       var coverage = new Coverage(1, _ -> knownTerm);

@@ -105,12 +105,12 @@ class DeclaredLimitTest {
     var seats = new Seats(7);
     var quota = new Quota(1, 0, 0, 30_000);
     var gate = new ToolGate(new ToolId("default", "logs"), quota, seats, () -> {});
-    seats.seated(0, 1);
+    seats.seated(0, 1, SeatLog.UNCONTESTED);
     var late =
         new Mail.Lease(
             7, seats.revision(), 15_000, 1, 0, 0, 0, List.of(), Map.of(), Mail.Finding.NONE);
     seats.resigned(0);
-    seats.seated(0, 3);
+    seats.seated(0, 3, SeatLog.UNCONTESTED);
 
     gate.obey("keeper", new Mail.Grant(gate.id, quota, new Mail.Serial(1, 1), late), 2_000);
 
@@ -259,7 +259,7 @@ class DeclaredLimitTest {
   }
 
   /** No stretch of time holds more calls than a full bucket and what it gains meanwhile. */
-  private static void assertKept(List<Site.Call> sent, double rate, int burst) {
+  static void assertKept(List<Site.Call> sent, double rate, int burst) {
     double tokens = burst;
     long at = 0;
     for (Site.Call call : sent) {

@@ -44,6 +44,23 @@ class PriorityTest {
     assertThat(low).allMatch(call -> call.sentAt > 0 && call.waited() >= 30_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'max_concurrency':6", "'max_rate':6"})
+  void oneNodesHighCallsPassTheOtherNodesBacklogs(String limit) {
+    var site = new Site(3, limit, 1);
+    site.latency = _ -> 1_000;
+    ask(site, 150, Priority.LOW);
+    site.run(1_500);
+    int before = site.sent.size();
+
+    List<Site.Call> high =
+        Stream.generate(() -> site.confirmed(0, "cart", Priority.HIGH)).limit(24).toList();
+    site.run(10_000);
+
+    // Places that are free with the last of them may go to others at the same moment.
+    assertThat(site.sent.subList(before, before + 26)).containsAll(high);
+  }
+
   @Test
   void aHighCallPassesABacklogOfManyMinutes() {
     var site = new Site(3, "'max_concurrency':4", 1);

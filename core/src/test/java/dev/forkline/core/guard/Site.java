@@ -84,6 +84,42 @@ final class Site implements Catalog, Exchange.Cluster {
     }
   }
 
+  /** One term of a shard's log, which commits only while that term lasts. */
+  private final class Log implements SeatLog {
+    private final int shard;
+    private final long term;
+
+    Log(int shard, long term) {
+      this.shard = shard;
+      this.term = term;
+    }
+
+    @Override
+    public Map<String, Long> refills(ToolId id) {
+      return refills.getOrDefault(id, Map.of());
+    }
+
+    @Override
+    public void afterRound(Runnable then) {
+      after(
+          commitMillis,
+          () -> {
+            if (terms[shard] == term && leaders.containsKey(shard)) {
+              then.run();
+            }
+          });
+    }
+
+    @Override
+    public void record(ToolId id, Map<String, Long> fullAt, Runnable then) {
+      afterRound(
+          () -> {
+            refills.put(id, format < Formats.THIRD ? Map.of() : fullAt);
+            then.run();
+          });
+    }
+  }
+
   final Random random;
   final List<Node> nodes = new ArrayList<>();
   final List<Call> sent = new ArrayList<>();
@@ -108,6 +144,10 @@ final class Site implements Catalog, Exchange.Cluster {
   /** That of the call whose latency is asked for. */
   int sendingShard;
 
+  /** If set, every node takes this one for the leader of the keeper's shard. */
+  @Nullable Node believedKeeper;
+
+  long commitMillis = 2;
   double loss;
   int mostDelayMillis = 1;
 
@@ -118,6 +158,7 @@ final class Site implements Catalog, Exchange.Cluster {
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::number));
   private final Set<Call> queued = new LinkedHashSet<>();
   private final Map<Integer, Node> leaders = new HashMap<>();
+  private final Map<ToolId, Map<String, Long>> refills = new HashMap<>();
   private final long[] terms = new long[SHARDS];
   private final Random serversLuck;
   private final Tool otherPath =
@@ -216,7 +257,7 @@ final class Site implements Catalog, Exchange.Cluster {
   void elect(int shard, Node node, boolean adopts) {
     depose(shard);
     leaders.put(shard, node);
-    node.guard.seated(shard, ++terms[shard], now);
+    node.guard.seated(shard, ++terms[shard], new Log(shard, terms[shard]), now);
     for (Call call : open) {
       if (call.shard == shard) {
         Gate.Permit permit = node.guard.adopted(target(call), now);
@@ -242,6 +283,26 @@ final class Site implements Catalog, Exchange.Cluster {
       }
     }
     after(5_000, () -> nodes.set(nodes.indexOf(node), new Node(node.id)));
+  }
+
+  /** Stands still, and so does not notice if it is deposed. */
+  void pause(Node node, long millis) {
+    node.up = false;
+    after(
+        millis,
+        () -> {
+          node.up = true;
+          node.nudge();
+        });
+  }
+
+  /** Every node is killed, and starts again at once. */
+  void restartAll() {
+    nodes.forEach(node -> node.up = false);
+    nodes.replaceAll(node -> new Node(node.id));
+    for (int shard = 0; shard < SHARDS; shard++) {
+      elect(shard, nodes.get(shard % nodes.size()), true);
+    }
   }
 
   Node anyNode() {
@@ -311,6 +372,7 @@ final class Site implements Catalog, Exchange.Cluster {
 
   private void send(Call call) {
     call.sentAt = now;
+    requireNonNull(call.permit).dispatched();
     sendingShard = call.shard;
     long millis = latency.applyAsLong(open.size() + 1);
     if (millis < 0) {
@@ -386,7 +448,8 @@ final class Site implements Catalog, Exchange.Cluster {
 
   @Override
   public @Nullable String leader(int shard) {
-    Node node = leaders.get(shard);
+    Node node =
+        shard == KEEPERS_SHARD && believedKeeper != null ? believedKeeper : leaders.get(shard);
     return node == null ? null : node.id;
   }
 

@@ -69,11 +69,10 @@ class UnusedTokenTest {
     assertThat(burst(site)).isEqualTo(6);
   }
 
-  /** Only a token that is on its way to a call just as its keeper changes can be lost. */
   @Test
-  void aChangeOfKeeperDuringABurstCostsOneTokenAtMost() {
+  void aChangeOfKeeperDuringABurstCostsNoToken() {
     assertThat(LongStream.range(0, 300).mapToObj(UnusedTokenTest::sentAcrossAHandOver))
-        .allMatch(sent -> sent == 5 || sent == 6);
+        .containsOnly(6);
   }
 
   private static int sentAcrossAHandOver(long seed) {
@@ -110,6 +109,19 @@ class UnusedTokenTest {
     site.run(1_000);
 
     site.kill(site.leaderOf(Site.KEEPERS_SHARD + 1), true);
+    site.run(10_000);
+
+    assertThat(burst(site)).isEqualTo(6);
+  }
+
+  @Test
+  void norDoesOneThatHasAskedForAGuess() {
+    var site = new Site(3, SLOW, 1);
+    int shard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
+    site.guess(shard, new Gate.Bid(0.9, 900, false), true);
+    site.run(2_000);
+
+    site.kill(site.leaderOf(shard), true);
     site.run(10_000);
 
     assertThat(burst(site)).isEqualTo(6);

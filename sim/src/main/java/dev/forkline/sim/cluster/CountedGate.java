@@ -4,6 +4,7 @@ import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.guard.Quota;
+import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
@@ -69,8 +70,8 @@ final class CountedGate implements Gate {
   }
 
   @Override
-  public void seated(int shard, long term, long now) {
-    gate.seated(shard, term, now);
+  public void seated(int shard, long term, SeatLog log, long now) {
+    gate.seated(shard, term, log, now);
   }
 
   @Override
@@ -110,6 +111,11 @@ final class CountedGate implements Gate {
     @Override
     public boolean isGranted() {
       return permit.isGranted();
+    }
+
+    @Override
+    public void dispatched() {
+      permit.dispatched();
     }
 
     @Override

@@ -1,0 +1,142 @@
+package dev.forkline.core.guard;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a ledger lend only tokens that its log has counted as spent. So neither a keeper that has
+ * been deposed, nor the next one, nor a restart of every node can make a token twice.
+ *
+ * <p>Each rare token is logged. For any other tool the log says until when this keeper may lend,
+ * and the next one takes every bucket to be empty then.
+ */
+final class Lending {
+  /** In the log, it stands for all of a tool's buckets. */
+  static final String EVERY = "*";
+
+  /** The furthest that the log runs ahead of the buckets, with the clocks' difference. */
+  static final long AHEAD_MILLIS = 5_000;
+
+  private static final long SHORTEST_LEAVE_MILLIS = 400;
+  private static final long LONGEST_LEAVE_MILLIS = 4_000;
+
+  /** A token that a node holds keeps its bucket from filling, so the log must be kept up. */
+  private static final long SLACK_MILLIS = 1_000;
+
+  private record Entry(Map<String, Integer> tokens, long leaveUntil) {}
+
+  private final ToolId tool;
+  private final SeatLog log;
+  private final Runnable wake;
+  private Map<String, Long> logged;
+  private @Nullable Pending<Entry> inFlight;
+  private long leaveUntil;
+  private long leaveMillis = SHORTEST_LEAVE_MILLIS;
+
+  // Of one round of sharing.
+  private final Map<String, Integer> cleared = new TreeMap<>();
+  private final Map<String, Integer> lacking = new TreeMap<>();
+  private boolean asked;
+
+  Lending(ToolId tool, SeatLog log, Runnable wake) {
+    this.tool = tool;
+    this.log = log;
+    this.wake = wake;
+    logged = log.refills(tool);
+  }
+
+  Map<String, Long> logged() {
+    return logged;
+  }
+
+  boolean hasNews() {
+    return inFlight != null && inFlight.isDone();
+  }
+
+  /** Begins a round of sharing. */
+  void begin(long now) {
+    cleared.clear();
+    lacking.clear();
+    asked = false;
+    if (inFlight != null && inFlight.isDone()) {
+      cleared.putAll(inFlight.what.tokens());
+      leaveUntil = inFlight.what.leaveUntil();
+      // Or leave from a slow log would always have run out on arrival.
+      leaveMillis =
+          Math.clamp(3 * (now - inFlight.askedAt), SHORTEST_LEAVE_MILLIS, LONGEST_LEAVE_MILLIS);
+      inFlight = null;
+    }
+  }
+
+  /** How many of the {@code wanted} may be lent now, from a bucket with so many {@code free}. */
+  int take(String key, int wanted, int free, Quota quota, long now) {
+    asked = true;
+    if (!quota.hasRareTokens()) {
+      // Past the longest leave, a log that is this slow holds the calls back by itself.
+      return now <= leaveUntil || !cleared.isEmpty() ? wanted : 0;
+    }
+    int taken = Math.min(wanted, cleared.getOrDefault(key, 0));
+    cleared.merge(key, -taken, Integer::sum);
+    lacking.put(key, Math.min(free - taken, lacking.getOrDefault(key, 0) + wanted - taken));
+    return taken;
+  }
+
+  /** Ends the round. {@code fullAt} has each bucket, as if all that is lent were spent. */
+  void end(Map<String, Long> fullAt, Quota quota, long now) {
+    if (inFlight != null || quota.rate() == 0) {
+      return;
+    }
+    if (quota.hasRareTokens()) {
+      logEach(fullAt, quota, now);
+      return;
+    }
+    boolean lent = fullAt.values().stream().anyMatch(at -> at > now);
+    if ((asked && now > leaveUntil - leaveMillis / 2)
+        || (lent && now > leaveUntil + AHEAD_MILLIS)) {
+      long until = now + leaveMillis;
+      long full =
+          Math.max(until + quota.millisToEarn(quota.burst()), logged.getOrDefault(EVERY, 0L));
+      send(Map.of(EVERY, full), new Entry(Map.of(EVERY, 1), until), now);
+    }
+  }
+
+  private void logEach(Map<String, Long> fullAt, Quota quota, long now) {
+    lacking.values().removeIf(tokens -> tokens <= 0);
+    var wanted = new TreeMap<String, Long>();
+    fullAt.forEach(
+        (key, at) -> wanted.put(key, at + quota.millisToEarn(lacking.getOrDefault(key, 0))));
+    wanted.values().removeIf(at -> at <= now);
+    ToLongFunction<String> ahead =
+        key -> Math.max(now, logged.getOrDefault(key, now)) - wanted.getOrDefault(key, now);
+    boolean behind = wanted.keySet().stream().anyMatch(key -> ahead.applyAsLong(key) < 0);
+    boolean givenBack =
+        logged.keySet().stream().anyMatch(key -> ahead.applyAsLong(key) > 2 * SLACK_MILLIS);
+    if (!lacking.isEmpty() || behind || givenBack) {
+      wanted.replaceAll((_, at) -> at + SLACK_MILLIS);
+      send(wanted, new Entry(new TreeMap<>(lacking), 0), now);
+    }
+  }
+
+  private void send(Map<String, Long> fullAt, Entry entry, long now) {
+    logged = fullAt;
+    inFlight = new Pending<>(entry, now, wake);
+    log.record(tool, fullAt, inFlight);
+  }
+
+  /** Every bucket is full, and no token is lent. */
+  void close() {
+    if (!logged.isEmpty()) {
+      log.record(tool, Map.of(), () -> {});
+    }
+  }
+
+  /** The seat is lost. Gives back the tokens that were logged and never lent. */
+  void abandon(ToolGate local) {
+    Pending<Entry> last = inFlight;
+    if (last != null && last.isDone() && last.what.leaveUntil() == 0) {
+      last.what.tokens().forEach((key, tokens) -> local.giveBack(key, tokens, last.askedAt));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.forkline.core.guard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.runbook.Json;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No wait, pause or restart lets a tool have more calls than its bucket allows. */
+class RateThroughFaultsTest {
+  private static Site site(int nodes, double rate, int burst) {
+    return new Site(nodes, "'max_rate':%s,'max_burst':%d".formatted(rate, burst), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 4})
+  void callsThatHaveWaitedForTheirServerDoNotLeaveTogether(double rate) {
+    var site = site(3, rate, 1);
+    site.serverLimits = Map.of("127.0.0.1:80", 1);
+    site.latency = _ -> site.sent.isEmpty() ? 20_000 : 1;
+    IntStream.range(0, 9).forEach(_ -> site.confirmed());
+    site.run(60_000);
+
+    assertThat(site.sent).hasSize(9);
+    DeclaredLimitTest.assertKept(site.sent, rate, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.01, 2", "2, 10"})
+  void aRestartOfEveryNodeFillsNoBucket(double rate, int burst) {
+    var site = site(3, rate, burst);
+    IntStream.range(0, 3 * burst).forEach(_ -> site.confirmed());
+    site.run(1_000);
+    site.restartAll();
+    site.run(500_000);
+
+    assertThat(site.sent).hasSize(3 * burst);
+    DeclaredLimitTest.assertKept(site.sent, rate, burst);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.125, " + Formats.SECOND, "0.125, " + Formats.THIRD, "2, " + Formats.THIRD})
+  void aKeeperThatWakesFromAPauseLendsNothing(double rate, int format) {
+    var site = site(2, rate, 1);
+    site.format = format;
+    Site.Node woken = site.leaderOf(Site.KEEPERS_SHARD);
+    Site.Node other = site.leaderOf((Site.KEEPERS_SHARD + 1) % Site.SHARDS);
+    var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
+    site.confirmed(Site.KEEPERS_SHARD, "cart");
+    site.run(200);
+    Gate.Permit next = woken.guard.confirmed(target, 0, () -> {}, site.now);
+    site.run(100);
+
+    site.pause(woken, 9_000);
+    site.run(1_000);
+    site.elect(Site.KEEPERS_SHARD, other, true);
+    site.run(7_900);
+    // It is cut off from the new keeper, and takes itself for the keeper still.
+    other.up = false;
+    site.believedKeeper = woken;
+    site.run(1_000);
+
+    assertThat(next.isGranted()).isFalse();
+  }
+
+  @Test
+  void aSlowLogHoldsCallsBackButStopsNone() {
+    var site = site(3, 5, 1);
+    site.commitMillis = 6_000;
+    Site.Call call = site.confirmed();
+    site.run(20_000);
+
+    assertThat(requireNonNull(call.permit).isGranted()).isTrue();
+  }
+}
