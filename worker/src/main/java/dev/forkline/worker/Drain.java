@@ -11,8 +11,8 @@ import java.util.Set;
  * worker and not sent it yet. Were the worker gone, nobody could say that it was never sent.
  */
 final class Drain {
-  /** Longer than an intent's life, and than an election. */
-  private static final long LINGER_MILLIS = 6_000;
+  /** Once every shard is clear, a coordinator that says nothing is waited for this long. */
+  private static final long ANSWER_MILLIS = 6_000;
 
   /** With no link for this long, there is nobody left to answer. */
   private static final long ALONE_MILLIS = 1_000;
@@ -27,6 +27,7 @@ final class Drain {
 
   Drain(long now) {
     beganAt = now;
+
     busyAt = now;
   }
 
@@ -41,11 +42,14 @@ final class Drain {
       busyAt = now;
       return false;
     }
-    if (!desk.isSettled()) {
-      return now - busyAt >= GIVE_UP_MILLIS;
-    }
-    return now - beganAt >= LINGER_MILLIS
-        || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS
-        || (clearShards.cardinality() >= shardCount && answered.containsAll(coordinators.linked()));
+    return isClean(desk, coordinators, now) || now - busyAt >= GIVE_UP_MILLIS;
+  }
+
+  /** A shard that is stalled may still commit an intent, however long ago it was logged. */
+  boolean isClean(Desk desk, Coordinators coordinators, long now) {
+    boolean allClear =
+        clearShards.cardinality() >= shardCount
+            && (answered.containsAll(coordinators.linked()) || now - beganAt >= ANSWER_MILLIS);
+    return desk.isSettled() && (allClear || coordinators.unlinkedForMillis(now) >= ALONE_MILLIS);
   }
 }

@@ -81,7 +81,7 @@ public final class WorkerMain {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> drain(workers, main), "drain"));
     boolean clean = ends.stream().map(CompletableFuture::join).reduce(true, Boolean::logicalAnd);
     if (!clean) {
-      LOG.warn("No leader took the outcome of some writes, so they may be in doubt");
+      LOG.warn("Some shard had no leader to settle its writes with, so they may be in doubt");
     }
     // Left to itself, the JVM would report the signal as a failure.
     Runtime.getRuntime().halt(clean ? 0 : 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Json;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -70,6 +71,25 @@ class JobCallsTest extends Rig {
     assertThat(server.seen.getFirst().body()).isEqualTo("{\"q\":1}");
     assertThat(server.seen)
         .allMatch(seen -> "inc-1".equals(seen.headers().get("Forkline-Workflow")));
+  }
+
+  @Test
+  void aJobIsCancelledHoweverLargeTheReplyThatNamesIt() throws Exception {
+    server.script = _ -> {};
+    CallId call = leader.startRead(tool("read", JOB), "{}");
+    until(() -> server.seen.size() == 1);
+    leader.order(new ToWorker.Forget(List.of(call)));
+    leader.order(new ToWorker.Adopt(0, 1));
+    leader.report(FromWorker.Holding.class, _ -> true);
+    serve(request -> request.reply(200, "{\"state\": \"running\"}"));
+
+    server
+        .seen
+        .getFirst()
+        .reply(201, "{\"sid\": \"j=1\", \"plan\": \"" + "x".repeat(200_000) + "\"}");
+
+    leader.report(FromWorker.ReadDropped.class, _ -> true);
+    assertThat(requests()).contains(CANCEL);
   }
 
   @Test

@@ -2,10 +2,12 @@ package dev.forkline.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -22,11 +24,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class McpCallsTest extends Rig {
@@ -115,6 +120,94 @@ class McpCallsTest extends Rig {
         .isEqualTo(new Outcome.Rejected("HTTP 404", false));
     assertThat(leader.write(tool("write", MCP, "not_applied: [404]"), "{}"))
         .isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 503})
+  void anOutcomeJudgesOnlyResults(int status) throws Exception {
+    onCall(call -> call.reply(status, "no healthy upstream"));
+
+    assertThat(
+            leader.write(
+                tool("write", MCP, "outcome: \"status == 500 ? 'failed' : 'applied'\""), "{}"))
+        .isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void everyAttemptAtAWriteHasTheSameBytesAndTakesAReplayedAnswer() throws Exception {
+    onCall(
+        call ->
+            call.reply(
+                200,
+                event(calls().getFirst(), "\"result\":{\"content\":[]}"),
+                "Content-Type: text/event-stream"));
+
+    assertThat(leader.write(tool("write", MCP), "{\"a\":1}")).isEqualTo(success("[]"));
+    assertThat(leader.write(tool("write", MCP), "{\"a\":1}")).isEqualTo(success("[]"));
+    assertThat(calls().getLast().body()).isEqualTo(calls().getFirst().body());
+  }
+
+  @Test
+  void aStatusThatMeansNotAppliedDoesSoInTheHandshakeToo() throws Exception {
+    server.script = request -> request.reply(401, "");
+
+    assertThat(leader.write(tool("write", MCP, "not_applied: [401]"), "{}"))
+        .isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  static Stream<Arguments> unusualResults() {
+    String deep = "{\"a\":".repeat(200) + 1 + "}".repeat(200);
+    String named = "{\"" + "k".repeat(60_000) + "\":1}";
+    return Stream.of(
+        argumentSet("200 levels", "[]", deep, deep),
+        argumentSet("a long name", "[]", named, named),
+        argumentSet("an unknown kind of content", "[{\"type\":\"hologram\"}]", "[1]", "[1]"),
+        argumentSet("whole fractions", "[]", "[1.5e1,1.234567E6,2]", "[15.0,1234567.0,2]"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("unusualResults")
+  void aResultIsReadAsItWasMeant(String content, String structured, String output)
+      throws Exception {
+    onCall(
+        call ->
+            answer(
+                call,
+                "\"result\":{\"content\":%s,\"structuredContent\":%s}"
+                    .formatted(content, structured)));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success(output));
+  }
+
+  @Test
+  void anAnswerMayComeInABatch() throws Exception {
+    onCall(
+        call ->
+            call.reply(
+                200,
+                "[{\"jsonrpc\":\"2.0\",\"id\":%s,\"result\":{\"content\":[]}}]"
+                    .formatted(Json.parse(call.body()).tree().path("id"))));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success("[]"));
+  }
+
+  @Test
+  void aReadThatBeganInTimeOutlastsASlowHandshake() throws Exception {
+    onCall(call -> answer(call, "\"result\":{\"content\":[]}"));
+    ScriptedTool.Script prompt = server.script;
+    leader.read(tool("read", MCP), "{}");
+    long deadline = leader.await(Uplink.Heartbeat.class, _ -> true).clockMillis() + 4_000;
+    server.script =
+        request -> {
+          if (request.body().contains("\"initialize\"")) {
+            leader.await(Uplink.Heartbeat.class, beat -> beat.clockMillis() > deadline);
+          }
+          prompt.answer(request);
+        };
+
+    leader.startRead(tool("read", MCP), "{}", deadline);
+
+    until(() -> calls().size() == 2);
   }
 
   @Test

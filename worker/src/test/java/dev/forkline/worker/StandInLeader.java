@@ -18,6 +18,7 @@ import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
@@ -33,10 +34,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A coordinator that a test drives by hand, over a real link. */
 final class StandInLeader implements Link.Handler, AutoCloseable {
@@ -47,6 +50,8 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   final Address address;
   final CompletableFuture<Link> link = new CompletableFuture<>();
+  WorkflowKey workflow = WORKFLOW;
+  Map<String, String> environment = Map.of();
   volatile Room room = Room.unlimited();
   private final BlockingQueue<Uplink> heard = new LinkedBlockingQueue<>();
   private final Network network;
@@ -93,6 +98,7 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
     command.addAll(List.of(WorkerMain.class.getName(), config.toString()));
     var process = new ProcessBuilder(command).redirectErrorStream(true);
     process.environment().putAll(WorkerMain.ENVIRONMENT);
+    process.environment().putAll(environment);
     return process.redirectOutput(directory.resolve("w1.log").toFile()).start();
   }
 
@@ -102,8 +108,15 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   CallId startRead(Json tool, String args) throws Exception {
-    var call = new ToolCall(nextCall(), WORKFLOW, "logs", tool, Json.parse(args), true, null, null);
-    order(new ToWorker.Read(call, new Version(WORKFLOW, "n", 0, 0, "t", call.args(), -1)));
+    return startRead(tool, args, Long.MAX_VALUE);
+  }
+
+  CallId startRead(Json tool, String args, long deadline) throws Exception {
+    var call =
+        new ToolCall(nextCall(), workflow, "logs", tool, Json.parse(args), true, null, null)
+            .withRules(Dialect.REVISED.rules());
+    order(
+        new ToWorker.Read(call, new Version(workflow, "n", 0, 0, "t", call.args(), -1), deadline));
     return call.id();
   }
 
@@ -120,9 +133,13 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
 
   /** As a leader of format 3 releases a write. */
   CallId releaseTimed(Json tool, String args) throws Exception {
+    return release(tool, args, ToolCall::wantingTimes);
+  }
+
+  CallId release(Json tool, String args, UnaryOperator<ToolCall> change) throws Exception {
     var call =
         new ToolCall(nextCall(), WORKFLOW, "wake", tool, Json.parse(args), false, "k1", TRACE);
-    order(new ToWorker.Release(call.wantingTimes(), WRITE, Long.MAX_VALUE));
+    order(new ToWorker.Release(change.apply(call), WRITE, Long.MAX_VALUE));
     return call.id();
   }
 

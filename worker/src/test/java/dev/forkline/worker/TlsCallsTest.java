@@ -18,6 +18,8 @@ import javax.net.ssl.SSLServerSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TlsCallsTest extends Rig {
   private static final String MUTUAL = "tls: {ca: ca, cert: cert, key: key}";
@@ -72,6 +74,24 @@ class TlsCallsTest extends Rig {
 
     until(() -> !server.connections.isEmpty());
     assertThat(server.seen).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two lines, true, Succeeded", "two lines, false, Unknown", "[1], false, Succeeded"})
+  void aReplyWithNoLengthIsWholeOnlyIfSomethingShowsItsEnd(
+      String body, boolean closesProperly, String outcome) throws Exception {
+    String url = serveTls("127.0.0.1");
+    server.script =
+        request -> {
+          request.write("HTTP/1.0 200 OK\r\nContent-Type: text/plain\r\n\r\n" + body);
+          request.socket().close();
+        };
+    try (var relay = new Relay(server.port(), !closesProperly)) {
+      Json tool =
+          StandInLeader.tool("read", url.replace(":" + server.port(), ":" + relay.port()), MUTUAL);
+
+      assertThat(leader.read(tool, "{}").getClass().getSimpleName()).isEqualTo(outcome);
+    }
   }
 
   private String serveTls(String host) throws IOException {

@@ -74,9 +74,10 @@ class WorkerLifeTest extends Rig {
   void aDrainWaitsForAShardThatHasNoLeaderToSpeakForIt() throws Exception {
     leader.await(Uplink.Heartbeat.class, _ -> true);
     worker.drain();
-    leader.await(Uplink.Heartbeat.class, Uplink.Heartbeat::draining);
+    long began = leader.await(Uplink.Heartbeat.class, Uplink.Heartbeat::draining).clockMillis();
     leader.send(new Downlink.Clear(List.of(0), 2));
     leader.read(tool("read"), "{}");
+    leader.await(Uplink.Heartbeat.class, beat -> beat.clockMillis() > began + 7_000);
     assertThat(worker.finished()).isNotDone();
 
     leader.send(new Downlink.Clear(List.of(0, 1), 2));

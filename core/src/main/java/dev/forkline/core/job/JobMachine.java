@@ -59,6 +59,7 @@ public final class JobMachine {
   private long stageAt = NEVER;
   private Cancelling cancel;
   private long cancelAt = NEVER;
+  private long askedToWaitUntil;
   private int troubles;
   private String lastTrouble = "";
   private boolean mayExist;
@@ -171,7 +172,7 @@ public final class JobMachine {
     if (!over && !timedOut && now >= timeoutAt) {
       timedOut = true;
       String why = "the job did not finish within " + timeoutMillis + " ms" + lastTrouble;
-      giveUp(new Outcome.Unknown(why, 0));
+      giveUp(new Outcome.Unknown(why, Math.max(0, askedToWaitUntil - now)));
     }
     if (!over && verdict != null) {
       windUp(verdict, now);
@@ -249,15 +250,15 @@ public final class JobMachine {
   private long retryAt(Outcome why, long now) {
     long pause = Math.min(MIN_PAUSE_MILLIS << Math.min(troubles++, 5), MAX_PAUSE_MILLIS);
     return switch (why) {
-      case Outcome.NotApplied(String reason, long asked, _) ->
-          after(reason, Math.max(pause, asked), now);
-      case Outcome.Unknown(String reason, long asked) -> after(reason, Math.max(pause, asked), now);
+      case Outcome.NotApplied(String reason, long asked, _) -> after(reason, pause, asked, now);
+      case Outcome.Unknown(String reason, long asked) -> after(reason, pause, asked, now);
       case Outcome.NotSent _, Outcome.Rejected _, Outcome.Succeeded _ -> now + pause;
     };
   }
 
-  private long after(String trouble, long pauseMillis, long now) {
+  private long after(String trouble, long pauseMillis, long askedMillis, long now) {
+    askedToWaitUntil = now + askedMillis;
     lastTrouble = "; its last request got: " + trouble;
-    return now + pauseMillis;
+    return now + Math.max(pauseMillis, askedMillis);
   }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param wantsAge if it is set, each report of a write's outcome says how old that is
  * @param wantsTimes if it is set, a {@link FromWorker.WriteOpen} says how long the tool has had it
  * @param rules those of its workflow's submission, which hold for the tool's expressions too
+ * @param resend if it is set, a 409 means that an earlier attempt is still running
  */
 public record ToolCall(
     CallId id,
@@ -33,7 +34,39 @@ public record ToolCall(
     @Since(Formats.SECOND) @Nullable String refusal,
     @Since(Formats.SECOND) @Nullable Boolean wantsAge,
     @Since(Formats.THIRD) @Nullable Boolean wantsTimes,
-    @Since(Formats.THIRD) @Nullable Integer rules) {
+    @Since(Formats.THIRD) @Nullable Integer rules,
+    @Since(Formats.THIRD) @Nullable Boolean resend) {
+  public ToolCall(
+      CallId id,
+      WorkflowKey workflow,
+      String step,
+      Json tool,
+      Json args,
+      boolean speculative,
+      @Nullable String idempotencyKey,
+      @Nullable String traceParent,
+      @Nullable Long overdueMillis,
+      @Nullable String refusal,
+      @Nullable Boolean wantsAge,
+      @Nullable Boolean wantsTimes,
+      @Nullable Integer rules) {
+    this(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        null);
+  }
+
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -78,7 +111,8 @@ public record ToolCall(
         refusal,
         wantsAge,
         wantsTimes,
-        rules);
+        rules,
+        resend);
   }
 
   public ToolCall refused(String why) {
@@ -95,7 +129,8 @@ public record ToolCall(
         why,
         wantsAge,
         wantsTimes,
-        rules);
+        rules,
+        resend);
   }
 
   public ToolCall wantingAge() {
@@ -112,7 +147,8 @@ public record ToolCall(
         refusal,
         true,
         wantsTimes,
-        rules);
+        rules,
+        resend);
   }
 
   public ToolCall wantingTimes() {
@@ -129,7 +165,8 @@ public record ToolCall(
         refusal,
         wantsAge,
         true,
-        rules);
+        rules,
+        resend);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -146,7 +183,26 @@ public record ToolCall(
         refusal,
         wantsAge,
         wantsTimes,
-        meaning);
+        meaning,
+        resend);
+  }
+
+  public ToolCall asResend() {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        true);
   }
 
   @Override

@@ -147,4 +147,19 @@ class JobMachineTest implements JobMachine.Shell {
     assertThat(sent).containsExactly(SUBMIT, POLL, FETCH);
     assertThat(reported).containsExactly(STOPPED);
   }
+
+  @Test
+  void aRetryAfterOutlastsTheJobsTimeOut() {
+    poll();
+    long askedAt = now;
+    hear(POLL, new JobNews.Trouble(new Outcome.NotApplied("HTTP 429", 60_000, true)));
+    wake();
+    hear(CANCEL, RESULT);
+
+    assertThat(reported)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Outcome.Unknown.class,
+            it -> assertThat(now + it.retryAfterMillis()).isEqualTo(askedAt + 60_000));
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.cel.common.internal.DateTimeHelpers;
 import dev.cel.common.values.CelByteString;
+import dev.cel.common.values.NullValue;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.JsonText;
@@ -61,6 +62,13 @@ final class Conversions {
       }
     }
     return values;
+  }
+
+  /** A body of one line has been parsed already, and one of none is null. */
+  static List<Object> decodeBodyLines(Object body) {
+    return body instanceof String
+        ? decodeLines(body)
+        : body instanceof NullValue ? List.of() : List.of(body);
   }
 
   private static String textOf(String function, Object value) {

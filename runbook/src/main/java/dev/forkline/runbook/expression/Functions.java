@@ -44,6 +44,9 @@ final class Functions {
   /** {@code input[?name]}. */
   static final String GIVEN = "given";
 
+  /** {@code json.decodeLines(body)}. */
+  static final String BODY_LINES = "bodyLines";
+
   /** Marks a function that takes another's place in the revised dialect. */
   private static final String REVISED = "revised:";
 
@@ -97,6 +100,7 @@ final class Functions {
 
     declared("json.decode", DYN, DYN, Conversions::decode);
     declared("json.decodeLines", ListType.create(DYN), DYN, Conversions::decodeLines);
+    unary(BODY_LINES, Conversions::decodeBodyLines);
     declared("json.encode", STRING, DYN, Conversions::encode);
     binary("floor", Times::floor);
     DECLARATIONS.add(

@@ -69,20 +69,28 @@ final class Linker {
   private void linkCall(CelMutableExpr node) {
     CelMutableCall call = node.call();
     int operands = call.args().size() + (call.target().isPresent() ? 1 : 0);
-    String own =
-        Functions.find(asksForAnInput(call) ? Functions.GIVEN : call.function(), operands, dialect);
+    String own = Functions.find(functionOf(call), operands, dialect);
     if (own != null) {
       call.setFunction(own);
       references.put(node.id(), CelReference.newBuilder().addOverloadIds(own).build());
     }
   }
 
-  private boolean asksForAnInput(CelMutableCall call) {
-    Access container =
-        call.function().equals("_[?_]") ? hoisting.at(call.args().getFirst().id()) : null;
+  private String functionOf(CelMutableCall call) {
+    return switch (call.function()) {
+      case "_[?_]" -> isGiven(call, Variable.INPUT) ? Functions.GIVEN : call.function();
+      case "json.decodeLines" ->
+          isGiven(call, Variable.BODY) ? Functions.BODY_LINES : call.function();
+      default -> call.function();
+    };
+  }
+
+  /** Whether its first operand is this variable itself, which only the revised dialect heeds. */
+  private boolean isGiven(CelMutableCall call, Variable variable) {
+    Access operand = hoisting.at(call.args().getFirst().id());
     return dialect == Dialect.REVISED
-        && container != null
-        && container.variable() == Variable.INPUT
-        && container.hops().isEmpty();
+        && operand != null
+        && operand.variable() == variable
+        && operand.hops().isEmpty();
   }
 }

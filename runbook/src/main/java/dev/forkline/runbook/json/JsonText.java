@@ -36,7 +36,10 @@ public final class JsonText {
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNameLength(Limits.MAX_FILE_BYTES).build())
+              StreamReadConstraints.builder()
+                  .maxNameLength(Limits.MAX_REPLY_BYTES)
+                  .maxStringLength(Limits.MAX_REPLY_BYTES)
+                  .build())
           .build();
 
   private JsonText() {}

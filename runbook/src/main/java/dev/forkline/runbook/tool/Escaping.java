@@ -142,6 +142,9 @@ final class Escaping {
   }
 
   private static String percentEncoded(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("a value holds half of a character");
+    }
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

@@ -1,36 +1,76 @@
 package dev.forkline.runbook.tool;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.forkline.runbook.Destination;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.nio.charset.Charset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the addresses that a reply gives, but never out of the tool's origin. */
 public final class Links {
-  private static final Pattern LINK = Pattern.compile("<([^>]*+)>((?:\"[^\"]*+\"|[^<\"])*+)");
-  private static final Pattern RELATION =
-      Pattern.compile("(?i);\\s*+rel\\s*+=\\s*+(\"[^\"]*+\"|[^\\s;,]++)");
+  private static final Pattern TARGET = Pattern.compile("[\\s,]*+<([^>]*+)>");
+
+  /** Some servers quote with apostrophes. */
+  private static final Pattern PARAMETER =
+      Pattern.compile(
+          "\\s*+;\\s*+([^\\s;,=]*+)(?:\\s*+=\\s*+(\"(?:[^\"\\\\]|\\\\.)*+\"|'[^';,]*+'(?=[\\s;,]|$)|[^;,\"<]*+))?");
 
   /** Servers leave these unescaped, as in a PromQL query. */
-  private static final Pattern UNESCAPED = Pattern.compile("[ \"<>\\\\^`{|}]");
+  private static final Pattern UNESCAPED = Pattern.compile("[ \"<>\\\\^`{|}\\P{ASCII}]");
 
   private Links() {}
 
-  /** The address that a {@code Link} header marks as next, or null. */
+  /**
+   * The address that a {@code Link} header marks as next, or null.
+   *
+   * @throws IllegalArgumentException if a part that cannot be read may name one
+   */
   public static @Nullable String next(@Nullable String header) {
-    var link = LINK.matcher(header == null ? "" : header);
-    while (link.find()) {
-      var relation = RELATION.matcher(link.group(2));
-      if (relation.find()
-          && List.of(relation.group(1).toLowerCase(Locale.ROOT).split("[\\s\"]"))
-              .contains("next")) {
-        return link.group(1);
+    String text = header == null ? "" : header;
+    Matcher link = TARGET.matcher(text);
+    Matcher parameter = PARAMETER.matcher(text);
+    int at = 0;
+    while (link.region(at, text.length()).lookingAt()) {
+      for (at = link.end(); parameter.region(at, text.length()).lookingAt(); at = parameter.end()) {
+        if (parameter.group(1).equalsIgnoreCase("rel") && isNext(parameter.group(2))) {
+          return inHeader(link.group(1));
+        }
       }
     }
+    if (text.substring(at).toLowerCase(Locale.ROOT).contains("next")) {
+      throw new IllegalArgumentException(
+          "its Link header cannot be read, and may name a next page");
+    }
     return null;
+  }
+
+  private static boolean isNext(@Nullable String relations) {
+    return relations != null
+        && List.of(relations.toLowerCase(Locale.ROOT).split("[\\s\"']")).contains("next");
+  }
+
+  /** A header's characters are its bytes, and the server must get the same ones back. */
+  public static String inHeader(String address) {
+    return escaped(address, ISO_8859_1);
+  }
+
+  private static String escaped(String address, Charset charset) {
+    return UNESCAPED
+        .matcher(address.strip())
+        .replaceAll(
+            each ->
+                HexFormat.of()
+                    .withPrefix("%")
+                    .withUpperCase()
+                    .formatHex(each.group().getBytes(charset)));
   }
 
   /**
@@ -39,10 +79,7 @@ public final class Links {
    * @throws IllegalArgumentException if it is no URL, or has another origin than {@code home}
    */
   public static Request follow(Request request, String address, Destination home) {
-    String escaped =
-        UNESCAPED
-            .matcher(address.strip())
-            .replaceAll(each -> "%%%02X".formatted((int) each.group().charAt(0)));
+    String escaped = escaped(address, UTF_8);
     URI url;
     try {
       URI base = new URI(home + request.target());
@@ -50,7 +87,7 @@ public final class Links {
       url =
           new URI(
               base.resolve(new URI(escaped.startsWith("?") ? base.getRawPath() + escaped : escaped))
-                  .toASCIIString());
+                  .toString());
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException("it is not a URL", e);
     }

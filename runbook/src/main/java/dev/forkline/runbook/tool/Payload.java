@@ -51,6 +51,13 @@ public sealed interface Payload {
     }
   }
 
+  /** Whether the body is one JSON object or list, and is not declared to be the first of many. */
+  static boolean isOneStructure(MediaType type, byte[] body) {
+    return !type.name().matches(".*(ndjson|jsonl|json-seq).*")
+        && opensStructure(body)
+        && parsed(body) != null;
+  }
+
   private static Payload undeclared(int status, MediaType type, byte[] utf8, String text) {
     if (opensStructure(utf8)) {
       JsonScan.Shape shape = JsonScan.shapeOf(utf8);
@@ -72,8 +79,20 @@ public sealed interface Payload {
 
   /** Webhooks answer a bare "ok" as text/html, and gateways send their pages under any type. */
   private static boolean isPage(MediaType type, String text) {
-    String start = type.name().contains("html") ? "<" : "<(!doctype\\s+html|html)";
-    return Pattern.compile("(?i)\\s*+" + start).matcher(text).lookingAt();
+    String sign =
+        type.name().contains("html")
+            ? "^\\s*+<|<!|</?[a-z][a-z0-9]*+[\\s/>]"
+            : "^\\s*+<(!doctype\\s+html|html)";
+    return Pattern.compile("(?i)" + sign).matcher(text).find();
+  }
+
+  /** The body in UTF-8 for an error to quote, or as it came if it cannot be decoded. */
+  static byte[] quotable(MediaType type, byte[] body) {
+    try {
+      return inUtf8(type, body);
+    } catch (IllegalArgumentException undecodable) {
+      return body;
+    }
   }
 
   /** A byte order mark overrides the declared charset, and is dropped. */

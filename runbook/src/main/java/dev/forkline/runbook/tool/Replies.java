@@ -1,5 +1,8 @@
 package dev.forkline.runbook.tool;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -19,6 +22,7 @@ import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.JsonScan;
 import dev.forkline.runbook.json.Usage;
+import java.nio.charset.CharacterCodingException;
 import java.util.EnumMap;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -27,11 +31,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the replies to one call.
  *
+ * @param cursor the arguments that {@code next} gave for this page. They came from a reply.
  * @param mask takes the secrets out of a body, or of the headers
  * @param maxValues how many values of a body over 4 MiB an expression may read
  */
 public record Replies(
-    Tool tool, Dialect dialect, Json args, UnaryOperator<Json> mask, long maxValues) {
+    Tool tool,
+    Dialect dialect,
+    Json args,
+    @Nullable Json cursor,
+    UnaryOperator<Json> mask,
+    long maxValues) {
+  /** For a first page, or a call that has no pages. */
+  public Replies(Tool tool, Dialect dialect, Json args, UnaryOperator<Json> mask, long maxValues) {
+    this(tool, dialect, args, null, mask, maxValues);
+  }
+
   /**
    * The step's output from a successful reply: its body, or what the tool's {@code output} picks.
    */
@@ -202,7 +217,7 @@ public record Replies(
                         variable ->
                             switch (variable) {
                               case STATUS -> IntNode.valueOf(reply.status());
-                              case ARGS -> args.tree();
+                              case ARGS -> args(seen);
                               case HEADERS -> seen.apply(headers(expression, reply)).tree();
                               default ->
                                   body(
@@ -227,14 +242,34 @@ public record Replies(
   }
 
   /** Those that the expression names, spelt as it spells them. */
-  private static Json headers(OnReply expression, ToolReply reply) {
+  private Json headers(OnReply expression, ToolReply reply) {
     ObjectNode headers = JsonNodeFactory.instance.objectNode();
     for (String name : expression.headers()) {
       String value = reply.headers().apply(name);
       if (value != null) {
-        headers.put(name, value);
+        headers.put(name, dialect == Dialect.REVISED ? asText(value) : value);
       }
     }
     return Json.of(headers);
+  }
+
+  /** A header's characters are its bytes, which most servers mean as UTF-8. */
+  private static String asText(String header) {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(header)).toString();
+    } catch (CharacterCodingException notUtf8) {
+      return header;
+    }
+  }
+
+  private JsonNode args(UnaryOperator<Json> seen) {
+    return cursor == null
+        ? args.tree()
+        : ((ObjectNode) args.tree()).setAll((ObjectNode) seen.apply(cursor).tree());
+  }
+
+  /** The arguments of this page's request. */
+  public Json argsSent() {
+    return Json.of(args(UnaryOperator.identity()));
   }
 }

@@ -91,8 +91,9 @@ class CallsTest {
           replies
               .getMethod("output", reply)
               .invoke(
-                  replies.getConstructors()[0].newInstance(
-                      plain, revised, source, UnaryOperator.identity(), 0),
+                  replies
+                      .getConstructor(tool, dialect, json, UnaryOperator.class, long.class)
+                      .newInstance(plain, revised, source, UnaryOperator.identity(), 0),
                   reply.getConstructors()[0].newInstance(200, null, body, seven));
       assertThat(request + " " + output).isEqualTo("POST request " + Evaluated.of(Json.parse("7")));
     }

@@ -26,6 +26,11 @@ public final class AccessTokens {
   /** A write that meets a revoked token fails, and is not sent again. So it takes a new one. */
   private static final long MAX_AGE_FOR_WRITE_MILLIS = 60_000;
 
+  /** Well within the time in which a write must leave, if it has a token to fall back on. */
+  private static final long WRITE_PATIENCE_MILLIS = 1_000;
+
+  private static final long RENEW_AGAIN_MILLIS = 5_000;
+
   private final Http http;
   private final Executor thread;
 
@@ -63,10 +68,17 @@ public final class AccessTokens {
         && isYoungerThan(kept, write ? Math.min(renewAt, MAX_AGE_FOR_WRITE_MILLIS) : renewAt)) {
       return CompletableFuture.completedFuture(new Bearer(holder, kept, true, keyring));
     }
-    return holder
-        .fetch(tokenOrigin, patienceMillis)
-        .copy()
-        .orTimeout(patienceMillis, MILLISECONDS)
+    boolean serves = kept != null && isYoungerThan(kept, kept.lifeMillis());
+    CompletableFuture<AccessToken> next = holder.fetch(tokenOrigin, patienceMillis, serves);
+    long waitMillis =
+        serves
+            ? Math.min(patienceMillis, WRITE_PATIENCE_MILLIS - holder.askedMillisAgo())
+            : patienceMillis;
+    if (kept != null && serves && (!write || waitMillis <= 0)) {
+      return CompletableFuture.completedFuture(new Bearer(holder, kept, true, keyring));
+    }
+    return next.copy()
+        .orTimeout(waitMillis, MILLISECONDS)
         .handleAsync(
             (token, failure) -> {
               if (failure == null) {
@@ -93,14 +105,26 @@ public final class AccessTokens {
     private final Grant grant;
     private volatile @Nullable AccessToken token;
     private @Nullable CompletableFuture<AccessToken> fetching;
+    private long askedAt;
 
     Holder(Grant grant) {
       this.grant = grant;
     }
 
-    synchronized CompletableFuture<AccessToken> fetch(Origin origin, long timeoutMillis) {
-      if (fetching == null || fetching.isDone()) {
+    synchronized long askedMillisAgo() {
+      return http.now() - askedAt;
+    }
+
+    /** While an old token {@code serves}, a server that has just failed is left alone. */
+    synchronized CompletableFuture<AccessToken> fetch(
+        Origin origin, long timeoutMillis, boolean serves) {
+      if (fetching == null
+          || (fetching.isDone()
+              && !(serves
+                  && fetching.isCompletedExceptionally()
+                  && askedMillisAgo() < RENEW_AGAIN_MILLIS))) {
         long now = http.now();
+        askedAt = now;
         var order = new Order(origin, grant.request(), false, Long.MAX_VALUE, now + timeoutMillis);
         var ending = new CompletableFuture<Ending>();
         http.send(order, ending::complete);
@@ -150,8 +174,13 @@ public final class AccessTokens {
     }
 
     @Override
-    public boolean wasStale() {
-      return kept && refused;
+    public boolean wasRefused() {
+      return refused;
+    }
+
+    @Override
+    public boolean wasKept() {
+      return kept;
     }
   }
 }

@@ -1,19 +1,25 @@
 package dev.forkline.worker.auth;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import dev.forkline.runbook.Credentials;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.worker.secret.Keyring;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.util.Locale;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
 import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /** Signs with AWS's own signer, and with no credentials but the namespace's secrets. */
 public final class AwsSigner implements Signer {
@@ -40,9 +46,10 @@ public final class AwsSigner implements Signer {
 
   @Override
   public Request sign(Request request) {
+    boolean s3 = aws.service().equals("s3"); // Its paths are keys, and are not normalised.
     var unsigned =
         SdkHttpRequest.builder()
-            .uri(URI.create("http://any" + request.target()))
+            .uri(URI.create("http://any" + canonical(request.target(), s3)))
             .protocol(destination.tls() ? "https" : "http")
             .host(destination.authorityHost())
             .port(destination.port())
@@ -56,7 +63,7 @@ public final class AwsSigner implements Signer {
                 unsigned.putHeader(name, value);
               }
             });
-    boolean s3 = aws.service().equals("s3"); // Its paths are keys, and are signed as they are.
+
     SdkHttpRequest signed =
         V4.sign(
                 to ->
@@ -72,5 +79,26 @@ public final class AwsSigner implements Signer {
     headers.putAll(request.headers());
     signed.forEachHeader((name, values) -> headers.put(name, values.getFirst()));
     return new Request(request.method(), request.target(), headers, request.body());
+  }
+
+  /** The target as the service reads it. The SDK would cut a value at its second "=". */
+  private static String canonical(String target, boolean s3) {
+    String[] parts = target.split("\\?", 2);
+    String path =
+        s3
+            ? Stream.of(parts[0].split("/", -1))
+                .map(
+                    each ->
+                        SdkHttpUtils.urlEncode(URLDecoder.decode(each.replace("+", "%2B"), UTF_8)))
+                .collect(joining("/"))
+            : parts[0];
+    return parts.length == 1
+        ? path
+        : Stream.of(parts[1].split("&"))
+            .map(
+                pair ->
+                    pair.substring(0, pair.indexOf('=') + 1)
+                        + pair.substring(pair.indexOf('=') + 1).replace("=", "%3D"))
+            .collect(joining("&", path + "?", ""));
   }
 }

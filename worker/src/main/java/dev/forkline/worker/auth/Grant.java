@@ -19,6 +19,8 @@ import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.http.RetryAfter;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Objects;
 
 /** One client's request for a token, and what the answer means. */
 record Grant(String namespace, Credentials.OAuth client, String secret) {
@@ -66,14 +68,25 @@ record Grant(String namespace, Credentials.OAuth client, String secret) {
             RetryAfter.millis(reply::header));
       }
       var fields = JSONObjectUtils.parse(body);
-      fields.putIfAbsent("token_type", "Bearer"); // Required, but some servers leave it out.
+      // Servers leave out the type, spell it in their own ways, and give a list as the scope.
+      fields.values().removeIf(Objects::isNull);
+      fields.remove("scope");
+      if (fields
+          .getOrDefault("token_type", "bearer")
+          .toString()
+          .toLowerCase(Locale.ROOT)
+          .contains("bearer")) {
+        fields.put("token_type", "Bearer");
+      }
       BearerAccessToken token = BearerAccessToken.parse(fields);
       long life = Math.min(token.getLifetime(), Limits.MAX_DURATION_MILLIS / 1000) * 1000;
       return new AccessToken(token.getValue(), askedAt, life > 0 ? life : DEFAULT_LIFE_MILLIS);
     } catch (IOException | ParseException e) {
       // The parser's message is left out, since it may quote the token.
       throw new NoTokenException(
-          reply.summary() + ", with no bearer token", !reply.isPassingTrouble(), 0);
+          reply.summary() + ", with no bearer token",
+          !reply.isPassingTrouble() && !reply.isSuccess(),
+          0);
     }
   }
 

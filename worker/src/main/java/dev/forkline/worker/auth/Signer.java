@@ -12,8 +12,13 @@ public interface Signer {
   /** Hears how a signed request ended. */
   default void heard(Ending ending) {}
 
-  /** Whether the tool has refused credentials that were kept from an earlier call. */
-  default boolean wasStale() {
+  /** Whether the tool has refused a token, which the next call will not use. */
+  default boolean wasRefused() {
+    return false;
+  }
+
+  /** Whether that token was kept from an earlier call. */
+  default boolean wasKept() {
     return false;
   }
 }

@@ -99,7 +99,8 @@ final class HttpCall {
         () -> {
           Outcome outcome;
           try {
-            outcome = next(request, verdicts.read(reply));
+            outcome = verdicts.brokenOff(reply);
+            outcome = outcome != null ? outcome : next(request, verdicts.read(reply));
           } catch (RuntimeException | StackOverflowError e) {
             outcome = Verdicts.unreadable(e);
           }
@@ -128,7 +129,10 @@ final class HttpCall {
             room.endWait();
           }
           int more = Math.max(0, Limits.MAX_OUTPUT_BYTES - reply.body().length);
-          if (!mayGrow || room.isAmple() || room.take(more, () -> reader.execute(read))) {
+          if (!mayGrow
+              || room.isAmple()
+              || verdicts.staysSmall(reply, list.bytes())
+              || room.take(more, () -> reader.execute(read))) {
             read.run();
           }
         });
@@ -144,7 +148,10 @@ final class HttpCall {
     Outcome outcome = verdicts.of(reply, reader);
     Endpoint.Pages pages = verdicts.tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
-      return turnPage(request, reply, page.output(), pages);
+      // An outcome that takes a 404 for "there are none" is wrong once there have been some.
+      return list.pages() > 0 && !reply.isSuccess()
+          ? failure("after page " + list.pages() + ": " + verdicts.describe(reply))
+          : turnPage(request, reply, page.output(), pages);
     }
     if (list.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
       // To start again from the first page would meet the same limit at the same page.
@@ -165,7 +172,7 @@ final class HttpCall {
       return failure("the tool redirects more than " + MAX_REDIRECTS + " times");
     }
     try {
-      Request there = Links.follow(request, location, home());
+      Request there = Links.follow(request, Links.inHeader(location), home());
       // Only a 303 says that the answer is ready. A GET in any other case would drop the arguments.
       if (status == 303 && there.method().equals("POST")) {
         there = new Request("GET", there.target(), there.headers(), new byte[0]);
@@ -192,10 +199,8 @@ final class HttpCall {
       }
       Request following;
       if (next instanceof ObjectNode changes) {
-        Json args = Json.of(((ObjectNode) verdicts.args().tree()).setAll(changes));
-        verdicts =
-            new Verdicts(verdicts.tool(), verdicts.dialect(), args, false, verdicts.keyring());
-        following = maker.requestFor(args);
+        verdicts = verdicts.forPage(Json.of(changes));
+        following = maker.requestFor(verdicts.replies().argsSent());
       } else {
         following = Links.follow(request, next.textValue(), home());
       }

@@ -106,6 +106,7 @@ final class JobCall implements JobMachine.Shell {
 
   @Override
   public void send(JobRequest request, long sendBy, long timeoutAt) {
+    room.setNeeded(request != JobRequest.FETCH);
     long deadline = sendBy == JobMachine.NEVER ? sendBy : sendBy + room.waitedMillis();
     ASIDE.of(call.line()).execute(() -> new RoundTrip(request).send(deadline, timeoutAt));
   }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
@@ -32,6 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Channel channel;
   private boolean ready;
   private boolean used;
+  private boolean saidGoodbye;
   private boolean dropsUnsent;
   private @Nullable String failure;
   private @Nullable Exchange holder;
@@ -133,6 +135,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return used;
   }
 
+  /** Whether it is gone without TLS's {@code close_notify}, as when its server is killed. */
+  boolean hasBrokenOff() {
+    return origin.tls() != null && !saidGoodbye && !requireNonNull(channel).isActive();
+  }
+
   boolean isClosed() {
     return failure != null;
   }
@@ -154,6 +161,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       } else {
         becomeReady();
       }
+    } else if (event instanceof SslCloseCompletionEvent close) {
+      saidGoodbye |= close.isSuccess();
     }
   }
 

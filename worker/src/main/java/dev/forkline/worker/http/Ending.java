@@ -19,8 +19,15 @@ public sealed interface Ending {
 
   /**
    * @param body empty if it was too large
+   * @param brokenOff whether nothing marks its end but a TLS connection that was never properly
+   *     closed
    */
-  record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) implements Ending {
+  record Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge, boolean brokenOff)
+      implements Ending {
+    public Replied(int status, HttpHeaders headers, byte[] body, boolean tooLarge) {
+      this(status, headers, body, tooLarge, false);
+    }
+
     public boolean isSuccess() {
       return status / 100 == 2;
     }

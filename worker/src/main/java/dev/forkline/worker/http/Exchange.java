@@ -36,6 +36,11 @@ final class Exchange {
    */
   private static final long LET_TOOL_CLOSE_MILLIS = 1_000;
 
+  /**
+   * A reply keeps room for bytes that have not come only while it would fill that in 16 of these.
+   */
+  private static final long PACE_MILLIS = 250;
+
   private enum Stage {
     CONNECTING,
     SENT,
@@ -62,6 +67,9 @@ final class Exchange {
   private final List<byte[]> body = new ArrayList<>(1);
   private int bodyBytes;
   private int takenBytes;
+  private boolean waitsForRoom;
+  private boolean watchesPace;
+  private boolean slow;
   private boolean dropping;
   private boolean tapped;
   private Stage stage = Stage.CONNECTING;
@@ -156,7 +164,7 @@ final class Exchange {
     if (head != null && part instanceof HttpContent content) {
       bodyBytes += content.content().readableBytes();
       // An unwanted reply is read to its end, since until then it counts against the tool's limit.
-      dropping = bodyBytes > Room.SMALL_BYTES && room.isUnwanted();
+      dropping = bodyBytes > Room.SMALL_BYTES && room.dropsReplies();
       if (bodyBytes > maxBytes || (dropping && tapped)) {
         hangUp(new Ending.Replied(head.status().code(), head.headers(), new byte[0], true));
         return;
@@ -187,18 +195,55 @@ final class Exchange {
     if (Math.max(bodyBytes, declared) <= Room.SMALL_BYTES || bodyBytes <= takenBytes) {
       return;
     }
-    int wanted = (int) Math.min(maxBytes, declared >= bodyBytes ? declared : 2L * bodyBytes);
+    long expected = declared >= bodyBytes ? declared : Long.MAX_VALUE;
+    int wanted =
+        (int)
+            Math.min(
+                maxBytes,
+                slow || declared < bodyBytes ? Math.min(expected, 2L * bodyBytes) : declared);
+    if (wanted <= Room.SMALL_BYTES) {
+      return;
+    }
     int more = wanted - takenBytes;
     takenBytes = wanted;
-    if (!room.take(more, () -> loop.execute(this::readOn))) {
+    waitsForRoom = !room.take(more, () -> loop.execute(this::readOn));
+    if (waitsForRoom) {
       connection.setReading(false);
+    } else {
+      watchPace();
     }
   }
 
   private void readOn() {
     if (stage != Stage.ENDED) {
+      waitsForRoom = false;
       connection.setReading(true);
+      watchPace();
     }
+  }
+
+  private void watchPace() {
+    if (!watchesPace && takenBytes > bodyBytes) {
+      watchesPace = true;
+      int before = bodyBytes;
+      loop.schedule(() -> checkPace(before), PACE_MILLIS, MILLISECONDS);
+    }
+  }
+
+  /** A tool that stalls in mid-reply must not keep others from room that it does not use. */
+  private void checkPace(int bytesBefore) {
+    watchesPace = false;
+    if (stage == Stage.ENDED || waitsForRoom) {
+      return;
+    }
+    if (16L * (bodyBytes - bytesBefore) >= takenBytes - bodyBytes) {
+      watchPace();
+      return;
+    }
+    int kept = bodyBytes > Room.SMALL_BYTES ? bodyBytes : 0;
+    room.giveBack(takenBytes - kept);
+    takenBytes = kept;
+    slow = true;
   }
 
   private void abandon() {
@@ -217,8 +262,12 @@ final class Exchange {
   }
 
   private void replied(HttpResponse reply) {
+    boolean brokenOff =
+        connection.hasBrokenOff()
+            && !HttpUtil.isContentLengthSet(reply)
+            && !HttpUtil.isTransferEncodingChunked(reply);
     leaveBacklog(true);
-    readOn();
+    connection.setReading(true);
     connection.release();
     if (write) {
       loop.schedule(connection::close, LET_TOOL_CLOSE_MILLIS, MILLISECONDS);
@@ -227,7 +276,7 @@ final class Exchange {
     } else {
       connection.close();
     }
-    end(new Ending.Replied(reply.status().code(), reply.headers(), wholeBody(), false));
+    end(new Ending.Replied(reply.status().code(), reply.headers(), wholeBody(), false, brokenOff));
     if (write && isWritten()) {
       connection.dropUnsentOnClose(false); // The tool would log a reset.
     }

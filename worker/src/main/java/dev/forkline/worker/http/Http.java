@@ -77,6 +77,15 @@ public final class Http {
         .start();
   }
 
+  /**
+   * The secrets that this client adds to the requests for an origin.
+   *
+   * @throws IOException if its proxy cannot be used
+   */
+  public List<String> secretsFor(Origin origin) throws IOException {
+    return proxies.secretsFor(origin);
+  }
+
   /** Keeps an unused connection ready for the next few seconds. */
   public void warm(Origin origin) throws IOException {
     Origin routed = proxies.route(origin);

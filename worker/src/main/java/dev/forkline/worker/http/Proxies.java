@@ -33,6 +33,8 @@ public final class Proxies {
     }
   }
 
+  private static final String BASIC = "Basic ";
+
   private final String plain;
   private final String secure;
   private final List<HostPattern> exempt;
@@ -65,6 +67,16 @@ public final class Proxies {
     return new Origin(to, origin.authority(), origin.tls(), proxy(url));
   }
 
+  /** What the origin's proxy is told, and may echo: its login in Base64, and plainly. */
+  List<String> secretsFor(Origin origin) throws IOException {
+    Proxy proxy = route(origin).proxy();
+    if (proxy == null || proxy.authorization() == null) {
+      return List.of();
+    }
+    String login = proxy.authorization().substring(BASIC.length());
+    return List.of(login, new String(Base64.getDecoder().decode(login), UTF_8));
+  }
+
   private static Proxy proxy(String text) throws IOException {
     // It is not quoted, since it may hold a password.
     String unusable = "the worker's HTTP_PROXY or HTTPS_PROXY is not an http:// address";
@@ -82,7 +94,7 @@ public final class Proxies {
           new Address(proxy.host(), proxy.port()),
           at < 0
               ? null
-              : "Basic "
+              : BASIC
                   + Base64.getEncoder().encodeToString(authority.substring(0, at).getBytes(UTF_8)));
     } catch (URISyntaxException e) {
       throw new IOException(unusable, e);

@@ -34,6 +34,7 @@ public final class ReplyRoom implements AutoCloseable {
   private final List<Runnable> waiting = new ArrayList<>(0);
   private long bytes;
   private volatile boolean unwanted;
+  private volatile boolean needed;
 
   /**
    * @param stalledMillis for how long the worker has ever stood still
@@ -87,6 +88,16 @@ public final class ReplyRoom implements AutoCloseable {
     return unwoken;
   }
 
+  /** Gives back a part of what it took, for bytes that are not coming. */
+  void giveBack(long unusedBytes) {
+    long left;
+    synchronized (this) {
+      bytes = Math.max(0, bytes - unusedBytes);
+      left = bytes;
+    }
+    portion.resize(left);
+  }
+
   /** Whether its line is within its share, so that an output of unknown size may be made. */
   public boolean isAmple() {
     return portion.isWithinShare();
@@ -121,7 +132,21 @@ public final class ReplyRoom implements AutoCloseable {
   /** Nobody will use the reply, so it need not be kept. */
   public void giveUp() {
     unwanted = true;
-    close();
+    if (!needed) {
+      close();
+    }
+  }
+
+  /** The replies about a job are needed even then, to cancel it and to learn when it has ended. */
+  public void setNeeded(boolean needed) {
+    this.needed = needed;
+    if (dropsReplies()) {
+      close();
+    }
+  }
+
+  boolean dropsReplies() {
+    return unwanted && !needed;
   }
 
   public boolean isUnwanted() {

@@ -13,11 +13,22 @@ import org.jspecify.annotations.Nullable;
 public final class RetryAfter {
   private static final Pattern SECONDS = Pattern.compile("[0-9]+(\\.[0-9]+)?");
 
+  /** Any comma but that after a date's day of the week. */
+  private static final Pattern BETWEEN_VALUES =
+      Pattern.compile("(?i)(?<!mon|tue|wed|thu|fri|sat|sun|day),");
+
   private RetryAfter() {}
 
-  /** 0 if there is none, or it cannot be read. */
+  /** The longest, if a tool and its gateway give one each. 0 if there is none that can be read. */
   public static long millis(Function<String, @Nullable String> headers) {
-    String value = Objects.toString(headers.apply("Retry-After"), "").strip();
+    return BETWEEN_VALUES
+        .splitAsStream(Objects.toString(headers.apply("Retry-After"), ""))
+        .mapToLong(value -> millis(value.strip(), headers))
+        .max()
+        .orElse(0);
+  }
+
+  private static long millis(String value, Function<String, @Nullable String> headers) {
     long millis =
         SECONDS.matcher(value).matches()
             ? (long) Math.ceil(Double.parseDouble(value) * 1000)

@@ -1,10 +1,13 @@
 package dev.forkline.worker.mcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Payload;
+import dev.forkline.runbook.tool.Replies;
 import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.call.Verdicts;
@@ -16,14 +19,14 @@ import dev.forkline.worker.http.Sending;
 import io.modelcontextprotocol.client.McpSyncClient;
 import io.modelcontextprotocol.json.TypeRef;
 import io.modelcontextprotocol.spec.McpError;
-import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.CallToolRequest;
-import io.modelcontextprotocol.spec.McpSchema.CallToolResult;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call to an MCP tool, in a session of its own, so that no call meets an expired one. */
@@ -36,6 +39,10 @@ final class McpCall {
           ErrorCodes.METHOD_NOT_FOUND,
           ErrorCodes.INVALID_PARAMS);
 
+  /** No leader gives a write longer to leave, so it would be reported as not sent for ever. */
+  private static final long LONGEST_HANDSHAKE_MILLIS = 60_000;
+
+  private final LongSupplier elapsedMillis;
   private final Verdicts verdicts;
   private final Consumer<Outcome> report;
   private final Session session;
@@ -45,6 +52,8 @@ final class McpCall {
   McpCall(Http http, Order order, Verdicts verdicts, Signer signer, Consumer<Outcome> report) {
     this.verdicts = verdicts;
     this.report = report;
+    long began = http.now();
+    this.elapsedMillis = () -> http.now() - began;
     this.sending = order.sending();
     this.session =
         new Session(http, order, signer, () -> report(verdicts.of(new Ending.TimedOut())));
@@ -68,13 +77,20 @@ final class McpCall {
   private Outcome call(McpSyncClient client) {
     try {
       Map<String, Object> arguments =
-          Session.JSON.readValue(verdicts.args().bytes(), new TypeRef<>() {});
+          McpJson.MAPPER.readValue(verdicts.args().bytes(), new TypeRef<>() {});
       client.initialize();
       var request = CallToolRequest.builder(verdicts.tool().mcpTool()).arguments(arguments).build();
-      return ofResult(client.callTool(request));
+      client.callTool(request);
     } catch (IOException | RuntimeException e) {
-      return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
+      // The SDK also throws at a kind of content that it does not know.
+      if (session.result() == null) {
+        return session.called() ? ofFailedCall(e) : ofFailedHandshake(e);
+      }
     }
+    Map<?, ?> result = session.result();
+    return result == null
+        ? new Outcome.Unknown("MCP: the result has no content", 0)
+        : ofResult(result);
   }
 
   private synchronized void report(Outcome outcome) {
@@ -87,11 +103,10 @@ final class McpCall {
     }
   }
 
-  private Outcome ofResult(CallToolResult result) throws IOException {
+  private Outcome ofResult(Map<?, ?> result) {
     byte[] body = output(result);
-    boolean failed = Boolean.TRUE.equals(result.isError());
-    var reply =
-        new ToolReply(failed ? 500 : 200, _ -> null, new Payload.Value(Json.parse(body)), body);
+    boolean failed = Boolean.TRUE.equals(result.get("isError"));
+    var reply = new ToolReply(failed ? 500 : 200, _ -> null, payload(body), body);
     if (!failed || verdicts.isJudged(reply)) {
       return verdicts.of(reply);
     }
@@ -103,17 +118,29 @@ final class McpCall {
   }
 
   /** The structured content, or else a lone text (as JSON, if it is an object or list), or all. */
-  private byte[] output(CallToolResult result) throws IOException {
-    if (result.structuredContent() != null) {
-      return Session.JSON.writeValueAsBytes(result.structuredContent());
+  private byte[] output(Map<?, ?> result) {
+    Object structured = result.get("structuredContent");
+    if (structured != null) {
+      return McpJson.encode(structured);
     }
-    if (result.content().size() == 1
-        && result.content().getFirst() instanceof McpSchema.TextContent content) {
-      return !verdicts.tool().endpoint().textReplies() && isStructure(content.text())
-          ? content.text().getBytes(UTF_8)
-          : Session.JSON.writeValueAsBytes(content.text());
+    List<?> content = (List<?>) requireNonNull(result.get("content"));
+    if (content.size() == 1
+        && content.getFirst() instanceof Map<?, ?> block
+        && "text".equals(block.get("type"))
+        && block.get("text") instanceof String text) {
+      return !verdicts.tool().endpoint().textReplies() && isStructure(text)
+          ? text.getBytes(UTF_8)
+          : McpJson.encode(text);
     }
-    return Session.JSON.writeValueAsBytes(result.content().toArray(McpSchema.Content[]::new));
+    return McpJson.encode(content);
+  }
+
+  private static Payload payload(byte[] body) {
+    try {
+      return new Payload.Value(Json.parse(body));
+    } catch (IllegalArgumentException e) {
+      return new Payload.Unreadable("the answer cannot be read: " + e.getMessage());
+    }
   }
 
   private static boolean isStructure(String text) {
@@ -138,8 +165,13 @@ final class McpCall {
       case Ending.Replied reply when isLost(reply) ->
           new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
       // Unlike a plain tool's 2xx, this one may carry an error.
-      case Ending.Replied reply when reply.isSuccess() && verdicts.write() ->
-          new Outcome.Unknown("the reply is too large to read", 0);
+      case Ending.Replied reply when reply.isSuccess() ->
+          verdicts.write()
+              ? new Outcome.Unknown("the reply is too large to read", 0)
+              : new Outcome.Rejected(Replies.tooLarge(Limits.MAX_OUTPUT_BYTES), false);
+      case Ending.Replied reply -> verdicts.ofCarrier(reply);
+      case Ending.TooLate _ when elapsedMillis.getAsLong() > LONGEST_HANDSHAKE_MILLIS ->
+          new Outcome.NotApplied("the MCP handshake took over a minute", 0, false);
       case Ending ending -> verdicts.of(ending);
     };
   }
@@ -156,7 +188,7 @@ final class McpCall {
       case Ending.Replied reply -> {
         int status = reply.status();
         String why = "the MCP server answers its handshake with HTTP " + status;
-        yield reply.isPassingTrouble() || isLost(reply)
+        yield reply.isPassingTrouble() || isLost(reply) || verdicts.tool().notApplied(status)
             ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);
       }

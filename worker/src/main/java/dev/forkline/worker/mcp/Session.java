@@ -2,10 +2,7 @@ package dev.forkline.worker.mcp;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.core.worker.Desk;
-import dev.forkline.runbook.Json;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Ending;
@@ -13,9 +10,7 @@ import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Order;
 import io.modelcontextprotocol.client.McpClient;
 import io.modelcontextprotocol.client.McpSyncClient;
-import io.modelcontextprotocol.json.McpJsonMapper;
 import io.modelcontextprotocol.json.TypeRef;
-import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
 import io.modelcontextprotocol.json.schema.JsonSchemaValidator.ValidationResponse;
 import io.modelcontextprotocol.spec.McpClientTransport;
 import io.modelcontextprotocol.spec.McpSchema;
@@ -24,7 +19,6 @@ import io.modelcontextprotocol.spec.McpSchema.JSONRPCRequest;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCResponse;
 import io.modelcontextprotocol.spec.ProtocolVersions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,9 +36,6 @@ import reactor.core.publisher.MonoSink;
  * check a deadline before its first byte, or avoid a used connection, so ours stands in for it.
  */
 final class Session implements McpClientTransport {
-  static final McpJsonMapper JSON =
-      new JacksonMcpJsonMapper(
-          new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS));
 
   private static final String SESSION_ID = "Mcp-Session-Id";
   private static final long ASIDE_MILLIS = 5_000;
@@ -59,10 +50,12 @@ final class Session implements McpClientTransport {
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
       Function.identity();
+  private volatile boolean greeted;
   private volatile boolean called;
   private volatile boolean abandoned;
   private volatile @Nullable Leg listening;
   private volatile @Nullable Ending failure;
+  private volatile @Nullable Map<?, ?> result;
 
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
   Session(Http http, Order order, Signer signer, Runnable onWriteTimedOut) {
@@ -100,6 +93,11 @@ final class Session implements McpClientTransport {
     abandoned = true;
   }
 
+  /** The result of {@code tools/call} as the server gave it, if one has come that has content. */
+  @Nullable Map<?, ?> result() {
+    return result;
+  }
+
   /** How the request ended that brought no answer, if one did. */
   @Nullable Ending failure() {
     return failure;
@@ -126,7 +124,7 @@ final class Session implements McpClientTransport {
 
   @Override
   public <T> T unmarshalFrom(Object data, TypeRef<T> type) {
-    return JSON.convertValue(data, type);
+    return McpJson.MAPPER.convertValue(data, type);
   }
 
   @Override
@@ -146,9 +144,15 @@ final class Session implements McpClientTransport {
     try {
       if (message instanceof JSONRPCResponse) {
         // Such as to a ping. Whatever comes of it says nothing about the call.
-        aside(request("POST", encode(message), false));
+        aside(request("POST", McpJson.encode(message), false));
       } else if (message instanceof JSONRPCRequest request) {
-        client.apply(Mono.just(ask(request))).subscribe();
+        JSONRPCResponse answer = ask(withLastingId(request));
+        client
+            .apply(
+                Mono.just(
+                    new JSONRPCResponse(
+                        answer.jsonrpc(), request.id(), answer.result(), answer.error())))
+            .subscribe();
       } else {
         tell(message);
       }
@@ -156,6 +160,17 @@ final class Session implements McpClientTransport {
     } catch (IOException | InterruptedException | RuntimeException e) {
       sink.error(e);
     }
+  }
+
+  /**
+   * Every attempt at a write has the same bytes, so that its server can replay an earlier answer.
+   */
+  private JSONRPCRequest withLastingId(JSONRPCRequest request) {
+    String key = order.request().headers().get("Idempotency-Key");
+    return key != null && request.method().equals(McpSchema.METHOD_TOOLS_CALL)
+        ? new JSONRPCRequest(
+            request.jsonrpc(), request.method(), key.replace("\"", ""), request.params())
+        : request;
   }
 
   private void tell(JSONRPCMessage notification) throws IOException, InterruptedException {
@@ -197,6 +212,11 @@ final class Session implements McpClientTransport {
       }
       if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
         begin(answer);
+      } else if (isCall
+          && answer.error() == null
+          && answer.result() instanceof Map<?, ?> given
+          && (given.get("content") instanceof List || given.get("structuredContent") != null)) {
+        result = given;
       }
       return answer;
     }
@@ -243,13 +263,14 @@ final class Session implements McpClientTransport {
       if (text == null) {
         return null;
       }
-      JSONRPCMessage message = decode(text);
-      if (message instanceof JSONRPCRequest) {
-        client.apply(Mono.just(message)).subscribe();
-      } else if (message instanceof JSONRPCResponse answer
-          && request != null
-          && request.id().equals(answer.id())) {
-        return answer;
+      for (JSONRPCMessage message : McpJson.decode(text)) {
+        if (message instanceof JSONRPCRequest) {
+          client.apply(Mono.just(message)).subscribe();
+        } else if (message instanceof JSONRPCResponse answer
+            && request != null
+            && request.id().equals(answer.id())) {
+          return answer;
+        }
       }
     }
   }
@@ -276,11 +297,15 @@ final class Session implements McpClientTransport {
   }
 
   private Leg post(JSONRPCMessage message, boolean isCall, EventStream events) {
-    Request request = request("POST", encode(message), isCall);
+    Request request = request("POST", McpJson.encode(message), isCall);
     if (isCall) {
       called = true;
     }
-    var post = order.then(request, isCall && order.write(), order.sendBy(), order.timeoutAt());
+    // A read has begun in time once its handshake has. A write must itself leave in time.
+    boolean write = isCall && order.write();
+    long sendBy = write || !greeted ? order.sendBy() : Long.MAX_VALUE;
+    greeted = true;
+    var post = order.then(request, write, sendBy, order.timeoutAt());
     return Leg.send(http, post, events, onWriteTimedOut);
   }
 
@@ -310,22 +335,5 @@ final class Session implements McpClientTransport {
       headers.remove("Idempotency-Key");
     }
     return signer.sign(new Request(method, order.request().target(), headers, body));
-  }
-
-  /** Null for what is no message, such as the empty event that opens a stream. */
-  private static @Nullable JSONRPCMessage decode(byte[] text) {
-    try {
-      return McpSchema.deserializeJsonRpcMessage(JSON, Json.parse(text).toString());
-    } catch (IOException | RuntimeException notAMessage) {
-      return null;
-    }
-  }
-
-  private static byte[] encode(JSONRPCMessage message) {
-    try {
-      return JSON.writeValueAsBytes(message);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

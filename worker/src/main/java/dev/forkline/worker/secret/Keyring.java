@@ -3,7 +3,7 @@ package dev.forkline.worker.secret;
 import static dev.forkline.runbook.json.Masks.MIN_SECRET_CHARS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.json.Masks;
 import java.io.IOException;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands one call its secrets, and then takes them out of whatever the tool says back. */
 public final class Keyring {
-  private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
   private final Function<String, @Nullable String> source;
 
@@ -51,9 +50,9 @@ public final class Keyring {
     return value;
   }
 
-  /** For an error. */
+  /** For an error. Undeclared UTF-16 has a zero beside each letter. */
   public String scrub(String text) {
-    return mask(text, 1);
+    return mask(text.replace("\0", ""), 1);
   }
 
   /** For a reply. What is masked in it is marked, so that no expression takes it for the truth. */
@@ -79,7 +78,7 @@ public final class Keyring {
     String masked = text;
     for (String spelling : spellings) {
       if (spelling.length() >= minChars) {
-        masked = masked.replace(spelling, Masks.TEXT);
+        masked = Escapes.replace(/* text= */ masked, spelling, Masks.TEXT);
       }
     }
     return masked;
@@ -88,16 +87,22 @@ public final class Keyring {
   /** A tool may echo a secret as it got it: in a URL, in JSON inside JSON, or in Basic auth. */
   public void remember(String value) {
     String inUrl = URLEncoder.encode(value, UTF_8);
-    String quoted = NODES.textNode(value).toString();
+    String quoted = TextNode.valueOf(value).toString();
     spellings.add(value);
     spellings.add(inUrl);
-    spellings.add(inUrl.replace("+", "%20").replace("%7E", "~").replace("*", "%2A"));
     spellings.add(quoted.substring(1, quoted.length() - 1));
-    // Base 64 spells a text in one of three ways, according to what comes before it.
+    rememberInBase64(value);
+    rememberInBase64(inUrl); // As OAuth's Basic auth has it.
+  }
+
+  /** Base 64 spells a text in one of three ways, according to what comes before it. */
+  private void rememberInBase64(String value) {
     byte[] bytes = value.getBytes(UTF_8);
     for (int skip = 0; skip < 3 && bytes.length - skip >= MIN_SECRET_CHARS; skip++) {
       int end = bytes.length - (bytes.length - skip) % 3;
-      spellings.add(Base64.getEncoder().encodeToString(Arrays.copyOfRange(bytes, skip, end)));
+      byte[] part = Arrays.copyOfRange(bytes, skip, end);
+      spellings.add(Base64.getEncoder().encodeToString(part));
+      spellings.add(Base64.getUrlEncoder().encodeToString(part));
     }
   }
 }

@@ -1,0 +1,105 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A list is read whole, or the read fails. */
+class PagesTest extends Rig {
+  private static final String PAGED = "method: GET\npages: {max: 5}";
+
+  private void firstPageLinks(String link, int secondStatus) {
+    server.script =
+        request -> {
+          if (request.line().contains("?")) {
+            request.reply(secondStatus, "[2]");
+          } else {
+            request.reply(200, "[1]", "Link: " + link);
+          }
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<?p=2>; title=\"sorted; rel=age\"; rel=\"next\"",
+        "<?p=0>; title=\"19\\\" racks\"; rel=prev, <?p=2>; rel=next",
+        "<?p=2>; rel='next'",
+        "<?p=2>;crossorigin;REL = \"last next\""
+      })
+  void aLinkIsReadWithItsQuoting(String link) throws Exception {
+    firstPageLinks(link, 200);
+
+    assertThat(leader.read(tool("read", PAGED), "{}")).isEqualTo(success("[1,2]"));
+    assertThat(server.seen.getLast().line()).contains("?p=2 ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"?p=2; rel=next | 200", "<?p=2>; rel=next | 404"})
+  void aPartDoesNotPassForTheWhole(String link, int status) throws Exception {
+    firstPageLinks(link, status);
+
+    assertThat(
+            leader.read(tool("read", PAGED, "outcome: \"status == 404 ? 'applied' : null\""), "{}"))
+        .isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @Test
+  void aCursorKeepsNothingOfThePageBefore() throws Exception {
+    List<String> pages = List.of("{\"g\":\"a\",\"from\":\"x\"}", "{\"g\":\"b\"}", "{}");
+    server.script = request -> request.reply(200, pages.get(server.seen.size() - 1));
+
+    leader.read(
+        tool(
+            "read",
+            "pages: {max: 5, next: {g: '${{ body.?g }}', from: '${{ body.?from }}'}}",
+            "output: []"),
+        "{\"own\":1}");
+
+    assertThat(server.seen.getLast().body()).isEqualTo("{\"g\":\"b\",\"own\":1}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"302 | Location: ?at=Zürich", "200 | Link: <?at=Zürich>; rel=next"})
+  void anAddressInAHeaderKeepsItsBytes(int status, String header) throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() == 1 ? status : 200,
+                "[]",
+                server.seen.size() == 1 ? header : "A: b");
+
+    leader.read(tool("read", PAGED), "{}");
+
+    assertThat(server.seen.getLast().line()).isEqualTo("GET /tool?at=Z%C3%BCrich HTTP/1.1");
+  }
+
+  @Test
+  void anAddressInABodyIsNotNormalised() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                200,
+                server.seen.size() == 1 ? "{\"next\":\"?at=e\u0301\"}" : "{}",
+                "Owner: Jürgen");
+
+    assertThat(
+            leader.read(
+                tool(
+                    "read",
+                    "pages: {max: 5, next: body.?next}",
+                    "output: ['${{ headers.Owner }}']"),
+                "{}"))
+        .isEqualTo(success("[\"Jürgen\",\"Jürgen\"]"));
+    assertThat(server.seen.getLast().line()).contains("?at=e%CC%81 ");
+  }
+}

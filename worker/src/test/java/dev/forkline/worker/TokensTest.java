@@ -1,0 +1,97 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Credentials;
+import dev.forkline.runbook.Destination;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.worker.auth.AwsSigner;
+import dev.forkline.worker.secret.Secrets;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TokensTest extends Rig {
+  @AutoClose private final ScriptedTool issuer = new ScriptedTool();
+
+  TokensTest() throws IOException {}
+
+  private Json guarded(String effect) throws IOException {
+    putSecret("KEY", "a-client-secret");
+    return tool(
+        effect,
+        "timeout: 10m",
+        "oauth: {token_url: '" + issuer.url() + "', client_id: a, client_secret: KEY}");
+  }
+
+  private void issue(String fields) {
+    issuer.script =
+        request -> request.reply(200, "{\"access_token\":\"a-long-token\"," + fields + "}");
+  }
+
+  @Test
+  void aTokenThatIsStillGoodServesWhileItsServerHangs() throws Exception {
+    issue("\"expires_in\":12");
+    leader.read(guarded("read"), "{}");
+    issuer.script = _ -> {};
+
+    while (issuer.seen.size() < 2) {
+      assertThat(leader.read(guarded("read"), "{}")).isEqualTo(success("{}"));
+      Thread.sleep(50);
+    }
+
+    assertThat(leader.write(guarded("write"), "{}")).isEqualTo(success("{}"));
+    assertThat(issuer.seen).hasSize(2);
+  }
+
+  @Test
+  void aReadGetsOneMoreTokenAfterANewOneIsRefused() throws Exception {
+    issue("\"expires_in\":60");
+    server.script = request -> request.reply(401, "");
+
+    assertThat(leader.read(guarded("read"), "{}")).isInstanceOf(Outcome.NotApplied.class);
+    assertThat(leader.read(guarded("read"), "{}")).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"expires_in\":null", "\"scope\":[\"a\"]", "\"token_type\":\"BearerToken\""})
+  void aTokenIsTakenAsServersWriteIt(String field) throws Exception {
+    issue(field);
+
+    assertThat(leader.write(guarded("write"), "{}")).isEqualTo(success("{}"));
+  }
+
+  @Test
+  void aMaintenancePageIsNoRefusal() throws Exception {
+    issuer.script = request -> request.reply(200, "<h1>Back soon</h1>");
+
+    assertThat(leader.write(guarded("write"), "{}")).isInstanceOf(Outcome.NotApplied.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s3, /a%7Eb*, /a~b%2A", "ssm, /?t=abc==, /?t=abc%3D%3D"})
+  void awsSignsWhatATargetMeans(String service, String spelt, String canonical) throws IOException {
+    putSecret("KEY", "an-aws-key");
+    var signer =
+        new AwsSigner(
+            new Credentials.Aws("eu-west-1", service, "KEY", "KEY", null),
+            new Destination(true, "h", 443),
+            new Secrets(directory, Map.of()).keyring("default"));
+    Map<String, String> one;
+    Map<String, String> other;
+    do {
+      one = signer.sign(new Request("GET", spelt, Map.of(), new byte[0])).headers();
+      other = signer.sign(new Request("GET", canonical, Map.of(), new byte[0])).headers();
+    } while (!Objects.equals(one.get("X-Amz-Date"), other.get("X-Amz-Date")));
+
+    assertThat(one).isEqualTo(other);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replies that are within the documented bounds, or just outside what a tool should send. */
+class UnusualRepliesTest extends Rig {
+  @Test
+  void aTextMayBeAsLongAsAnyReply() throws Exception {
+    server.script =
+        request -> request.reply(200, "x".repeat(21_000_000), "Content-Type: text/plain");
+
+    assertThat(leader.read(tool("read", "output: size(body)"), "{}"))
+        .isEqualTo(success("21000000"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"Please <a href=x>sign in</a> | Rejected", "ok, 1 < 2 | Succeeded"})
+  void aPageNeedNotStartWithATag(String body, String outcome) throws Exception {
+    server.script = request -> request.reply(200, body, "Content-Type: text/html");
+
+    assertThat(
+            leader
+                .read(tool("read", "output: body.contains('ERROR')"), "{}")
+                .getClass()
+                .getSimpleName())
+        .isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void linesOfJsonAreAListHoweverFew(int count) throws Exception {
+    server.script =
+        request ->
+            request.reply(200, "{\"a\":1}\n".repeat(count), "Content-Type: application/x-ndjson");
+
+    assertThat(leader.read(tool("read", "output: size(json.decodeLines(body))"), "{}"))
+        .isEqualTo(success("" + count));
+  }
+
+  @Test
+  void theLongestOfSeveralPausesCounts() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                429,
+                "",
+                "Retry-After: 3",
+                "Retry-After: Fri, 15 Jan 2027 08:00:09 GMT",
+                "Retry-After: 4",
+                "Date: Fri, 15 Jan 2027 08:00:00 GMT");
+
+    assertThat(leader.write(tool("write"), "{}"))
+        .isEqualTo(new Outcome.NotApplied("HTTP 429", 9_000, true));
+  }
+
+  @Test
+  void aConflictWithAResendKeepsItsPause() throws Exception {
+    server.script = request -> request.reply(409, "", "Retry-After: 5");
+
+    assertThat(leader.outcomeOf(leader.release(tool("write"), "{}", ToolCall::asResend)))
+        .isEqualTo(new Outcome.NotApplied("HTTP 409", 5_000, false));
+    assertThat(leader.write(tool("write"), "{}")).isEqualTo(new Outcome.Rejected("HTTP 409", true));
+  }
+
+  @Test
+  void halfOfACharacterIsNotSentAsAQuestionMark() throws Exception {
+    assertThat(
+            leader.write(
+                tool("write", "method: DELETE", "query: ${{ args }}"),
+                "{\"match\":\"cart\\ud83d\"}"))
+        .isInstanceOf(Outcome.Rejected.class);
+    assertThat(server.seen).isEmpty();
+  }
+}
