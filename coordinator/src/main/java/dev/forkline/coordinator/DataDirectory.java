@@ -85,6 +85,10 @@ final class DataDirectory implements AutoCloseable {
     return root.resolve("time");
   }
 
+  Path removedSeeds() {
+    return root.resolve("removed-seeds");
+  }
+
   Path capacity() {
     return root.resolve("capacity");
   }

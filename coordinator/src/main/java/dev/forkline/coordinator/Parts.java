@@ -27,6 +27,7 @@ import dev.forkline.coordinator.membership.Invitations;
 import dev.forkline.coordinator.membership.Mover;
 import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
+import dev.forkline.coordinator.membership.RemovedSeeds;
 import dev.forkline.coordinator.membership.Succession;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
@@ -118,6 +119,7 @@ final class Parts {
   final Recovery recovery;
   private final Invitations invitations;
   private final Mover mover;
+  private final RemovedSeeds removedSeeds;
   volatile LongSupplier requestWaitMillis = () -> 0;
   private volatile boolean stopping;
 
@@ -150,6 +152,7 @@ final class Parts {
     preloader = own(new Preloader());
     mesh = new Mesh(Contact.of(config), network, clock);
     var seeds = new Seeds(mesh, config.coordinators());
+    removedSeeds = new RemovedSeeds(data.removedSeeds(), seeds);
     var allegiance =
         new Allegiance(
             data.allegiance(), seeds, founding == null ? null : founding.topology().clusterId());
@@ -199,7 +202,7 @@ final class Parts {
 
     follow(founding);
     network.listen(duties.listen(), new ByRole(mesh, shards.workers()));
-    var bystanders = new Bystanders(mesh, metadata, seeds, origin(founding));
+    var bystanders = new Bystanders(mesh, metadata, seeds, removedSeeds, origin(founding));
     host =
         own(
             Hosts.start(
@@ -362,6 +365,7 @@ final class Parts {
         copy.catalog().awaitsRestoreDate()
             ? "The restored cluster is still forming: its coordinators have yet to agree on the time."
             : Readiness.lackOfCopies(copy.topology(), config.coordinators().size()));
+    removedSeeds.note(copy.topology());
     follow(copy);
     // Never the founding's list: workers would drop every coordinator that has joined since.
     shards.workers().advertise(copy.version(), linkAddresses(copy));

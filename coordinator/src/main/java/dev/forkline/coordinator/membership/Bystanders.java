@@ -40,12 +40,15 @@ public final class Bystanders implements Witnesses {
   private final Mesh mesh;
   private final MetadataCopy metadata;
   private final Seeds seeds;
+  private final RemovedSeeds removed;
   private final Origin origin;
 
-  public Bystanders(Mesh mesh, MetadataCopy metadata, Seeds seeds, Origin origin) {
+  public Bystanders(
+      Mesh mesh, MetadataCopy metadata, Seeds seeds, RemovedSeeds removed, Origin origin) {
     this.mesh = mesh;
     this.metadata = metadata;
     this.seeds = seeds;
+    this.removed = removed;
     this.origin = origin;
   }
 
@@ -103,7 +106,8 @@ public final class Bystanders implements Witnesses {
       return ask(live); // It has one replica by choice, and a config that need not name anyone.
     }
     boolean spreads = origin.spreads();
-    List<String> silent = seeds.notAmong(live);
+    List<String> silent =
+        seeds.notAmong(live).stream().filter(seed -> !removed.contains(seed)).toList();
     for (Contact node : live) {
       if (spreads && !node.id().equals(mesh.self())) {
         Holding holding =

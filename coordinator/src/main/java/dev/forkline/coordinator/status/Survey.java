@@ -87,7 +87,8 @@ public final class Survey {
 
   private static @Nullable String trouble(
       List<String> members, Map<String, NodeStatus.Replica> replicas, boolean led) {
-    for (String member : members) {
+    // A replica that has not started names no members, and may be the only one.
+    for (String member : members.isEmpty() ? replicas.keySet() : members) {
       NodeStatus.Replica replica = replicas.get(member);
       if (replica != null && replica.failure() != null) {
         return member + ": " + replica.failure();
