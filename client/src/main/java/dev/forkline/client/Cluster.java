@@ -1,10 +1,10 @@
 package dev.forkline.client;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,8 +14,8 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.client.ForklineException.Refused;
 import dev.forkline.client.ForklineException.Unavailable;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,19 +23,16 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodySubscriber;
-import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManager;
@@ -56,13 +53,20 @@ public final class Cluster implements AutoCloseable {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(30);
   private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
   private static final Duration ANSWER_TIME = Duration.ofSeconds(10);
-  private static final long LOOK_EVERY_MILLIS = 150;
+
+  /** What each node still gets once patience has run out, since one of them may be well. */
+  private static final Duration LAST_ANSWER_TIME = Duration.ofSeconds(2);
+
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
-  /** Numbers stay as the tools wrote them. */
+  /** Numbers stay as the tools wrote them, and a key may be as long as a cluster lets it be. */
   private static final ObjectMapper JSON =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
+                  .build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
@@ -148,19 +152,62 @@ public final class Cluster implements AutoCloseable {
    * The body of a successful answer; a missing node if it has none.
    *
    * @throws Refused for an answer that asking again would not change
-   * @throws Unavailable once patience has run out, or a request that must not be repeated got no
-   *     answer
+   * @throws Unavailable once patience has run out, or a try at a change got no answer and either
+   *     must not be repeated or was then refused
    */
   public JsonNode send(Request request) throws InterruptedException {
     return send(request, null);
   }
 
-  /** Like {@link #send}, but the body of a successful answer replaces what this file holds. */
+  /**
+   * Like {@link #send}, but the body of a successful answer replaces what this file holds. It may
+   * pause for as long as the request may be held.
+   *
+   * @throws UncheckedIOException if the file cannot be written
+   */
   public void download(Request request, Path file) throws InterruptedException {
     send(request, file);
   }
 
+  /** One request, over all its tries. */
+  private static final class Errand {
+    final Request request;
+    final @Nullable Path file;
+    final String id = UUID.randomUUID().toString();
+    final long startedAt = System.nanoTime();
+
+    /** Whether a try may have taken effect, or may still. */
+    boolean inDoubt;
+
+    /** Null until a try has failed, so that a long poll uses up no patience while it is held. */
+    @Nullable Long deadline;
+
+    Errand(Request request, @Nullable Path file) {
+      this.request = request;
+      this.file = file;
+    }
+
+    long failed(Duration patience) {
+      if (deadline == null) {
+        long now = System.nanoTime();
+        long overdue =
+            Math.clamp(now - startedAt - request.held().toNanos(), 0, ANSWER_TIME.toNanos());
+        deadline = now - overdue + patience.toNanos();
+      }
+      return deadline;
+    }
+
+    Duration answerTime() {
+      return deadline == null
+          ? ANSWER_TIME
+          : Duration.ofNanos(
+              Math.clamp(
+                  deadline - System.nanoTime(), LAST_ANSWER_TIME.toNanos(), ANSWER_TIME.toNanos()));
+    }
+  }
+
   private JsonNode send(Request request, @Nullable Path file) throws InterruptedException {
+    var errand = new Errand(request, file);
     long deadline = 0;
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       Setback best = null;
@@ -168,15 +215,13 @@ public final class Cluster implements AutoCloseable {
       for (int i = 0; i < nodes.size(); i++) {
         int node = (first + i) % nodes.size();
         try {
-          return ask(node, request, file);
+          return ask(node, errand);
         } catch (Setback setback) {
           leave(node);
+          deadline = errand.failed(patience);
           // A node's own reason says more than another's silence.
           best = best != null && best.getCause() == null ? best : setback;
         }
-      }
-      if (pause == FIRST_PAUSE_MILLIS) { // Patience starts now, not while a long poll was held.
-        deadline = System.nanoTime() + patience.toNanos();
       }
       backOff(requireNonNull(best), pause, deadline - System.nanoTime());
     }
@@ -197,75 +242,85 @@ public final class Cluster implements AutoCloseable {
     preferred.compareAndSet(node, (node + 1) % nodes.size());
   }
 
-  private JsonNode ask(int index, Request request, @Nullable Path file)
-      throws Setback, InterruptedException {
+  private JsonNode ask(int index, Errand errand) throws Setback, InterruptedException {
+    Request request = errand.request;
     URI node = nodes.get(index);
-    HttpResponse<byte[]> response = exchange(node, request, file);
+    HttpResponse<byte[]> response = exchange(index, errand);
     if (Health.saysSick(response)) {
       leave(index);
     }
     int status = response.statusCode();
     JsonNode body = parse(response.body());
-    if (status / 100 == 2 && (status == 204 || file != null || !body.isMissingNode())) {
+    if (status / 100 == 2 && (status == 204 || errand.file != null || !body.isMissingNode())) {
       return body;
     }
     String reason = node + ": " + body.path("detail").asText("unexpected answer " + status);
     if (status == 429 || (status == 503 && request.repeatable())) {
+      errand.inDoubt = errand.inDoubt || status == 503;
       String seconds = response.headers().firstValue("Retry-After").orElse("");
       throw new Setback(
           reason, seconds.matches("[0-9]{1,6}") ? 1000 * Long.parseLong(seconds) : 0, null);
     }
     if (status / 100 == 3 || (status / 100 == 4 && status != 408)) {
+      if (errand.inDoubt && !request.method().equals("GET")) {
+        // This may be the earlier try's own work, or be over by the time that that one is served.
+        throw new Unavailable(
+            reason + " (an earlier try may have taken effect, or may yet, so check first)", null);
+      }
       throw new Refused(status, body);
     }
-    throw unknownOutcome(request, reason, null);
+    throw unknownOutcome(errand, reason, null);
   }
 
-  private HttpResponse<byte[]> exchange(URI node, Request request, @Nullable Path file)
+  private HttpResponse<byte[]> exchange(int index, Errand errand)
       throws Setback, InterruptedException {
-    JsonNode body = request.body();
-    var deadline = new AtomicLong(System.nanoTime() + ANSWER_TIME.plus(request.held()).toNanos());
-    var answer =
-        http.sendAsync(
-            HttpRequest.newBuilder(address(node, request.target()))
-                .header("Authorization", "Bearer " + token)
-                .header("Content-Type", "application/json")
-                .method(
-                    request.method(),
-                    body == null
-                        ? BodyPublishers.noBody()
-                        : BodyPublishers.ofString(body.toString()))
-                .build(),
-            head -> file != null && head.statusCode() == 200 ? saveTo(file) : collect(deadline));
+    URI node = nodes.get(index);
+    Request request = errand.request;
+    var attempt =
+        new Attempt(
+            errand.answerTime().plus(request.held()),
+            errand.file == null ? ANSWER_TIME : ANSWER_TIME.plus(request.held()),
+            errand.file);
     try {
-      return await(answer, node, deadline, request.repeatable() && file == null);
+      return attempt.make(
+          http,
+          message(node, errand),
+          () -> request.repeatable() && nodes.size() > 1 && health.hasStalled(index));
     } catch (TimeoutException e) {
-      throw unknownOutcome(request, node + ": no answer in time", e);
+      throw unknownOutcome(errand, node + ": no answer in time", e);
     } catch (ExecutionException e) {
       throw switch (e.getCause()) {
         case ConnectException _, HttpConnectTimeoutException _ ->
             new Setback(node + ": cannot connect", 0, e);
         case SSLHandshakeException refusal ->
             new Setback(node + ": TLS failed: " + refusal.getMessage(), 0, e);
-        case null, default -> unknownOutcome(request, node + ": the connection broke", e);
+        case null, default -> unknownOutcome(errand, node + ": the connection broke", e);
       };
-    } finally {
-      answer.cancel(true);
     }
   }
 
-  /** The JDK's own time-out ends with the headers, and a node may stall after them. */
-  private <T> T await(Future<T> answer, URI node, AtomicLong deadline, boolean mayMove)
-      throws ExecutionException, InterruptedException, TimeoutException {
-    while (true) {
-      try {
-        return answer.get(LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (TimeoutException e) {
-        boolean stalled = mayMove && nodes.size() > 1 && health.hasStalled(nodes.indexOf(node));
-        if (stalled || System.nanoTime() - deadline.get() > 0) {
-          throw e;
-        }
-      }
+  private HttpRequest message(URI node, Errand errand) {
+    Request request = errand.request;
+    JsonNode body = request.body();
+    var message =
+        HttpRequest.newBuilder(address(node, request.target()))
+            .header("Authorization", "Bearer " + token)
+            .header("Content-Type", "application/json")
+            .method(
+                request.method(),
+                body == null ? BodyPublishers.noBody() : BodyPublishers.ofByteArray(text(body)));
+    if (!request.method().equals("GET")) {
+      message.header("Forkline-Request", errand.id + (errand.inDoubt ? "; again" : ""));
+    }
+    return message.build();
+  }
+
+  /** Unlike a string's encoding, this keeps half a surrogate pair, as an escape. */
+  private static byte[] text(JsonNode body) {
+    try {
+      return JSON.writeValueAsBytes(body);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("The body is not JSON: " + e.getOriginalMessage(), e);
     }
   }
 
@@ -273,27 +328,11 @@ public final class Cluster implements AutoCloseable {
     return URI.create(node.toString().replaceAll("/+$", "") + target);
   }
 
-  /** A large answer may take as long as it likes, while it keeps coming. */
-  private static BodySubscriber<byte[]> collect(AtomicLong deadline) {
-    var body = new ByteArrayOutputStream();
-    return BodySubscribers.mapping(
-        BodySubscribers.ofByteArrayConsumer(
-            part -> {
-              part.ifPresent(body::writeBytes);
-              deadline.set(System.nanoTime() + ANSWER_TIME.toNanos());
-            }),
-        _ -> body.toByteArray());
-  }
-
-  private static BodySubscriber<byte[]> saveTo(Path file) {
-    return BodySubscribers.mapping(
-        BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), _ -> new byte[0]);
-  }
-
-  private static Setback unknownOutcome(Request request, String reason, @Nullable Throwable cause) {
-    if (!request.repeatable()) {
+  private static Setback unknownOutcome(Errand errand, String reason, @Nullable Throwable cause) {
+    if (!errand.request.repeatable()) {
       throw new Unavailable(reason + " (the request may have taken effect, so check first)", cause);
     }
+    errand.inDoubt = true;
     return new Setback(reason, 0, cause);
   }
 

@@ -34,7 +34,7 @@ public abstract sealed class ForklineException extends RuntimeException {
     }
   }
 
-  /** No node gave an answer in time. The request may or may not have taken effect. */
+  /** No node gave a sure answer in time. The request may or may not have taken effect. */
   public static final class Unavailable extends ForklineException {
     private static final long serialVersionUID = 1;
 

@@ -9,10 +9,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class ClusterTest {
   /** Not a status: the node reads the request, and hangs up. */
@@ -29,6 +32,7 @@ class ClusterTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final List<String> marks = new CopyOnWriteArrayList<>();
   private final ObjectNode empty = JsonNodeFactory.instance.objectNode();
 
   @AfterEach
@@ -95,6 +99,67 @@ class ClusterTest {
   }
 
   @Test
+  void refusalOfAChangeProvesNothingAfterATryWithNoAnswerAndBothCarryOneId() throws Exception {
+    try (var cluster = cluster(node("a", HANG_UP), node("b", 409))) {
+      assertThatThrownBy(() -> cluster.workflows("ops").decide("inc-1", "grave", true, ""))
+          .isInstanceOf(ForklineException.Unavailable.class)
+          .hasMessageContainingAll("from b", "may have taken effect");
+    }
+    assertThat(marks).containsExactly(marks.getFirst(), marks.getFirst() + "; again");
+  }
+
+  @Test
+  @Timeout(60)
+  void downloadLeavesAPausedNode(@TempDir Path directory) throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"));
+        var cluster =
+            cluster(URI.create("http://127.0.0.1:" + paused.getLocalPort()), node("b", 200))) {
+      cluster.download(Request.to("backup").heldFor(Duration.ofHours(1)), directory.resolve("it"));
+    }
+    assertThat(directory.resolve("it")).content().contains("from b");
+  }
+
+  @Test
+  void fileThatCannotBeWrittenIsNotTheClustersFault(@TempDir Path directory) throws Exception {
+    try (var cluster = cluster(node("a", 200), node("b", 200))) {
+      assertThatThrownBy(() -> cluster.download(Request.to("backup"), directory))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
+  @Timeout(25) // Each of three silent nodes would get ten seconds.
+  void shortPatienceCutsTheLaterTries() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getByName("127.0.0.1"))) {
+      URI node = URI.create("http://127.0.0.1:" + paused.getLocalPort());
+      try (var cluster =
+          new Cluster(List.of(node, node, node), "secret", Duration.ofSeconds(1), null)) {
+        assertThatThrownBy(() -> cluster.send(Request.to("cluster")))
+            .isInstanceOf(ForklineException.Unavailable.class);
+      }
+    }
+  }
+
+  @Test
+  void longKeysAndHalfSurrogatePairsComeBackAsTheyWereSent() throws Exception {
+    URI echo = node("echo", 200);
+    servers
+        .getFirst()
+        .createContext(
+            "/v1/echo",
+            exchange -> {
+              try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(exchange.getRequestBody().readAllBytes());
+              }
+            });
+    empty.put("k".repeat(60_000), "cut " + (char) 0xd83d);
+    try (var cluster = cluster(echo)) {
+      assertThat((Object) cluster.send(Request.to("echo").put(empty))).isEqualTo(empty);
+    }
+  }
+
+  @Test
   void postThatMayHaveArrivedIsNotRepeatedButOneThatCannotHaveIs() throws Exception {
     URI stopped = node("stopped", 200);
     servers.getFirst().stop(0);
@@ -144,6 +209,7 @@ class ClusterTest {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             seen.add(name + " " + exchange.getRequestMethod() + " " + exchange.getRequestURI());
+            marks.addAll(exchange.getRequestHeaders().getOrDefault("Forkline-request", List.of()));
             markIfSick(name, exchange);
             if (status != HANG_UP) {
               exchange.getResponseHeaders().add("Retry-After", "60");

@@ -26,8 +26,9 @@ public final class BackupCommand extends ClientCommand {
     }
     // Under its own name, a backup is always whole.
     Path draft = Files.createTempFile(file.resolveSibling("."), ".backup", ".part");
+    draft.toFile().deleteOnExit(); // A signal skips the finally.
     try {
-      cluster.download(Request.to("cluster", "backup").heldFor(Duration.ofDays(1)), draft);
+      cluster.download(Request.to("cluster", "backup").heldFor(Duration.ofMinutes(2)), draft);
       try (var _ = new ZipFile(draft.toFile()); // Its index comes last.
           var channel = FileChannel.open(draft, WRITE)) {
         channel.force(true);
