@@ -1,7 +1,6 @@
 package dev.forkline.api.admin;
 
 import dev.forkline.api.http.Answer;
-import dev.forkline.api.http.Catalogs;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
@@ -35,15 +34,19 @@ public final class Cluster {
 
   public static Answer remove(Exchange exchange) {
     String id = exchange.path("node");
-    Catalogs.accepted(exchange.coordinator().removeCoordinator(id).join());
-    exchange.note("removed coordinator " + id);
+    exchange
+        .changes()
+        .makeAndNote(
+            () -> exchange.coordinator().removeCoordinator(id), "removed coordinator " + id);
     return new Answer.Document(202, view(exchange));
   }
 
   public static Answer readmit(Exchange exchange) {
     String id = exchange.path("node");
-    Catalogs.accepted(exchange.coordinator().readmitCoordinator(id).join());
-    exchange.note("readmitted coordinator " + id);
+    exchange
+        .changes()
+        .makeAndNote(
+            () -> exchange.coordinator().readmitCoordinator(id), "readmitted coordinator " + id);
     return status(exchange);
   }
 
@@ -54,14 +57,15 @@ public final class Cluster {
           "accept_loss", "must be true: whatever only the missing replicas held will be lost");
     }
     Map<Integer, String> groups = exchange.coordinator().resumeRecovery().join();
-    exchange.note(
-        "let " + groups.size() + " recovering groups go on without their missing replicas");
+    exchange
+        .changes()
+        .note("let " + groups.size() + " recovering groups go on without their missing replicas");
     return Answer.ok(Map.of("groups", new TreeMap<>(groups)));
   }
 
   public static Answer backUp(Exchange exchange) {
     OutputStream zip = exchange.download("application/zip");
-    exchange.note("asked for a backup");
+    exchange.changes().note("asked for a backup");
     try {
       exchange.coordinator().backup(zip);
       zip.flush();

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
-import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.Token;
-import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.runbook.Names;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
@@ -22,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** One admitted request, as its handler sees it. Any thread may use it. */
 public final class Exchange {
@@ -142,24 +139,11 @@ public final class Exchange {
 
   /** Changes the catalog in the token's name, blocking. Returns whether something was made. */
   public boolean change(Change change) {
-    Command command = command(change);
-    readmit(); // After the command is dated, so that a later token of this name is the younger.
-    Verdict verdict = coordinator.change(command).join();
-    if (verdict instanceof Verdict.Refused) {
-      readmit();
-    }
-    return Catalogs.accepted(verdict);
+    return changes().make(change, null);
   }
 
-  /** Adds to the audit trail without waiting, so that emergencies need no metadata leader. */
-  public void note(String action) {
-    LoggerFactory.getLogger(Exchange.class).info("{} {}", token().name(), action);
-    coordinator.change(command(new Change.Note(scope(), action)));
-  }
-
-  private Command command(Change change) {
-    // The clock of the node that made the token may be a little ahead of this one's.
-    return Command.of(token().name(), Math.max(coordinator.now(), token().at()), change);
+  public Changes changes() {
+    return new Changes(this, RequestMark.of(routing.request(), token(), body));
   }
 
   /**

@@ -86,7 +86,7 @@ public final class Bulk {
       Exchange exchange, List<BulkItem> items, String verb, Predicate<BulkItem> changed) {
     long count = items.stream().filter(item -> item.error() == null).filter(changed).count();
     if (count > 0) {
-      exchange.note("%s %d workflows at once".formatted(verb, count));
+      exchange.changes().note("%s %d workflows at once".formatted(verb, count));
     }
     return Answer.ok(new Result(false, items, false, null));
   }

@@ -40,4 +40,8 @@ public record Command(
     return new Command(
         id, by, at, new Change.Note(namespace, "repeated a request that changed nothing"));
   }
+
+  public Command expecting(@Nullable Long hold) {
+    return new Command(id, by, at, change, byTenant, rules, hold);
+  }
 }

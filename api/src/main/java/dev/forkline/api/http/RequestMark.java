@@ -1,0 +1,43 @@
+package dev.forkline.api.http;
+
+import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.runbook.Json;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client sends with every try of one change, so that a try which is served late does
+ * nothing.
+ *
+ * @param command the id for the catalog's command, which no other token or request can have
+ * @param again whether an earlier try got no answer
+ */
+record RequestMark(String command, boolean again) {
+  private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{16,64})(; ?again)?");
+
+  /** Null if it has none. A POST has none: its repeat would show a secret that was never stored. */
+  static @Nullable RequestMark of(HttpServerRequest request, Token token, byte[] body) {
+    String header = request.getHeader("Forkline-Request");
+    if (header == null
+        || request.method().equals(HttpMethod.POST)
+        || request.method().equals(HttpMethod.GET)) {
+      return null;
+    }
+    Matcher parts = FORM.matcher(header);
+    if (!parts.matches()) {
+      throw ProblemException.invalid("The header Forkline-Request must match " + FORM + ".");
+    }
+    String whole =
+        String.join(
+            " ",
+            token.name(),
+            parts.group(1),
+            request.method().name(),
+            request.uri(),
+            Json.trusted(body).digest());
+    return new RequestMark(Token.hash(whole).substring(0, 32), parts.group(2) != null);
+  }
+}
