@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
 import dev.forkline.worker.call.Verdicts;
@@ -43,15 +44,17 @@ final class Cast {
   /** What a worker would report of this call. */
   Outcome answer(ToolCall call) {
     Tool tool = Tool.of(call.tool());
+    Dialect dialect = Dialect.of(call.rules());
     try {
       // Only to learn whether the arguments can be sent at all.
-      var _ = Requests.build(tool, call.args(), call.idempotencyKey(), _ -> "secret");
+      var _ = Requests.build(tool, dialect, call.args(), call.idempotencyKey(), _ -> "secret");
     } catch (RequestException e) {
       return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
     }
     var verdicts =
         new Verdicts(
             tool,
+            dialect,
             call.args(),
             tool.effect() == ToolEffect.WRITE,
             new Secrets(null, Map.of()).keyring(""));

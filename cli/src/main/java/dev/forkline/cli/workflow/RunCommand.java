@@ -120,7 +120,7 @@ public final class RunCommand extends WorkflowCommand {
     }
     JsonNode base =
         inputFile != null
-            ? Documents.readValue(Inputs.read(inputFile)).tree()
+            ? Documents.readInput(Inputs.read(inputFile)).tree()
             : Inputs.json("--input", requireNonNullElse(inputText, "{}"));
     if (fields.isEmpty()) {
       return base;
