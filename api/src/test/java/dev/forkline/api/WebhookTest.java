@@ -15,6 +15,7 @@ import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -306,6 +307,38 @@ class WebhookTest {
                     "{'routes': [{'runbook': 'other', 'input': {'a': 'label.x'}}]}")
                 .detail(400))
         .contains("routes[0].input.a");
+  }
+
+  @Test
+  void aRulesClockTellsARestartFromARelapseAndReachesNoRunbook() {
+    String seen =
+        errors(MONDAY, "x").replace("'summary'", "'forkline_seen_at': '1704100200.000', 'summary'");
+    routeAllTo("other");
+    String id = deliver(seen).expect(200).at("/alerts/0/workflow").asText();
+
+    assertThat(team.settled(id).at("/input/annotations")).hasToString("{\"summary\":\"x\"}");
+    assertThat(result(errors("2024-01-01T09:09:59Z", ""))).isEqualTo("repeat");
+    assertThat(result(errors("2024-01-01T09:10:01Z", ""))).isEqualTo("started");
+  }
+
+  @Test
+  void withoutThatClockEvenAGroupOfOneMayBeFiveMinutesOld() {
+    var ages = new CopyOnWriteArrayList<Long>();
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.AlertFires notice) {
+            ages.add(notice.maxAgeMillis());
+          }
+          return null;
+        };
+    String group = "{'alertname': 'Errors', 'service': 'cart'}";
+
+    team.post(
+            "/alertmanager",
+            "{'alerts': [%s], 'groupLabels': %s}".formatted(errors(MONDAY, ""), group))
+        .expect(200);
+
+    assertThat(ages).containsExactly(305_000L);
   }
 
   private String workflowOfDelivery(String end) {

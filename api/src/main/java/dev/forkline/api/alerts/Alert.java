@@ -13,13 +13,14 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One alert of a webhook's group.
  *
- * @param alone whether it is a group of its own, as the shipped alertmanager.yml has it
+ * @param seenAt when its rule was last found to hold, if the rule says so in {@link #SEEN_AT}
  */
 record Alert(
     boolean firing,
@@ -28,7 +29,7 @@ record Alert(
     Map<String, String> labels,
     Map<String, String> annotations,
     String generatorUrl,
-    boolean alone) {
+    @Nullable Long seenAt) {
 
   /** What a route may put into an input. */
   static final Pattern PART =
@@ -38,29 +39,48 @@ record Alert(
   private static final Set<String> WHOLE =
       Set.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL");
 
-  // Each has five seconds more, for which a coordinator may try to reach the alert's shard.
-  private static final long QUICK_RETRIES_MILLIS = 15_000;
-  private static final long DEFAULT_RETRIES_MILLIS = 305_000;
+  /**
+   * Alertmanager retries a delivery unchanged for its {@code group_interval}, by default five
+   * minutes, and does not say how old one is. A coordinator may add five seconds.
+   */
+  static final long MAX_AGE_MILLIS = 305_000;
+
+  /**
+   * The annotation that holds its rule's evaluation time. No runbook sees it, as it keeps changing.
+   */
+  private static final String SEEN_AT = "forkline_seen_at";
+
+  private static final Pattern SECONDS =
+      Pattern.compile("[0-9]{1,12}(\\.[0-9]{1,20})?([eE]\\+?0?9)?");
+
+  Alert {
+    annotations = new TreeMap<>(annotations);
+    annotations.remove(SEEN_AT);
+  }
 
   private enum State {
     FIRING,
     RESOLVED
   }
 
-  static Alert read(Fields alert, boolean alone) {
+  static Alert read(Fields alert) {
+    Map<String, String> annotations = alert.texts("annotations");
+    String seenAt = annotations.getOrDefault(SEEN_AT, "").strip();
     return new Alert(
         alert.choice("status", State.class) == State.FIRING,
         alert.text("fingerprint", FINGERPRINT),
         alert.epochMillis("startsAt"),
         alert.texts("labels"),
-        alert.texts("annotations"),
+        annotations,
         alert.has("generatorURL") ? alert.text("generatorURL") : "",
-        alone);
+        SECONDS.matcher(seenAt).matches()
+            ? Long.valueOf((long) (Double.parseDouble(seenAt) * 1000))
+            : null);
   }
 
   /** One that has not fired. It has only its labels and annotations. */
   static Alert pending(Map<String, String> labels, Map<String, String> annotations) {
-    return new Alert(false, "", 0, labels, annotations, "", true);
+    return new Alert(false, "", 0, labels, annotations, "", null);
   }
 
   /** Whether the input needs nothing that an alert gets only when it fires. */
@@ -69,14 +89,6 @@ record Alert(
         .values()
         .stream()
         .allMatch(part -> part.startsWith("labels") || part.startsWith("annotations"));
-  }
-
-  /**
-   * Alertmanager retries a delivery unchanged for its {@code group_interval}, and for at least ten
-   * seconds. It does not say which, so only a sender that is set up like ours is taken to be quick.
-   */
-  long maxAgeMillis() {
-    return alone ? QUICK_RETRIES_MILLIS : DEFAULT_RETRIES_MILLIS;
   }
 
   /** Made only of what every delivery of this firing has in common. */

@@ -41,7 +41,13 @@ final class AlertMemory {
   }
 
   Known fires() {
-    Firing firing = tell(new Request.AlertFires(key, alert.startsAt(), alert.maxAgeMillis()));
+    Firing firing =
+        tell(
+            new Request.AlertFires(
+                key,
+                alert.startsAt(),
+                Alert.MAX_AGE_MILLIS,
+                inThirdFormat() ? alert.seenAt() : null));
     long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
     Firing.Response stored = firing == null ? null : firing.response();
     Firing.Response response =
@@ -73,11 +79,15 @@ final class AlertMemory {
   }
 
   void resolved() {
-    tell(new Request.AlertResolved(key));
+    tell(new Request.AlertResolved(key, inThirdFormat() ? Long.valueOf(alert.startsAt()) : null));
   }
 
   void answered(long startsAt, Firing.Response response) {
     tell(new Request.AlertAnswered(key, startsAt, response));
+  }
+
+  private boolean inThirdFormat() {
+    return coordinator.catalog().format() >= Formats.THIRD;
   }
 
   private @Nullable Firing tell(Request news) {

@@ -47,28 +47,20 @@ final class AlertStream {
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
 
-  /**
-   * Some of a delivery's alerts.
-   *
-   * @param groupLabels what the delivery is grouped by. It follows the alerts, so only the last
-   *     batch has it.
-   */
-  record Batch(List<JsonNode> alerts, JsonNode groupLabels) {}
-
   private final Upload body;
   private final JsonParser parser;
-  private final Consumer<Batch> taker;
+  private final Consumer<List<JsonNode>> taker;
   private final List<JsonNode> alerts = new ArrayList<>();
-  private JsonNode groupLabels = TOO_LARGE;
+
   private long heldBefore;
 
-  private AlertStream(Upload body, JsonParser parser, Consumer<Batch> taker) {
+  private AlertStream(Upload body, JsonParser parser, Consumer<List<JsonNode>> taker) {
     this.body = body;
     this.parser = parser;
     this.taker = taker;
   }
 
-  static void read(Upload body, Consumer<Batch> taker) {
+  static void read(Upload body, Consumer<List<JsonNode>> taker) {
     try (JsonParser parser = JSON.createParser(new ClippedStrings(body, MAX_STRING_BYTES))) {
       new AlertStream(body, parser, taker).readDelivery();
     } catch (JsonProcessingException e) {
@@ -87,8 +79,7 @@ final class AlertStream {
         if (parser.nextToken() == JsonToken.START_ARRAY && field.equals("alerts")) {
           listed = true;
           readAlerts();
-        } else if (field.equals("groupLabels")) {
-          groupLabels = readTexts();
+
         } else {
           skip();
         }
@@ -175,7 +166,7 @@ final class AlertStream {
   }
 
   private void handOver() {
-    taker.accept(new Batch(List.copyOf(alerts), groupLabels));
+    taker.accept(List.copyOf(alerts));
     alerts.clear();
     body.forget();
   }

@@ -40,23 +40,22 @@ public final class Webhook {
         exchange.upload(),
         batch -> {
           exchange.readmit(); // One delivery can go on for ever.
-          batch.alerts().stream()
+          batch.stream()
               .gather(
                   Gatherers.mapConcurrent(
-                      AlertStream.BATCH_ALERTS,
-                      alert -> outcome(exchange, alert, batch.groupLabels())))
+                      AlertStream.BATCH_ALERTS, alert -> outcome(exchange, alert)))
               .forEach(results::add);
         });
     return results.answer();
   }
 
-  private Outcome outcome(Exchange exchange, JsonNode text, JsonNode groupLabels) {
+  private Outcome outcome(Exchange exchange, JsonNode text) {
     if (text.equals(AlertStream.TOO_LARGE)) {
       return new AlertResults.Unfit("An alert may have at most 15 MiB and 50,000 labels.");
     }
     Alert alert;
     try {
-      alert = Alert.read(Fields.of("alerts[]", text), groupLabels.equals(text.get("labels")));
+      alert = Alert.read(Fields.of("alerts[]", text));
     } catch (ProblemException malformed) {
       return new AlertResults.Unfit(malformed.detail());
     }

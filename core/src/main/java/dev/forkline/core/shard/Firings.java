@@ -1,11 +1,16 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.WorkflowKey;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * lost, and taking its absence for an unbroken firing would lose a page.
  */
 final class Firings {
+  private static final long RESOLVED = Long.MIN_VALUE;
+  private static final long MAX_AHEAD_MILLIS = 60_000;
+  private static final int KEPT_STARTS = 8;
+
   /** Keeps an alert's subject in the journal apart from a workflow with the same name. */
   private record Subject(WorkflowKey alert) {}
 
@@ -32,44 +41,77 @@ final class Firings {
     long startsAt = notice.startsAt();
     Firing known = latest(notice.key());
     if (known == null || !continues(known, startsAt, now)) {
-      return keep(new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null));
+      known = new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null);
     }
-    // Only a duration is taken from our clock, so it does not matter how wrong the sender's is.
-    long lasted = known.startsAt() + (now - known.firstHeardAt()) - notice.maxAgeMillis();
+    boolean another = startsAt != known.startsAt() && startsAt != known.latestStartsAt();
     return keep(
         new Firing(
             known.alert(),
             known.startsAt(),
-            startsAt,
-            Math.max(known.lastedUntil(), lasted),
+            another ? startsAt : known.latestStartsAt(),
+            // A repeat that follows the resolved notice is late, and proves nothing.
+            known.lastedUntil() == RESOLVED
+                ? RESOLVED
+                : Math.max(known.lastedUntil(), lastedUntil(known, notice, now)),
             known.firstHeardAt(),
             now,
-            known.response()));
+            known.response(),
+            another ? otherStarts(known, startsAt) : known.otherStarts()));
+  }
+
+  /** Until when this notice shows the firing to have lasted, on the sender's clock. */
+  private static long lastedUntil(Firing known, Request.AlertFires notice, long now) {
+    Long seenAt = notice.seenAt();
+    // A time that is far ahead is a mistake, which would swallow every later firing.
+    if (seenAt != null && seenAt <= now + MAX_AHEAD_MILLIS) {
+      return seenAt;
+    }
+    // Only a duration is taken from our clock, so it does not matter how wrong the sender's is.
+    return known.startsAt() + (now - known.firstHeardAt()) - notice.maxAgeMillis();
+  }
+
+  /** Those to keep once {@code next} has become the latest. */
+  private @Nullable List<Long> otherStarts(Firing known, long next) {
+    if (!context.hasFormat(Formats.THIRD) || known.latestStartsAt() == known.startsAt()) {
+      return known.otherStarts();
+    }
+    var starts = new ArrayList<>(requireNonNullElse(known.otherStarts(), List.of()));
+    starts.remove(Long.valueOf(next));
+    starts.addFirst(known.latestStartsAt());
+    return starts.stream().limit(KEPT_STARTS).toList();
   }
 
   private static boolean continues(Firing known, long startsAt, long now) {
-    if (startsAt == known.startsAt() || startsAt == known.latestStartsAt()) {
-      return true;
-    }
     // What began earlier and still fires covers the known firing, unless that lies in the future.
-    return startsAt < known.lastedUntil() && known.startsAt() <= now;
+    return isAStartOf(known, startsAt)
+        || (startsAt < known.lastedUntil() && known.startsAt() <= now);
+  }
+
+  private static boolean isAStartOf(Firing known, long startsAt) {
+    return startsAt == known.startsAt()
+        || startsAt == known.latestStartsAt()
+        || (known.otherStarts() != null && known.otherStarts().contains(startsAt));
   }
 
   /** A notice that was held up for longer than expected may have overstated how long it lasted. */
   Reply on(Request.AlertResolved notice) {
     Firing known = latest(notice.key());
-    if (known == null) {
-      return new Reply.Heard(null);
+    Long startsAt = notice.startsAt();
+    // The end of an earlier firing can arrive after the start of this one.
+    if (known == null
+        || (startsAt != null && startsAt < known.startsAt() && !isAStartOf(known, startsAt))) {
+      return new Reply.Heard(known);
     }
     return keep(
         new Firing(
             known.alert(),
             known.startsAt(),
             known.latestStartsAt(),
-            Long.MIN_VALUE,
+            RESOLVED,
             known.firstHeardAt(),
             known.lastHeardAt(),
-            known.response()));
+            known.response(),
+            known.otherStarts()));
   }
 
   Reply on(Request.AlertAnswered news) {

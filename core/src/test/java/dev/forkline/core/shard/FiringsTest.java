@@ -97,6 +97,60 @@ class FiringsTest {
     assertThat(fires(START + MINUTE).response()).isNull();
   }
 
+  @Test
+  void aLateRepeatAfterTheResolvedNoticeSwallowsNoRelapse() {
+    page(START);
+    story.pass(2 * MINUTE);
+    story.ask(new Request.AlertResolved(ALERT, START));
+
+    fires(START);
+
+    assertThat(fires(START + MINUTE).response()).isNull();
+  }
+
+  @Test
+  void theSendersClockSaysHowLongItLastedHoweverLateItIsHeard() {
+    long began = START - 10 * MINUTE;
+    page(began);
+    story.pass(30 * MINUTE);
+
+    fires(began, START + MINUTE);
+
+    assertThat(fires(START, START + MINUTE).response()).as("a restart").isEqualTo(PAGED);
+    assertThat(fires(START + 2 * MINUTE, START + 2 * MINUTE).response()).as("a relapse").isNull();
+  }
+
+  @Test
+  void aClockThatIsFarAheadSwallowsNoRelapse() {
+    page(START);
+    fires(START, START * 1000);
+
+    assertThat(fires(START + MINUTE).response()).isNull();
+  }
+
+  @Test
+  void everyStartTimeThatWasARepeatStaysOneAfterTheResolvedNotice() {
+    page(START);
+    fires(START - 2000);
+    fires(START - 3000);
+    fires(START);
+    story.ask(new Request.AlertResolved(ALERT, START));
+    story.failOver();
+
+    assertThat(fires(START - 2000).response()).isEqualTo(PAGED);
+    assertThat(fires(START - 3000).response()).isEqualTo(PAGED);
+  }
+
+  @Test
+  void theLateEndOfAnEarlierFiringDoesNotEndThisOne() {
+    page(START);
+    story.ask(new Request.AlertResolved(ALERT, START - MINUTE));
+    story.pass(2 * MINUTE);
+    fires(START);
+
+    assertThat(fires(START + MINUTE).response()).isEqualTo(PAGED);
+  }
+
   private void page(long startsAt) {
     assertThat(fires(startsAt).response()).isNull();
     story.ask(new Request.AlertAnswered(ALERT, startsAt, PAGED));
@@ -104,6 +158,11 @@ class FiringsTest {
 
   private Firing fires(long startsAt) {
     var heard = (Reply.Heard) story.ask(new Request.AlertFires(ALERT, startsAt, MAX_AGE));
+    return requireNonNull(heard.firing());
+  }
+
+  private Firing fires(long startsAt, long seenAt) {
+    var heard = (Reply.Heard) story.ask(new Request.AlertFires(ALERT, startsAt, MAX_AGE, seenAt));
     return requireNonNull(heard.firing());
   }
 }

@@ -151,7 +151,18 @@ class ShippedAlertmanagerTest {
 
   private void configure(Stub target) throws IOException {
     machine.write("alertmanager.yml", Monitoring.shipped(machine, site));
-    machine.write("rules.yml", "groups: [{name: all, rules: [{alert: Down, expr: broken > 0}]}]");
+    // The shipped file ends a comment with the annotation that each rule should have.
+    String clock =
+        Monitoring.shipped(machine, site)
+            .lines()
+            .filter(line -> line.contains("forkline_seen_at"))
+            .findFirst()
+            .orElseThrow()
+            .replaceFirst(" *# *", "");
+    machine.write(
+        "rules.yml",
+        "groups: [{name: all, rules: [{alert: Down, expr: broken > 0, annotations: {%s}}]}]"
+            .formatted(clock));
     machine.write(
         "prometheus.yml",
         """
