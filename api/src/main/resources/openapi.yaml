@@ -626,9 +626,11 @@ paths:
       summary: Hold the writes of the cluster
       tags: [controls]
       x-role: cluster admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Held.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -638,7 +640,9 @@ paths:
       summary: Release the writes of the cluster
       tags: [controls]
       x-role: cluster admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Released, unless another level holds them.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -721,9 +725,11 @@ paths:
       summary: Hold the writes of a namespace
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Held.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -733,7 +739,9 @@ paths:
       summary: Release the writes of a namespace
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Released, unless another level holds them.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -772,9 +780,11 @@ paths:
       summary: Hold the writes of a runbook
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Held.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -784,7 +794,9 @@ paths:
       summary: Release the writes of a runbook
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Released, unless another level holds them.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -824,9 +836,11 @@ paths:
       summary: Hold the writes of a tool
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/HoldRequest"}}}
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Held.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -836,7 +850,9 @@ paths:
       summary: Release the writes of a tool
       tags: [controls]
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/if_held_at"}]
       responses:
+        "409": {$ref: "#/components/responses/Refused"}
         "200":
           description: Released, unless another level holds them.
           content: {application/json: {schema: {$ref: "#/components/schemas/Controls"}}}
@@ -1171,6 +1187,7 @@ components:
       in: query
       description: With `wait`, the status to wait out, in place of `running`.
       schema: {$ref: "#/components/schemas/Status"}
+    if_held_at: {name: if_held_at, in: query, description: "The `at` of the hold that you saw at this level, or `none`. If that has changed, the answer is 409.", schema: {type: string}}
     statuses: {name: statuses, in: query, schema: {type: boolean, default: false}}
     lastEventId: {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
     traceparent:

@@ -118,8 +118,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
   private static List<Route> controls(String path, Level.Kind kind, Access access) {
     var controls = new Controls(kind);
     return List.of(
-        Route.of(PUT, path + "/hold", access, blocking(controls::hold)),
-        Route.of(DELETE, path + "/hold", access, blocking(controls::release)),
+        Route.of(PUT, path + "/hold", access, blocking(controls::hold))
+            .withQuery(Controls.IF_HELD_AT),
+        Route.of(DELETE, path + "/hold", access, blocking(controls::release))
+            .withQuery(Controls.IF_HELD_AT),
         Route.of(PUT, path + "/guessing", access, blocking(controls::setGuessing)),
         Route.of(DELETE, path + "/guessing", access, blocking(controls::resetGuessing)));
   }
@@ -150,7 +152,8 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
 
   private List<Route> ofNode() {
     return List.of(
-        Route.of(GET, "/metrics", CLUSTER_READ, blocking(metrics::scrape)),
+        Route.of(GET, "/metrics", CLUSTER_READ, blocking(metrics::scrape))
+            .inAnOutage(metrics::scrapeNode),
         Route.of(GET, "/healthz", NONE, Cluster::health),
         Route.of(GET, "/readyz", NONE, blocking(Cluster::readiness)),
         Route.of(GET, "/openapi.yaml", NONE, _ -> Assets.serve("/", "openapi.yaml")),

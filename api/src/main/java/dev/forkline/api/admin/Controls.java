@@ -4,9 +4,12 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Hold;
 import dev.forkline.coordinator.catalog.Level;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import java.time.Instant;
 import java.util.List;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds on writes and settings for guessing, at one kind of level. */
 public record Controls(Level.Kind kind) {
+  public static final String IF_HELD_AT = "if_held_at";
   private static final int MAX_BUDGET = 100;
 
   private record View(List<Control> holds, List<Control> guessing) {}
@@ -63,13 +67,13 @@ public record Controls(Level.Kind kind) {
   }
 
   public Answer hold(Exchange exchange) {
-    return make(
+    return changeHold(
         exchange,
         new Change.HoldWrites(level(exchange), exchange.body().only("reason").comment("reason")));
   }
 
   public Answer release(Exchange exchange) {
-    return make(exchange, new Change.ReleaseWrites(level(exchange)));
+    return changeHold(exchange, new Change.ReleaseWrites(level(exchange)));
   }
 
   public Answer setGuessing(Exchange exchange) {
@@ -87,6 +91,24 @@ public record Controls(Level.Kind kind) {
 
   public Answer resetGuessing(Exchange exchange) {
     return make(exchange, new Change.SetGuessing(level(exchange), null));
+  }
+
+  private Answer changeHold(Exchange exchange, Change change) {
+    Fields query = exchange.query();
+    Long expected = null;
+    if (query.has(IF_HELD_AT)) {
+      expected = query.text(IF_HELD_AT).equals("none") ? 0 : query.epochMillis(IF_HELD_AT);
+    }
+    if (expected != null && exchange.coordinator().catalog().format() < Formats.THIRD) {
+      // An older replica could not compare it, so this node does.
+      String surprise = Hold.unlike(expected, level(exchange), exchange.catalog().holds());
+      if (surprise != null) {
+        throw new ProblemException(409, surprise);
+      }
+      expected = null;
+    }
+    exchange.changes().make(change, expected);
+    return list(exchange);
   }
 
   private static Answer make(Exchange exchange, Change change) {

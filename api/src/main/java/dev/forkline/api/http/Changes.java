@@ -75,8 +75,10 @@ public final class Changes {
     Token token = exchange.token();
     // The clock of the node that made the token may be a little ahead of this one's.
     long now = Math.max(coordinator.now(), token.at());
-    return mark == null
-        ? Command.of(token.name(), now, change)
-        : new Command(mark.command(), token.name(), now, change);
+    Command command =
+        mark == null
+            ? Command.of(token.name(), now, change)
+            : new Command(mark.command(), token.name(), now, change);
+    return command.in(coordinator.catalog().format());
   }
 }

@@ -14,6 +14,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its route to its answer: token, body, handler. */
@@ -83,6 +84,10 @@ final class Dispatcher {
     } catch (RuntimeException refusal) {
       answer = CompletableFuture.failedFuture(refusal);
     }
+    Supplier<Answer> outageAnswer = route.outageAnswer();
+    if (outageAnswer != null) {
+      answer = answer.exceptionallyCompose(failure -> inAnOutage(failure, outageAnswer, request));
+    }
     answer.whenComplete(
         (value, failure) -> {
           answered.complete(true);
@@ -94,6 +99,17 @@ final class Dispatcher {
                 discardRest(routing.vertx(), request, status);
               });
         });
+  }
+
+  private CompletableFuture<Answer> inAnOutage(
+      Throwable failure, Supplier<Answer> answer, HttpServerRequest request) {
+    ProblemException problem = ProblemException.behind(failure);
+    if (problem == null || problem.status() != 503 || coordinator.catalogIsCurrent()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    OpenRequests.Seat seat = open.seat("(unknown)", request);
+    return CompletableFuture.supplyAsync(answer, Thread::startVirtualThread)
+        .whenComplete((_, _) -> seat.leave());
   }
 
   /** Answers a request that has no route. */

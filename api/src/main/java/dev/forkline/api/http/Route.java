@@ -2,12 +2,15 @@ package dev.forkline.api.http;
 
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One line of the API.
  *
  * @param path as OpenAPI writes it, with parameters in braces
  * @param query the parameters that it takes
+ * @param outageAnswer for a token that this node cannot judge just now, so it must name no tenant
  */
 public record Route(
     HttpMethod method,
@@ -16,24 +19,38 @@ public record Route(
     Handler handler,
     int maxBodyBytes,
     boolean upload,
-    List<String> query) {
+    List<String> query,
+    @Nullable Supplier<Answer> outageAnswer) {
   public static Route of(HttpMethod method, String path, Access access, Handler handler) {
     return new Route(
-        method, path, access, handler, ApiLimits.MAX_SMALL_BODY_BYTES, false, List.of());
+        method, path, access, handler, ApiLimits.MAX_SMALL_BODY_BYTES, false, List.of(), null);
   }
 
   public Route withLargeBody() {
-    return new Route(method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, false, query);
+    return new Route(
+        method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, false, query, outageAnswer);
   }
 
   /** For a handler that reads an {@link Upload}. The limit is on what it holds at once. */
   public Route withUpload() {
     return new Route(
-        method, path, access, handler, 3 * ApiLimits.MAX_LARGE_BODY_BYTES, true, query);
+        method,
+        path,
+        access,
+        handler,
+        3 * ApiLimits.MAX_LARGE_BODY_BYTES,
+        true,
+        query,
+        outageAnswer);
   }
 
   public Route withQuery(String... parameters) {
-    return new Route(method, path, access, handler, maxBodyBytes, upload, List.of(parameters));
+    return new Route(
+        method, path, access, handler, maxBodyBytes, upload, List.of(parameters), outageAnswer);
+  }
+
+  public Route inAnOutage(Supplier<Answer> answer) {
+    return new Route(method, path, access, handler, maxBodyBytes, upload, query, answer);
   }
 
   @Override

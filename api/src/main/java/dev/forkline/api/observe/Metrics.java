@@ -28,6 +28,7 @@ import java.util.List;
 /** This node's metrics, in Prometheus's format. */
 public final class Metrics implements Observer, Server.Listener {
   private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final PrometheusRegistry ofTheNode = new PrometheusRegistry();
   private final Tallies tallies;
   private final Histogram waits =
       histogram(
@@ -118,7 +119,9 @@ public final class Metrics implements Observer, Server.Listener {
 
   /** Adds the gauges, once there is a coordinator to read them from. */
   public void watch(Coordinator coordinator) {
-    registry.register(new NodeGauges(coordinator));
+    var gauges = new NodeGauges(coordinator);
+    registry.register(gauges);
+    ofTheNode.register(gauges);
     DoubtGauge.register(coordinator, registry);
     RoomGauges.register(coordinator.intake(), registry);
     new GuardMetrics(coordinator, tallies, registry).register();
@@ -148,9 +151,18 @@ public final class Metrics implements Observer, Server.Listener {
   }
 
   public Answer scrape(Exchange exchange) {
+    return text(registry);
+  }
+
+  /** Only the node's own gauges, which name no namespace. */
+  public Answer scrapeNode() {
+    return text(ofTheNode);
+  }
+
+  private static Answer text(PrometheusRegistry source) {
     var text = new ByteArrayOutputStream();
     try {
-      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+      PrometheusTextFormatWriter.create().write(text, source.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.catalog;
 
 import java.util.AbstractList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,28 @@ import org.pcollections.TreePVector;
 
 /** The latest audit entries, oldest first. A longer copy shares all but a few of them. */
 final class AuditTrail extends AbstractList<AuditEntry> {
-  private static final AuditTrail NONE = new AuditTrail(TreePVector.empty(), TreePMap.empty());
+  private static final AuditTrail NONE =
+      new AuditTrail(TreePVector.empty(), TreePMap.empty(), TreePMap.empty(), List.of());
+
+  /** No namespace gives way to others while it has only this many, so it can tell its repeats. */
+  private static final int SAFE_ENTRIES = CatalogLimits.KEPT_AUDIT_ENTRIES / 10;
 
   private final TreePVector<AuditEntry> entries;
   private final TreePMap<String, AuditEntry> byCommand;
+  private final TreePMap<String, Integer> counts;
 
-  private AuditTrail(TreePVector<AuditEntry> entries, TreePMap<String, AuditEntry> byCommand) {
+  /** The few namespaces with more than {@link #SAFE_ENTRIES}. */
+  private final List<String> crowded;
+
+  private AuditTrail(
+      TreePVector<AuditEntry> entries,
+      TreePMap<String, AuditEntry> byCommand,
+      TreePMap<String, Integer> counts,
+      List<String> crowded) {
     this.entries = entries;
     this.byCommand = byCommand;
+    this.counts = counts;
+    this.crowded = crowded;
   }
 
   static AuditTrail of(List<AuditEntry> entries) {
@@ -30,11 +45,58 @@ final class AuditTrail extends AbstractList<AuditEntry> {
     return all;
   }
 
+  /** When it is full, the oldest of all goes, as in the first two formats. */
   AuditTrail with(AuditEntry entry) {
-    var longer = new AuditTrail(entries.plus(entry), byCommand.plus(entry.command(), entry));
-    return isFull()
-        ? new AuditTrail(longer.entries.minus(0), longer.byCommand.minus(get(0).command()))
-        : longer;
+    return isFull() ? without(0).plus(entry) : plus(entry);
+  }
+
+  /**
+   * When it is full, the oldest of the namespace with most goes, so that none can erase the rest.
+   */
+  AuditTrail withFairly(AuditEntry entry) {
+    return isFull() ? without(nextToGo()).plus(entry) : plus(entry);
+  }
+
+  private int nextToGo() {
+    String most =
+        crowded.stream()
+            .max(Comparator.comparing(this::count).thenComparing(name -> name))
+            .orElse(null);
+    int index = 0;
+    for (AuditEntry entry : entries) {
+      if (most == null || most.equals(owner(entry))) {
+        break;
+      }
+      index++;
+    }
+    return index;
+  }
+
+  private AuditTrail plus(AuditEntry entry) {
+    return changed(entries.plus(entry), byCommand.plus(entry.command(), entry), owner(entry), 1);
+  }
+
+  private AuditTrail without(int index) {
+    AuditEntry gone = get(index);
+    return changed(entries.minus(index), byCommand.minus(gone.command()), owner(gone), -1);
+  }
+
+  private AuditTrail changed(
+      TreePVector<AuditEntry> next, TreePMap<String, AuditEntry> commands, String owner, int by) {
+    int count = count(owner) + by;
+    return new AuditTrail(
+        next,
+        commands,
+        count == 0 ? counts.minus(owner) : counts.plus(owner, count),
+        Copies.replaced(crowded, owner::equals, count > SAFE_ENTRIES ? owner : null));
+  }
+
+  private int count(String owner) {
+    return counts.getOrDefault(owner, 0);
+  }
+
+  private static String owner(AuditEntry entry) {
+    return entry.namespace() == null ? "" : entry.namespace();
   }
 
   @Nullable AuditEntry of(Command command) {
@@ -43,7 +105,7 @@ final class AuditTrail extends AbstractList<AuditEntry> {
 
   /** Whether the command is so old that its entry, if it ever had one, may have gone. */
   boolean mayHaveForgotten(Command command) {
-    return isFull() && of(command) == null && command.at() < get(0).at();
+    return isFull() && of(command) == null && command.at() < get(nextToGo()).at();
   }
 
   private boolean isFull() {

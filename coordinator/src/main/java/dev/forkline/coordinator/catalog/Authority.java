@@ -43,10 +43,10 @@ public record Authority(CatalogState catalog) {
                               || (setting != null && loosens(rule, level, setting)));
           case Change.DeleteRunbook(var in, var name) -> allAt(Level.runbook(in, name));
           case Change.DeleteTool(var in, var name) -> allAt(Level.tool(in, name));
-          // As a read, a held tool would be called.
-          case Change.PutTool put when put.effect() != ToolEffect.WRITE && isWrite(put) ->
-              catalog.holds().stream()
-                  .filter(hold -> hold.level().covers(Level.tool(put.namespace(), put.name())));
+          // No hold stops a read, and a tool is a read only because its definition says so.
+          case Change.PutTool put when put.effect() != ToolEffect.WRITE -> holdsPassedBy(put);
+          case Change.PutRunbook put when callsAnotherRead(put) ->
+              holdsAt(Level.runbook(put.namespace(), put.name()));
           default -> Stream.of();
         };
     return touched
@@ -75,9 +75,27 @@ public record Authority(CatalogState catalog) {
         && AuditTrail.of(catalog.audit()).of(command) == null;
   }
 
-  private boolean isWrite(Change.PutTool put) {
+  private Stream<Hold> holdsPassedBy(Change.PutTool put) {
     Namespace in = catalog.namespaces().get(put.namespace());
-    return in != null && in.effects().get(put.name()) == ToolEffect.WRITE;
+    Namespace.ToolEntry old = in == null ? null : in.tools().get(put.name());
+    if (in == null || (old != null && old.current().source().equals(put.source()))) {
+      return Stream.of();
+    }
+    return Stream.concat(
+        catalog.holds().stream()
+            .filter(hold -> hold.level().covers(Level.tool(put.namespace(), put.name()))),
+        in.callersOf(put.name()).keySet().stream()
+            .flatMap(runbook -> holdsAt(Level.runbook(put.namespace(), runbook))));
+  }
+
+  private boolean callsAnotherRead(Change.PutRunbook put) {
+    Namespace in = catalog.namespaces().get(put.namespace());
+    Namespace.RunbookEntry old = in == null ? null : in.runbooks().get(put.name());
+    return put.tools().entrySet().stream()
+        .anyMatch(
+            tool ->
+                tool.getValue() != ToolEffect.WRITE
+                    && (old == null || !old.tools().contains(tool.getKey())));
   }
 
   private Stream<Hold> holdsAt(Level level) {

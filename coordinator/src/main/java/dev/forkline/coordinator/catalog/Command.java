@@ -37,11 +37,18 @@ public record Command(
    * the note a late copy of it could undo a later change. After one that did, the note is a repeat.
    */
   public Command receipt(@Nullable String namespace) {
-    return new Command(
-        id, by, at, new Change.Note(namespace, "repeated a request that changed nothing"));
+    var note = new Change.Note(namespace, "repeated a request that changed nothing");
+    return new Command(id, by, at, note, null, rules, null);
   }
 
   public Command expecting(@Nullable Long hold) {
     return new Command(id, by, at, change, byTenant, rules, hold);
+  }
+
+  /** The same, by the newest rules that every replica of a cluster of this format knows. */
+  public Command in(int format) {
+    return format < Formats.THIRD
+        ? this
+        : new Command(id, by, at, change, byTenant, Formats.THIRD, expectedHold);
   }
 }

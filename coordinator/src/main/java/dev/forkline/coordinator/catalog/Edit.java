@@ -236,6 +236,7 @@ final class Edit {
 
   private void hold(Level level, String reason) {
     requireHoldable(level);
+    requireExpected(level);
     created = !isHeld(level);
     var hold = new Hold(level, reason, command.by(), command.at(), command.byTenant());
     holds = Copies.replaced(holds, old -> old.level().equals(level), hold);
@@ -244,9 +245,17 @@ final class Edit {
 
   private void release(Level level) {
     requireHoldable(level);
+    requireExpected(level);
     holds = Copies.replaced(holds, old -> old.level().equals(level), null);
     // Logged even if nothing was held, so that a late retry cannot lift a later hold.
     logAt(level, "released the writes of " + level);
+  }
+
+  private void requireExpected(Level level) {
+    String surprise = Hold.unlike(command.expectedHold(), level, holds);
+    if (surprise != null) {
+      throw Refusal.conflict(surprise);
+    }
   }
 
   private void setGuessing(Level level, Catalog.@Nullable Guessing setting) {
@@ -344,7 +353,7 @@ final class Edit {
             namespace,
             action,
             created);
-    audit = audit.with(entry);
+    audit = command.rules() == null ? audit.with(entry) : audit.withFairly(entry);
     changed = true;
   }
 }

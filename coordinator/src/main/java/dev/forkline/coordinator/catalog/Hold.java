@@ -2,6 +2,7 @@ package dev.forkline.coordinator.catalog;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** No write at this level is released until an operator lifts the hold. */
@@ -11,4 +12,17 @@ public record Hold(
     String by,
     long at,
     @Since(Formats.SECOND) @Nullable Boolean byTenant)
-    implements Control {}
+    implements Control {
+
+  /** How a level's hold differs from a {@link Command#expectedHold}; null if it does not. */
+  public static @Nullable String unlike(@Nullable Long expected, Level level, List<Hold> holds) {
+    Hold now = holds.stream().filter(hold -> hold.level().equals(level)).findFirst().orElse(null);
+    if (expected == null || expected == (now == null ? 0 : now.at())) {
+      return null;
+    }
+    return now == null
+        ? "The writes of %s have been released meanwhile.".formatted(level)
+        : "%s has held the writes of %s meanwhile. Look at that hold first."
+            .formatted(now.by(), level);
+  }
+}
