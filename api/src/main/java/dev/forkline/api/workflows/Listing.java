@@ -4,6 +4,7 @@ import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Cursor;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Listing {
   /** A listing of the whole cluster adds the namespace of the last row. */
   private static final Pattern CURSOR =
-      Pattern.compile("[pr][0-9]{1,18}-" + Names.WORKFLOW_ID + "(~" + Names.NAME + ")?");
+      Pattern.compile(
+          "(s([0-9a-f]{8})*+)?[pr][0-9]{1,18}-" + Names.WORKFLOW_ID + "(~" + Names.NAME + ")?");
 
   /** Past this many scans a page comes back short, with a cursor, instead of late. */
   private static final int MAX_SCANS = 10;
@@ -59,6 +61,8 @@ public final class Listing {
     var filter = Filter.read(exchange, query, EnumSet.allOf(Status.class));
     int size = query.pageSize();
     String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
+    var shown = new ShownRows(cursor, exchange.coordinator().catalog().format() >= Formats.THIRD);
+    cursor = cursor == null ? null : cursor.replaceFirst("^s[0-9a-f]*", "");
     boolean people = cursor == null || cursor.startsWith("p");
     String after = cursor == null ? null : cursor.substring(1);
     var rows = new ArrayList<Row>();
@@ -67,11 +71,14 @@ public final class Listing {
       List<Summary> found =
           exchange.coordinator().list(from(after, filter.span(people, limit))).join();
       for (Summary row : found) {
-        if (row.needsPerson() == people) {
+        if (people ? row.needsPerson() : !row.needsPerson() || shown.lacks(row.key())) {
           if (rows.size() == size) {
-            return Answer.ok(new Page(rows, cursor));
+            return Answer.ok(new Page(rows, shown.before(cursor)));
           }
           rows.add(Row.of(row));
+          if (people) {
+            shown.add(row.key());
+          }
         }
         after = row.cursor() + (exchange.scope() == null ? "~" + row.key().namespace() : "");
         cursor = (people ? "p" : "r") + after;
@@ -84,7 +91,7 @@ public final class Listing {
         after = null;
       }
     }
-    return Answer.ok(new Page(rows, cursor));
+    return Answer.ok(new Page(rows, shown.before(cursor)));
   }
 
   private static Span from(@Nullable String after, Span span) {
