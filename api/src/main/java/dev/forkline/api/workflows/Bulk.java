@@ -107,7 +107,11 @@ public final class Bulk {
   static BulkItem send(Exchange exchange, Request request) {
     return CompletableFuture.runAsync(exchange::readmit, Runnable::run)
         .thenCompose(_ -> exchange.coordinator().ask(request))
-        .thenApply(reply -> BulkItem.of(Replies.found(reply)))
+        .thenApply(
+            reply ->
+                reply instanceof Reply.Expired && request instanceof Request.Resolve
+                    ? BulkItem.bare(request.key())
+                    : BulkItem.of(Replies.found(reply)))
         .exceptionally(failure -> BulkItem.refused(request.key(), failure))
         .join();
   }

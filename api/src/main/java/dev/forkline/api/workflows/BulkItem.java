@@ -55,6 +55,11 @@ record BulkItem(
         null);
   }
 
+  /** A doubt can be resolved after its workflow's history has gone. */
+  static BulkItem bare(WorkflowKey key) {
+    return new BulkItem(key.id(), key.namespace(), null, null, null, null, null, null, null, null);
+  }
+
   static BulkItem refused(WorkflowKey key, Throwable failure) {
     ProblemException problem = ProblemException.behind(failure);
     if (problem == null) {

@@ -80,7 +80,7 @@ final class BulkResolution {
       return new Entry(place, request, null, 0, List.of(), problem);
     }
     if (!(reply instanceof Reply.Found found
-        && found.progress().phase() instanceof Phase.Doubting(var step, var doubt)
+        && DoubtView.shownBy(found) instanceof Phase.Doubting(var step, var doubt)
         && step.equals(request.step())
         && doubt.attempt() == request.attempt())) {
       return new Entry(place, request, null, 0, List.of(), null);

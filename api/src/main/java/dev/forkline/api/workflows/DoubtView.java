@@ -39,11 +39,13 @@ record DoubtView(
 
   /** An ended workflow shows a notice that a restore keeps back. */
   static @Nullable DoubtView of(Reply.Found found) {
+    return of(found.submission().key(), shownBy(found));
+  }
+
+  static Phase shownBy(Reply.Found found) {
     Doubt notice = found.remarks().notice();
-    return of(
-        found.submission().key(),
-        notice == null
-            ? found.progress().phase()
-            : new Phase.Doubting(notice.write().step(), notice));
+    return (notice == null
+        ? found.progress().phase()
+        : new Phase.Doubting(notice.write().step(), notice));
   }
 }

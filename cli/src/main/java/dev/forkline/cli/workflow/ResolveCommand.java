@@ -114,8 +114,17 @@ public final class ResolveCommand extends WorkflowCommand {
                 .formatted(NeededOutput.describe(missing)));
       }
     }
-    return showState(
-        workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
+    try {
+      return showState(
+          workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
+    } catch (ForklineException.Refused gone) {
+      if (gone.status() != 410) {
+        throw gone;
+      }
+      return show(
+          gone.problem(),
+          () -> terminal.line("It is resolved. The workflow's history has been dropped."));
+    }
   }
 
   /** Whether any committed step may have been in doubt: one that is not known to be a read. */
