@@ -64,7 +64,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
       IntSupplier neededFormat,
       Link.Handler handler) {
     var handshake = new Handshake(side, self, tokens, neededFormat, handler);
-    channel.attr(TROUBLE).set("it closed the connection; check \"tls\" at both ends");
+    channel
+        .attr(TROUBLE)
+        .set("it closed the connection; check \"tls\" at both ends, and both clocks");
     channel.pipeline().addLast(handshake.frames, handshake);
   }
 

@@ -28,17 +28,18 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /** A cluster's certificate authority, kept in a directory as {@code ca.pem} and {@code ca.key}. */
 public final class Authority {
   private static final Duration LIFE = Duration.ofDays(3_650);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
   private final Path directory;
   private final X509CertificateHolder certificate;
@@ -79,9 +80,14 @@ public final class Authority {
     try {
       KeyPair pair = newKeys();
       var signed = sign(nodeDraft(node, hosts, pair.getPublic()), key);
+      if (!signed.isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate))) {
+        throw new IOException(
+            "%s is not the key of the first certificate in %s. After a change of authority, use the new directory."
+                .formatted(directory.resolve("ca.key"), files.ca()));
+      }
       Pem.writeKey(files.key(), pair.getPrivate());
       Pem.writeCertificate(files.cert(), signed);
-    } catch (GeneralSecurityException | OperatorCreationException e) {
+    } catch (GeneralSecurityException | OperatorCreationException | CertException e) {
       throw new IOException("cannot make a certificate for " + node, e);
     }
     return files;
@@ -120,12 +126,12 @@ public final class Authority {
 
   private static X509v3CertificateBuilder draft(X500Name issuer, X500Name subject, PublicKey owner)
       throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
+
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(128, new SecureRandom()),
-            Date.from(now.minus(CLOCK_SKEW)),
-            Date.from(now.plus(LIFE)),
+            Date.from(Instant.EPOCH), // A node that has lost its time must still get in.
+            Date.from(Instant.now().plus(LIFE)),
             subject,
             owner)
         .addExtension(
