@@ -50,6 +50,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -139,7 +140,15 @@ public final class Forkline {
 
   private Forkline() {}
 
+  /** What Java makes of an argument's bytes that it cannot decode. */
+  private static final int UNREADABLE = 0xFFFD;
+
   public static void main(String[] args) {
+    if (Stream.of(args).anyMatch(word -> word.indexOf(UNREADABLE) >= 0)) {
+      System.err.println(
+          "An argument is not text in this locale's encoding. Set LC_ALL to a UTF-8 locale, or use a file.");
+      System.exit(Exit.USAGE);
+    }
     System.exit(commandLine(args).execute(args));
   }
 
