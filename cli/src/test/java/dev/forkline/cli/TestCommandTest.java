@@ -131,6 +131,45 @@ class TestCommandTest {
             ":5: unknown field \"stats\". Change it to \"status\".");
   }
 
+  @Test
+  void pagesAreFollowedAndANoticeIsRetriedToItsEnd() throws IOException {
+    Files.writeString(
+        directory.resolve("paged.yaml"),
+        """
+        kind: tool
+        name: list
+        effect: read
+        url: http://127.0.0.1
+        pages: {max: 5, next: {after: "${{ body.?next }}"}}
+        output: body.items
+        ---
+        {kind: tool, name: page, effect: write, url: "http://127.0.0.1"}
+        ---
+        kind: runbook
+        name: paged
+        steps: [{id: list, tool: list}, {id: stop, end: failed, reason: broken}]
+        on_failure: {tool: page, args: {}}
+        """);
+    String test =
+        """
+        runbook: paged
+        tests:
+          - name: a
+            replies: {list: [{status: 200, body: {items: [1], next: b}}, {status: 200, body: {items: [2]}}]}
+            notices: %s
+            expect: {status: failed, steps: {list: {output: [1, 2]}}, writes: [{tool: page}, {tool: page}]}
+        """;
+    Path file = directory.resolve("paged.test.yaml");
+
+    forkline("test", Files.writeString(file, test.formatted("[{status: 429}, {status: 200}]")))
+        .exits(0);
+    assertThat(
+            forkline("test", Files.writeString(file, test.formatted("{status: 429}")))
+                .exits(1)
+                .out())
+        .contains("a notice was lost");
+  }
+
   private Shell.Result test(String test) throws IOException {
     Files.writeString(directory.resolve("story.yaml"), DEFINITIONS);
     Files.writeString(directory.resolve("story.test.yaml"), "runbook: story\ntests:\n- " + test);

@@ -2,14 +2,24 @@ package dev.forkline.cli.trial;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.tool.MediaType;
+import dev.forkline.runbook.tool.Payload;
+import dev.forkline.runbook.tool.Replies;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
+import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Ending;
 import dev.forkline.worker.secret.Secrets;
@@ -41,24 +51,66 @@ final class Cast {
     this.scenario = scenario;
   }
 
-  /** What a worker would report of this call. */
+  /** What a worker would report of this call. Each page of a list takes a reply. */
   Outcome answer(ToolCall call) {
     Tool tool = Tool.of(call.tool());
     Dialect dialect = Dialect.of(call.rules());
-    try {
-      // Only to learn whether the arguments can be sent at all.
-      var _ = Requests.build(tool, dialect, call.args(), call.idempotencyKey(), _ -> "secret");
-    } catch (RequestException e) {
-      return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
+    Endpoint.Pages pages = tool.endpoint().pages();
+    ArrayNode list = JsonNodeFactory.instance.arrayNode();
+    Json args = call.args();
+    for (int page = 1; ; page++) {
+      try {
+        // Only to learn whether the arguments can be sent at all.
+        var _ = Requests.build(tool, dialect, args, call.idempotencyKey(), _ -> "secret");
+      } catch (RequestException e) {
+        return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
+      }
+      Cue.Answer reply = reply(call.step(), args);
+      Outcome outcome = judge(reply, tool, dialect, args);
+      if (pages == null
+          || !(reply instanceof Cue.Http(int status, byte[] body))
+          || !(outcome instanceof Outcome.Succeeded part)) {
+        return outcome;
+      }
+      if (!(part.output().tree() instanceof ArrayNode items)) {
+        return new Outcome.Rejected("page " + page + ": its output is not a list", false);
+      }
+      list.addAll(items);
+      JsonNode next;
+      try {
+        next =
+            new Replies(tool, dialect, args, value -> value, Long.MAX_VALUE)
+                .nextPage(
+                    pages,
+                    new ToolReply(
+                        status,
+                        _ -> null,
+                        Payload.of(tool, status, MediaType.of(null), body),
+                        body));
+      } catch (ExpressionException e) {
+        return new Outcome.Rejected("page " + page + ": " + e.getMessage(), false);
+      }
+      if (next == null) {
+        return new Outcome.Succeeded(Json.of(list), null);
+      }
+      if (page == pages.max()) {
+        return new Outcome.Rejected("there are more than " + pages.max() + " pages", false);
+      }
+      if (next instanceof ObjectNode changes) {
+        args = Json.of(((ObjectNode) args.tree()).setAll(changes));
+      }
     }
+  }
+
+  private static Outcome judge(Cue.Answer reply, Tool tool, Dialect dialect, Json args) {
     var verdicts =
         new Verdicts(
             tool,
             dialect,
-            call.args(),
+            args,
             tool.effect() == ToolEffect.WRITE,
             new Secrets(null, Map.of()).keyring(""));
-    return switch (reply(call)) {
+    return switch (reply) {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
       case Cue.Http(int status, byte[] body) ->
@@ -72,14 +124,13 @@ final class Cast {
     return next(step, Json.NULL);
   }
 
-  private Cue.Answer reply(ToolCall call) {
-    if (!scenario.replies().containsKey(call.step())) {
-      return requireNonNullElse(next(NOTICES, call.args()), new Cue.Output(Json.NULL));
+  private Cue.Answer reply(String step, Json args) {
+    if (!scenario.replies().containsKey(step)) {
+      return requireNonNullElse(next(NOTICES, args), new Cue.Output(Json.NULL));
     }
-    Cue.Answer answer = next(call.step(), call.args());
+    Cue.Answer answer = next(step, args);
     if (answer == null) {
-      throw new Stuck(
-          "step \"%s\": no reply fits its call with %s".formatted(call.step(), call.args()));
+      throw new Stuck("step \"%s\": no reply fits its call with %s".formatted(step, args));
     }
     return answer;
   }

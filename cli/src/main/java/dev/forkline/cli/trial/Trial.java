@@ -24,6 +24,8 @@ import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayDeque;
@@ -86,7 +88,21 @@ final class Trial {
             case Phase.Running _, Phase.Sleeping _ -> skipAhead(Long.MAX_VALUE);
           };
     }
-    return scenario.expectation().unmet((Reply.Found) ask(Request.Get.now(key)), writes);
+    var state = (Reply.Found) ask(Request.Get.now(key));
+    for (boolean moved = true; moved && hasOpenNotice(); ) {
+      moved = skipAhead(Long.MAX_VALUE);
+    }
+    return scenario.expectation().unmet(state, writes);
+  }
+
+  /** A notice is retried after its workflow has stopped, and may still be lost. */
+  private boolean hasOpenNotice() {
+    return store.writes().stream()
+        .anyMatch(
+            write ->
+                write.order().id().step().startsWith(WriteId.NOTICE_PREFIX)
+                    && (write.state().stage() instanceof Write.Stage.Due
+                        || write.state().stage() instanceof Write.Stage.Released));
   }
 
   /** Returns false if the workflow is left waiting. */
