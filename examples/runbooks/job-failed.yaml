@@ -21,7 +21,7 @@ steps:
 
   - id: cleared
     description: Somebody has already deleted the Job, or run it again.
-    if: steps.job == null || steps.job.succeeded
+    if: steps.job == null || !steps.job.failed
     end: completed
     output: {posted: false}
 

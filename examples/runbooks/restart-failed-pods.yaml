@@ -17,7 +17,7 @@ steps:
     tool: last-log-line
     if: &few size(steps.failed) > 0 && size(steps.failed) <= input.at_most
     for_each: steps.failed
-    args: {namespace: "${{ input.namespace }}", name: "${{ item.name }}"}
+    args: {namespace: "${{ input.namespace }}", name: "${{ item.name }}", container: "${{ item.?container }}"}
     on_error: continue
   - id: restart
     tool: delete-pod

@@ -40,7 +40,7 @@ tests:
   - name: the report goes out though the pods cannot be listed
     input: {namespace: shop, job: invoices}
     replies:
-      job: {output: {succeeded: false, reason: DeadlineExceeded}}
+      job: {output: {succeeded: false, failed: true, reason: DeadlineExceeded}}
       pods: {status: 500}
       report: {status: 200, body: {ok: true, channel: C1, ts: "1.2"}}
     expect:
@@ -50,6 +50,12 @@ tests:
     input: {namespace: shop, job: invoices}
     replies:
       job: {status: 200, body: {status: {conditions: [{type: Complete, status: "True"}]}}}
+    expect: {output: {posted: false}, writes: []}
+
+  - name: nor is one that runs again
+    input: {namespace: shop, job: invoices}
+    replies:
+      job: {status: 200, body: {status: {active: 1}}}
     expect: {output: {posted: false}, writes: []}
 
   - name: nor is one that was deleted

@@ -18,6 +18,33 @@ tests:
         - tool: slack-webhook
           args: {text: "2 failed in shop: restarted.\ncart-1: \ncart-2: {\"error\": \"no disk\"}"}
 
+  - name: of a pod with a sidecar, it reads the container that failed
+    input: {}
+    replies:
+      failed:
+        status: 200
+        body:
+          metadata: {}
+          items:
+            - metadata: {name: cart-1, uid: a, ownerReferences: []}
+              spec: {containers: [{name: proxy}, {name: app}]}
+              status:
+                phase: Failed
+                containerStatuses:
+                  - {name: proxy, state: {terminated: {exitCode: 0}}}
+                  - {name: app, state: {terminated: {exitCode: 1}}}
+            - metadata: {name: cart-2, uid: b, ownerReferences: []}
+              spec: {containers: [{name: app}]}
+              status: {phase: Failed}
+      logs:
+        - {args: {name: cart-1, container: app}, status: 200, body: no disk}
+        - {args: {name: cart-2, container: app}, status: 400, body: {message: container "app" in pod "cart-2" is terminated}}
+      restart: {status: 200, body: {kind: Pod}}
+      report: {status: 200, body: ok}
+    expect:
+      steps:
+        logs: {output: [{name: cart-1, line: no disk}, {name: cart-2, line: ""}]}
+
   - name: an outage is only reported
     input: {at_most: 1}
     replies: *two

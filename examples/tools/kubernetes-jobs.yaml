@@ -2,7 +2,7 @@
 # The certificate's user needs get on jobs and pods/log, and list on pods.
 kind: tool
 name: job
-description: Reads a Job. Takes namespace and name. Gives {succeeded, reason}, or null if it is gone.
+description: Reads a Job. Takes namespace and name. Gives {succeeded, failed, reason}, or null if it is gone.
 effect: read
 url: https://kubernetes.example:6443
 method: GET
@@ -13,6 +13,7 @@ output: >
   status == 404 ? null
   : cel.bind(holding, body.status.?conditions.orValue([]).filter(c, c.status == 'True'), {
       'succeeded': holding.exists(c, c.type == 'Complete'),
+      'failed': holding.exists(c, c.type == 'Failed'),
       'reason': holding.filter(c, c.type == 'Failed')[?0].?reason.orValue('no reason given')
     })
 retry_for: 2m

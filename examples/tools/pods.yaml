@@ -2,7 +2,9 @@
 # The certificate's user must be allowed to list and delete pods, and to get pods/log.
 kind: tool
 name: failed-pods
-description: Lists a namespace's pods that have failed and have an owner to replace them. Takes namespace. Gives [{name, uid}].
+description: >
+  Lists a namespace's pods that have failed and have an owner to replace them. Takes namespace.
+  Gives [{name, uid, container}], with the container that failed, or else the first.
 # A list that is about to be acted on should not be an early one.
 effect: live-read
 url: https://kubernetes.example:6443
@@ -16,22 +18,30 @@ pages:
 output: >
   body.items
     .filter(pod, pod.status.phase == 'Failed' && has(pod.metadata.ownerReferences))
-    .map(pod, {'name': pod.metadata.name, 'uid': pod.metadata.uid})
+    .map(pod, {
+      'name': pod.metadata.name,
+      'uid': pod.metadata.uid,
+      ?'container': (pod.status.?containerStatuses.orValue([])
+        .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0)
+        + pod.?spec.?containers.orValue([]))[?0].?name
+    })
 retry_for: 2m
 ---
 kind: tool
 name: last-log-line
-description: Reads the last line that a pod logged. Takes namespace and name. Gives {name, line}.
+description: Reads the last line that a pod logged. Takes namespace, name and, if it has several, container. Gives {name, line}.
 effect: read
 url: https://kubernetes.example:6443
 method: GET
 path: /api/v1/namespaces/${{ args.namespace }}/pods/${{ args.name }}/log
-query: {tailLines: 1}
+query: {tailLines: 1, container: "${{ args.?container }}"}
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 # A line that happens to be JSON is still a line.
 replies: text
-# A pod that is gone, or whose container never started, has no log.
-outcome: "status in [400, 404] ? 'applied' : null"
+# A pod that is gone, or whose container never started, has no log. Any other 400 is a refusal.
+outcome: >
+  status == 404 || (status == 400 && body.matches('is waiting to start|is terminated|is not available|does not have a host'))
+  ? 'applied' : null
 output: {name: "${{ args.name }}", line: "${{ status == 200 ? body.trim() : '' }}"}
 max_concurrency: 10
 ---

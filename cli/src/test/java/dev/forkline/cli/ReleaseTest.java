@@ -44,6 +44,11 @@ class ReleaseTest {
         forkline run nap x=grüße
         "an install/examples/clients/run.sh" by-curl '{"runbook": "nap", "input": {"x": 1}}'
         "an install/examples/clients/run.py" by-curl nap '{"x": 1}'
+        echo '{kind: runbook, name: sad, steps: [{id: a, wait: 1s}, {id: b, end: failed, reason: x}]}' |
+          forkline apply -
+        export FORKLINE_ADDRESS=https://127.0.0.1:1,$FORKLINE_ADDRESS
+        "an install/examples/clients/run.sh" sad-1 '{"runbook": "sad"}' || echo "run.sh exits $?"
+        "an install/examples/clients/run.py" sad-2 sad || echo "run.py exits $?"
         """;
     Path output = temporary.resolve("output");
     var builder =
@@ -61,7 +66,8 @@ class ReleaseTest {
     int exit = builder.start().waitFor();
 
     assertThat(Files.readString(output))
-        .contains("CoordinatorMain", "\"grüße\"", "event: end", "completed 1");
+        .contains("CoordinatorMain", "\"grüße\"", "event: end", "completed 1")
+        .contains("run.sh exits 3", "run.py exits 3");
     assertThat(exit).isZero();
   }
 }
