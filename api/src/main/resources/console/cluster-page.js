@@ -46,7 +46,7 @@ function warning({ coordinators, metadata, shards, workers }) {
     ...coordinators.map(({ id, state, waiting_for, refusing, sick }) => {
       if (state === "unreachable")
         return `${id} does not answer. Start it again, or replace it. Stop no other coordinator meanwhile.`;
-      if (sick) return `${id} is sick, and gives its shards away. ${sick}`;
+      if (sick && metadata?.leader) return `${id} is sick, and gives its shards away. ${sick}`;
       if (state === "not_ready") return `${id} is not ready: ${waiting_for}`;
       return refusing && `${id} takes no new workflow: ${refusing}`;
     }),
@@ -71,7 +71,9 @@ function totals({ coordinators, shards, workers }) {
     outOf("Coordinators ready", coordinators.filter(({ state }) => state === "ready").length, coordinators.length),
     outOf("Shards with a leader", shards.filter(({ leader }) => leader).length, shards.length),
     figure("Workers", count(workers.length)),
-    figure("Live workflows", count(shards.reduce((sum, shard) => sum + shard.live_workflows, 0))),
+    shards.every(({ leader }) => leader)
+      ? figure("Live workflows", count(shards.reduce((sum, shard) => sum + shard.live_workflows, 0)))
+      : figure("Live workflows", NONE, "unknown while a shard has no leader"),
   );
 }
 
@@ -83,7 +85,7 @@ function coordinators({ coordinators }) {
     ["Leads", (node) => count(node.leads), "number"],
     ["Replicas", (node) => count(node.replicas), "number"],
     ["Up for", (node) => duration(node.uptime_ms), "number"],
-    ["Data", (node) => bytes(node.store_bytes), "number"],
+    ["Flushed data", (node) => bytes(node.store_bytes), "number"],
     ["Disk", ({ disk_free_bytes: free = 0, disk_total_bytes: total = 0 }) => gauge(total - free, total), "gauge"],
     ["Heap", (node) => gauge(node.heap_used_bytes ?? 0, node.heap_max_bytes ?? 0), "gauge"],
   ]);
@@ -108,7 +110,7 @@ function shards({ metadata, shards }) {
     ["Replicas", (group) => [group.replicas.join(", "), group.moving && note("moving")]],
     ["Term", (group) => count(group.term), "number"],
     ["Lag (entries)", (group) => count(group.lag), "number"],
-    ["Live", (group) => count(group === metadata ? undefined : group.live_workflows), "number"],
+    ["Live", (group) => count(group === metadata || !group.leader ? undefined : group.live_workflows), "number"],
   ]);
   return card("Shards", rows);
 }

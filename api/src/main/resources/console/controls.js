@@ -34,7 +34,10 @@ function adminButton(visit, level, label, onclick) {
 /** @param {Visit} visit @param {Controls} controls @param {Level} level */
 export function holdButton(visit, controls, level) {
   const name = levelName(visit, level);
-  if (settingAt(controls.holds, level)) {
+  const held = settingAt(controls.holds, level);
+  // A dialog that is left open must not lift or replace a hold that someone sets meanwhile.
+  const target = `${url(visit, level, "hold")}?if_held_at=${encodeURIComponent(held?.at ?? "none")}`;
+  if (held) {
     return adminButton(visit, level, "Release…", () =>
       ask({
         title: `Release the writes of ${name}?`,
@@ -45,7 +48,7 @@ export function holdButton(visit, controls, level) {
         ),
         verb: "Release writes",
         danger: true,
-        act: () => send("DELETE", url(visit, level, "hold")),
+        act: () => send("DELETE", target),
       }),
     );
   }
@@ -62,7 +65,7 @@ export function holdButton(visit, controls, level) {
         field("Reason, shown on every page", reason),
       ],
       verb: "Hold writes",
-      act: () => send("PUT", url(visit, level, "hold"), { reason: reason.value || undefined }),
+      act: () => send("PUT", target, { reason: reason.value || undefined }),
     });
   });
 }

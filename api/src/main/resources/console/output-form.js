@@ -4,14 +4,19 @@ import { h } from "./dom.js";
 import { clip } from "./format.js";
 import { field } from "./widgets.js";
 
-/** @param {string[]} needed JSON pointers to what the runbook goes on to read */
-export function outputForm(needed) {
+/**
+ * @param {string[]} own JSON pointers to what the runbook goes on to read
+ * @param {string[]} ofSharers the same for other runbooks that may share the write's key
+ */
+export function outputForm(own, ofSharers) {
+  const needed = [...own, ...ofSharers];
+  const readers = ofSharers.length > 0 ? "Runbooks that may share its key go" : "The runbook goes";
   const blank = needed.length === 0 ? null : needed.map(keys).reduce(withPath, null);
   const text = h("textarea", { rows: 5, spellcheck: false, value: JSON.stringify(blank, null, 2) });
   const anyway = h("input", { type: "checkbox" });
   const body = [
     needed.length > 0 &&
-      h("p", {}, `The runbook goes on to read ${names(needed)}. Fill in what the tool would have answered.`),
+      h("p", {}, `${readers} on to read ${names(needed)}. Fill in what the tool would have answered.`),
     field("Output, as JSON", text),
     needed.length > 0 &&
       h("label", "choice", anyway, "Record it with values missing, which may fail the workflow for good"),

@@ -6,7 +6,7 @@ import { payload } from "./payload.js";
 import { sectionLink, workflowLink } from "./place.js";
 import { may } from "./session.js";
 import { callout, factList, link, note, when } from "./widgets.js";
-import { decisionButtons, resolveButtons, resumeButton } from "./workflow-actions.js";
+import { decisionButtons, resolveButtons, resumeButton, UNLESS_IT_CARRIES_ON } from "./workflow-actions.js";
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
@@ -88,8 +88,8 @@ function wait(visit, workflow, waiting) {
         `Step “${step}” needs approval`,
         h("blockquote", { tabIndex: 0 }, waiting.message),
         p(
-          "No later write is sent until someone decides. ",
-          until && ["If nobody does, the step fails ", when(until), "."],
+          "No later step runs while it waits, which the runbook's deadline may cut short. ",
+          until && ["Otherwise, if nobody decides, the step fails ", when(until), `. ${UNLESS_IT_CARRIES_ON}`],
         ),
         actions(visit, "approve", decisionButtons(visit, workflow, waiting)),
       );
@@ -128,7 +128,7 @@ function doubt(visit, workflow, doubt) {
         payload(doubt.args, `${step}-arguments`),
       ),
     p(
-      `The outcome of attempt ${attempt} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
+      `The outcome of ${next?.items ? "this item's write" : `attempt ${attempt}`} is unknown, and Forkline will not risk a second effect. Look in the system that it writes to, then say what you found. `,
       !sender_stopped && "Its worker might still send it. ",
       shared_from && [
         "It was sent by ",
@@ -165,12 +165,15 @@ function restoredDoubt(visit, workflow, doubt) {
 /** @param {Visit} visit @param {Workflow} workflow */
 function failure(visit, workflow) {
   const last = workflow.steps?.at(-1);
+  const callFailed = last?.status === "failed" && !last.carried_on && last.args;
   return callout(
     "bad",
     last?.status === "failed" && !last.carried_on ? `Step “${last.id}” failed` : "The workflow failed",
     h("blockquote", { tabIndex: 0 }, workflow.error),
     p(
-      "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook.",
+      callFailed
+        ? "Once the cause is fixed, resume it. The steps before the failure are not run again, and it keeps this version of the runbook."
+        : "A resume keeps this version of the runbook and the committed outputs. It helps if time ran out or an approval was refused. If the runbook ended it, or an expression failed, it would fail again: start a new workflow.",
     ),
     actions(visit, "run", [resumeButton(visit, workflow)]),
   );

@@ -123,9 +123,9 @@ function cause({ refuted_by, prepared }) {
 }
 
 /** @param {TimedStep} step */
-function callKind({ guessed, shared, prepared, tool_ms, sent_at_ms, replied_at_ms }) {
+function callKind({ attempts, guessed, shared, prepared, tool_ms, sent_at_ms, replied_at_ms }) {
   if (prepared) return "prepared";
-  if (shared) return "shared";
+  if (shared && attempts === 0) return "shared";
   if (tool_ms < replied_at_ms - sent_at_ms) return "repeated";
   return guessed ? "guessed" : "tool";
 }

@@ -97,6 +97,7 @@ interface NextStep {
   shared_key?: string;
   sent_at?: string;
   needed_output?: string[];
+  needed_by_sharers?: string[];
 }
 
 interface Timeline {

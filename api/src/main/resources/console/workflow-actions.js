@@ -7,6 +7,9 @@ import { outputForm } from "./output-form.js";
 import { workflowLink } from "./place.js";
 import { button, field, needing } from "./widgets.js";
 
+export const UNLESS_IT_CARRIES_ON =
+  "That ends the workflow, unless the step has on_error: continue. Then its later steps run, and may write.";
+
 /** @param {Visit} visit @param {Workflow} workflow @param {string} action @param {object | string} [body] @returns {Promise<Workflow>} */
 function post({ namespace }, { id }, action, body) {
   return send("POST", path(namespace, "workflows", id, action), body);
@@ -31,22 +34,26 @@ export function decisionButtons(visit, workflow, { step, message }) {
       () => decide("Approve", `The workflow goes on, with ${visit.caller.name} on record.`),
       "primary",
     ),
-    button("Refuse…", () => decide("Refuse", `The step fails, with ${visit.caller.name} on record.`)),
+    button("Refuse…", () =>
+      decide("Refuse", `The step fails, with ${visit.caller.name} on record. ${UNLESS_IT_CARRIES_ON}`),
+    ),
   ];
 }
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
 export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, shared_from }) {
   function applied() {
-    const output = outputForm(workflow.next_step?.needed_output ?? []);
+    const next = workflow.next_step;
+    const output = outputForm(next?.needed_output ?? [], next?.needed_by_sharers ?? []);
+    const whose = next?.items ? `the reply to this one item, not as the step's whole list` : "the step's output";
     ask({
       title: `Record the write of “${step}” as applied?`,
       body: [
         h(
           "p",
           {},
-          "It is not sent again. Later steps read this as the step's output",
-          workflow.next_step?.shared_key ? ", in every workflow that shares its key." : ".",
+          `It is not sent again. Later steps read this as ${whose}`,
+          next?.shared_key || shared_from ? ", in every workflow that shares its key." : ".",
         ),
         output.body,
       ],
@@ -81,14 +88,19 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
       ],
       verb,
       danger: true,
-      act: () =>
-        post(visit, workflow, "resolve", {
+      act: async () => {
+        const { cancelled } = await post(visit, workflow, "resolve", {
           step,
           attempt,
           outcome: "not_applied",
           force: force.checked,
           send_rest: rest.checked || undefined,
-        }),
+        });
+        if (cancelled && !workflow.cancelled && !shared_from)
+          throw new Error(
+            `It is recorded as not applied, but not sent again: ${cancelled.by} has cancelled the workflow.`,
+          );
+      },
     });
   }
 

@@ -183,6 +183,21 @@ class OnCallTest extends Stage {
   }
 
   @Test
+  void dialogThatWasLeftOpenCannotLiftALaterHold() throws Exception {
+    paging(200);
+    send(at("hold").put(json("{'reason': 'first'}")));
+    visit("workflows");
+    browser.click("Release…");
+    send(at("hold").delete());
+    send(at("hold").put(json("{'reason': 'second'}")));
+
+    browser.click("Release writes");
+
+    sees("Look at that hold first");
+    assertThat(send(at("controls")).at("/holds/0/reason").asText()).isEqualTo("second");
+  }
+
+  @Test
   void stoppingAndAllowingGuessingKeepsTheBudget() throws Exception {
     runbook("quick", SKIP);
     send(at("runbooks", "quick", "guessing").put(json("{'budget': 0.5}")));
@@ -237,7 +252,11 @@ class OnCallTest extends Stage {
       visit("cluster");
       signIn(cluster.token());
 
-      sees("c1 does not answer", "c2 does not answer", "3 shards without a leader");
+      sees(
+          "c1 does not answer",
+          "c2 does not answer",
+          "3 shards without a leader",
+          "unknown while a shard has no leader");
     } finally {
       cluster.up();
     }

@@ -82,6 +82,34 @@ class TruthTest extends Stage {
   }
 
   @Test
+  void theFormAsksForWhatASharersRunbookReadsAndNoNoticePromisesTooMuch() throws Exception {
+    tool("page", "write", _ -> new Reply(502, "{}"));
+    String wake =
+        "{'id': 'wake', 'tool': 'page', 'idempotency_key': 'cart', 'idempotency_window': '1m'}";
+    runbook("wakes", wake);
+    runbook(
+        "tells",
+        wake,
+        "{'id': 'tell', 'tool': 'page', 'args': {'id': '${{ steps.wake.incident }}'}}");
+    runbook(
+        "asks",
+        "{'id': 'ask', 'approval': {'message': 'Go?', 'timeout': '1h'}, 'on_error': 'continue'}");
+    runbook("ends", "{'id': 'stop', 'end': 'failed', 'reason': 'no owner'}");
+    for (String name : new String[] {"wakes", "asks", "ends"}) {
+      run(name, name, "{}");
+    }
+
+    visit("workflows/asks");
+    sees("its later steps run, and may write");
+    visit("workflows/ends");
+    sees("it would fail again");
+    visit("workflows/wakes");
+    browser.click("It took effect…");
+    browser.click("Record as applied");
+    assertThat(browser.find("dialog .failure").getText()).contains("“incident”");
+  }
+
+  @Test
   void whatParallelModeSavesIsNotCreditedToGuessingAndAPollIsTimedWhole() throws Exception {
     var polls = new AtomicInteger();
     tool("slow", "read", TruthTest::slowly);
