@@ -1,5 +1,7 @@
 package dev.forkline.api.workflows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
@@ -115,7 +117,11 @@ public final class Workflows {
   }
 
   public static CompletableFuture<Answer> cancel(Exchange exchange) {
-    exchange.body().only();
+    // An emergency stop takes any body, but must not pass for a rehearsal.
+    if (new String(exchange.bodyBytes(), UTF_8).contains("\"dry_run\"")) {
+      throw ProblemException.invalid(
+          "A cancel has no \"dry_run\". POST /bulk/cancel gives a preview.");
+    }
     return ask(exchange, new Request.Cancel(key(exchange), exchange.token().name()));
   }
 

@@ -109,7 +109,7 @@ final class Bulk {
     long ended = rows.valueStream().filter(untouched).count();
     if (json) {
       terminal.json(result);
-    } else if (rows.isEmpty()) {
+    } else if (rows.isEmpty() && !result.has("left_out")) {
       terminal.line("No workflow fits.");
     } else {
       terminal.table(
