@@ -3,6 +3,7 @@ package dev.forkline.core.speculation;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface Planner {
   /** Starts planning for one workflow, in any mode. Called from every shard's thread. */
   Lookahead open(Outlook outlook);
+
+  /** It has thrown for this workflow, which goes on without it. */
+  default void onFailed(Submission workflow, Throwable bug) {}
 
   /** The plans for one workflow, used on its shard's thread only. */
   interface Lookahead {

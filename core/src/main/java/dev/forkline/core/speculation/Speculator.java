@@ -6,6 +6,7 @@ import dev.forkline.core.predictor.TablePredictor;
 import dev.forkline.core.state.Submission;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Speculator implements Planner {
   private final Catalog catalog;
   private final Learning learning;
   private final Tactics tactics;
+  private volatile BiConsumer<Submission, Throwable> failures = (_, _) -> {};
 
   /** Plans with the built-in predictor. */
   public Speculator(Catalog catalog) {
@@ -42,6 +44,16 @@ public final class Speculator implements Planner {
           new GuessingLookahead(
               outlook, learning, catalog, tactics, isWorthTrying(outlook.submission()));
     };
+  }
+
+  /** From now on, tells this of each workflow for which it has thrown. */
+  public void reportFailuresTo(BiConsumer<Submission, Throwable> log) {
+    failures = log;
+  }
+
+  @Override
+  public void onFailed(Submission workflow, Throwable bug) {
+    failures.accept(workflow, bug);
   }
 
   private boolean isWorthTrying(Submission submission) {

@@ -1,4 +1,5 @@
 package dev.forkline.sim.cluster;
+import dev.forkline.core.state.Submission;
 
 import static dev.forkline.sim.world.Violation.require;
 
@@ -21,6 +22,11 @@ final class CountedPlanner implements Planner {
 
   int open() {
     return open;
+  }
+
+  @Override
+  public void onFailed(Submission workflow, Throwable bug) {
+    throw new IllegalStateException("the planner of " + workflow.key() + " has thrown", bug);
   }
 
   @Override
