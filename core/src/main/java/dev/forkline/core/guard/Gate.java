@@ -120,6 +120,11 @@ public interface Gate {
       return Long.MAX_VALUE;
     }
 
+    /** Whether it has failed at a server that would have had room for it, but for guesses. */
+    default boolean wasCrowdedOut() {
+      return false;
+    }
+
     /** A speculative call turned out to be needed, or not. Called once, before or after the end. */
     void settle(boolean needed, long now);
 

@@ -60,6 +60,11 @@ final class Pass implements Gate.Permit {
   }
 
   @Override
+  public boolean wasCrowdedOut() {
+    return visit != null && visit.wasCrowdedOut();
+  }
+
+  @Override
   public void settle(boolean needed, long now) {
     gate.settle(this, needed, now);
   }

@@ -39,6 +39,11 @@ final class StackedPermit implements Gate.Permit {
   }
 
   @Override
+  public boolean wasCrowdedOut() {
+    return server != null && server.wasCrowdedOut();
+  }
+
+  @Override
   public void settle(boolean needed, long now) {
     tool.settle(needed, now);
   }

@@ -65,6 +65,10 @@ final class Attempt {
     this.permit = permit;
   }
 
+  boolean wasCrowdedOut() {
+    return kind == Kind.CONFIRMED && permit != null && permit.wasCrowdedOut();
+  }
+
   /** Tells the gate whether speculating paid. */
   void settle(boolean needed, long now) {
     if (permit != null && (kind == Kind.GUESS || kind == Kind.HEDGE)) {

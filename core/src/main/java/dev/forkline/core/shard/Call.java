@@ -45,6 +45,9 @@ final class Call implements Outlook.Call {
   private final CallRoom room;
   private final RetryTime time = new RetryTime();
 
+  /** Why its tool, as now defined, must not be called with these arguments. */
+  private final @Nullable String unsendable;
+
   /** Null unless its workflow may share the calls of this tool. */
   private @Nullable Sharer sharer;
 
@@ -91,7 +94,8 @@ final class Call implements Outlook.Call {
     limits = step.limits(tool);
     this.version = version;
     room = new CallRoom(reads.room(step), version.args());
-    sharer = reads.sharer(this, tool);
+    unsendable = reads.droppedArgument(step, tool, version);
+    sharer = unsendable == null ? reads.sharer(this, tool) : null;
   }
 
   /**
@@ -172,14 +176,12 @@ final class Call implements Outlook.Call {
       leaveQueue();
       return;
     }
-    if (inTurn && refused != null) {
-      Pause pause = requireNonNull(refused.pause);
-      // By the earliest that it can have begun, so that a slow report fails no step.
-      if (pause.endsAt(refused.sentAt + refused.tookMillis) > time.until(now + retryMillisLeft())) {
-        giveUp(refused, pause.reason());
-        reads.wake();
-        return;
-      }
+    if (inTurn && failsUnsent(now)) {
+      reads.wake();
+      return;
+    }
+    if (unsendable != null) {
+      return;
     }
     if (time.takeIfDue(now) && timedOut) {
       askToRetry(now);
@@ -197,6 +199,22 @@ final class Call implements Outlook.Call {
       queueOrSend();
       sharing.standBy();
     }
+  }
+
+  /** Fails it if it must not be sent, or not before its time is over. Returns whether it did. */
+  private boolean failsUnsent(long now) {
+    if (unsendable != null) {
+      win(standIn(context.nextCall(), now), null, unsendable);
+    } else if (refused != null) {
+      Pause pause = requireNonNull(refused.pause);
+      // By the earliest that it can have begun, so that a slow report fails no step.
+      long endsAt = pause.endsAt(refused.sentAt + refused.tookMillis);
+      long excused = refused.wasCrowdedOut() ? RetryTime.CROWDED_MILLIS : 0;
+      if (endsAt - excused > time.until(now + retryMillisLeft())) {
+        giveUp(refused, pause.reason());
+      }
+    }
+    return isSettled();
   }
 
   private void queueOrSend() {
@@ -272,7 +290,7 @@ final class Call implements Outlook.Call {
         !isSettled()
             && ticket == null
             && (bid.hedge() ? (bid.isRescue() || open() == 1) && waiting() > 0 : ownOpen() == 0);
-    if (!useful || failures > 0 || !reads.maySend(version)) {
+    if (!useful || failures > 0 || unsendable != null || !reads.maySend(version)) {
       return;
     }
     Sharer sharing = sharer;
@@ -497,6 +515,11 @@ final class Call implements Outlook.Call {
     // The retry time is the serial run's: no guess, and no call ahead of its turn, uses it up.
     boolean counts = inTurn && failed.kind == Attempt.Kind.CONFIRMED && !failed.lost && open() == 0;
     if (inTurn && !counts) {
+      return;
+    }
+    boolean crowdedOut = counts && failed.wasCrowdedOut();
+    if (crowdedOut && time.excusesCrowding(failed.sentAt, now)) {
+      time.waitUntil(Backoff.retryAt(failed.id, failures, 0, now, Alarms.NEVER));
       return;
     }
     if (counts) {

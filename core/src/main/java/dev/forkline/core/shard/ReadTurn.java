@@ -80,7 +80,10 @@ final class ReadTurn implements Turn {
       return Verdict.RUNNING;
     }
     long freshFor = run.prefix().tool(step).freshForMillis();
-    long freshFrom = roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS);
+    long freshFrom =
+        Math.max(
+            lastRoundEndedAt(),
+            roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS));
     List<Call> calls = items.advance(call -> giveTurn(call, freshFrom));
     log.note(calls);
     var outputs = new ArrayList<Json>(calls.size());
@@ -123,6 +126,11 @@ final class ReadTurn implements Turn {
       return new Verdict.Confirmed(record, calls);
     }
     return onOutput(demand.forEach() ? Json.array(outputs) : outputs.getFirst(), calls);
+  }
+
+  /** An earlier leader may have made a call of this round's name before that. */
+  private long lastRoundEndedAt() {
+    return round == 0 ? Long.MIN_VALUE : roundAt - requireNonNull(step.poll()).everyMillis();
   }
 
   private Call call(int item) {
@@ -201,7 +209,8 @@ final class ReadTurn implements Turn {
     // A reply that was slow on its way back says nothing of the rounds that were due meanwhile.
     Call call = calls.getFirst();
     long answeredAt = Math.max(roundAt, call.sentAt() + call.tookMillis());
-    if (answeredAt + poll.everyMillis() > pollEnd()) {
+    // The calls' own time does not cost it the last round that its pauses have room for.
+    if (answeredAt >= pollEnd() || (round + 1) * poll.everyMillis() > poll.forMillis()) {
       return failed("its until condition was still false after " + (round + 1) + " tries", calls);
     }
     run.reads().retire(step.index(), calls);

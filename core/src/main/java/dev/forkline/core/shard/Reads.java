@@ -23,6 +23,7 @@ import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.runbook.UnusedArgs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -91,6 +92,10 @@ final class Reads {
     return commons != null && prefix.shares(tool)
         ? new Sharer(call, this, context, commons, tool)
         : null;
+  }
+
+  @Nullable String droppedArgument(Step step, Tool tool, Version version) {
+    return UnusedArgs.ofRead(step, prefix.pinnedTool(step), tool, version.args(), prefix.dialect());
   }
 
   /** What another workflow's call must have come after, to stand for this version. */

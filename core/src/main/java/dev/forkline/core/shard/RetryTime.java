@@ -17,6 +17,10 @@ final class RetryTime {
   /** The logged end is rounded up to this, so that a brief delay is no news. */
   private static final long LOGGED_MILLIS = 250;
 
+  /** A tool that is down for its own reasons must not hide behind other workflows' guesses. */
+  static final long CROWDED_MILLIS = 60_000;
+
+  private long crowdedSince = Long.MAX_VALUE;
   private long until = Alarms.NEVER;
 
   /** What has been added to an earlier leader's end. The next leader adds its own. */
@@ -66,6 +70,16 @@ final class RetryTime {
   /** The cluster has made no headway since this time, or since the next attempt is due. */
   void stalledSince(long time) {
     dueAt = Math.min(dueAt, time);
+  }
+
+  /** Whether an attempt that guesses have crowded out counts for nothing, with its pause. */
+  boolean excusesCrowding(long sentAt, long now) {
+    crowdedSince = Math.min(crowdedSince, now);
+    boolean excused = now - crowdedSince < CROWDED_MILLIS;
+    if (excused) {
+      stalledSince(sentAt);
+    }
+    return excused;
   }
 
   /** Whether the next attempt is due. If so, it leaves out how long the cluster took to see it. */

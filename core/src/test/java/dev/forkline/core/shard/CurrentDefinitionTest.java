@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A read that leaves after a change of its tool was answered uses that change. */
@@ -64,6 +65,19 @@ class CurrentDefinitionTest {
 
     assertThat(story.reads).extracting(read -> url(read)).containsExactly(MENDED, MENDED, MENDED);
     assertThat(story.permits.open).isEqualTo(3);
+  }
+
+  @Test
+  void aReadWhoseArgumentItsToolNoLongerUsesFailsUnsent() {
+    var story =
+        new Story("steps: [{id: pause, wait: 1s}, {id: look, tool: logs, args: {app: cart}}]");
+    story.submit("a");
+    story.stage.redefine("logs", "method", "GET");
+    story.stage.redefine("logs", "query", Map.of("app", "${{ args.?service }}"));
+    story.pass(1_100);
+
+    assertThat(story.reads).isEmpty();
+    assertThat(story.get("a").steps().getLast().error()).contains("\"app\"");
   }
 
   @Test

@@ -60,7 +60,7 @@ class InheritedRetriesTest {
     story.stage.format = Formats.SECOND;
 
     assertThat(millisUntilItEnds(story, Story.success("{'ok': false}"), 800))
-        .isBetween(7_000L, 10_000L);
+        .isBetween(10_000L, 10_800L);
   }
 
   @Test

@@ -17,6 +17,7 @@ final class Permits implements Gate {
   boolean full;
 
   boolean refusingGuesses;
+  boolean crowded;
   boolean takingRetries = true;
   boolean tookOver;
 
@@ -71,6 +72,11 @@ final class Permits implements Gate {
     @Override
     public boolean isGranted() {
       return granted;
+    }
+
+    @Override
+    public boolean wasCrowdedOut() {
+      return crowded;
     }
 
     @Override

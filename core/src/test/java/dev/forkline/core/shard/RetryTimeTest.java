@@ -167,6 +167,19 @@ class RetryTimeTest {
   }
 
   @Test
+  void attemptsThatGuessesCrowdOutUseNoneOfItForAMinute() {
+    var story = started("{id: look, tool: logs, retry_for: 1s}");
+    story.permits.crowded = true;
+    long start = story.now();
+    while (story.status("a") == Status.RUNNING) {
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(10);
+    }
+
+    assertThat(story.now() - start).isBetween(60_000L, 72_000L);
+  }
+
+  @Test
   void aPollsRetriesEndWithItsFor() {
     var story = started("{id: look, tool: owners, until: output.ok, every: 1s, for: 2s}");
     for (int millis = 0; millis < 2_100; millis++) {

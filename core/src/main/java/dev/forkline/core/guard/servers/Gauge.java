@@ -12,6 +12,14 @@ final class Gauge {
 
   private static final double LESS_WORK = 0.85;
 
+  /** Calls count towards a slowdown by how far their level passes this: half as slow again. */
+  private static final double SLOWER = 0.4;
+
+  /** The sum of that which chance does not reach, in variances, and at the least. */
+  private static final double SLOWED_VARIANCES = 20;
+
+  private static final double LEAST_SLOWED = 3;
+
   final Bend bend = new Bend();
   final Brim brim = new Brim();
   private final RoundClock timed = new RoundClock();
@@ -20,6 +28,7 @@ final class Gauge {
   private final Throughput usual = new Throughput(MEAN_ROUNDS);
   private Latencies latencies = new Latencies();
   private double roundsPastBend;
+  private double slowness;
 
   void sent(int load, double roundMillis, long now) {
     brim.sent(load, 1 - sent.rounds(roundMillis, now) / BRIM_ROUNDS);
@@ -46,21 +55,27 @@ final class Gauge {
   }
 
   private void fit(Latencies.Deviation call, int load, double rounds) {
+    if (load <= bend.firmSize()) {
+      slowness = Math.max(0, slowness + call.level() - SLOWER);
+    }
     bend.add(call);
     roundsPastBend = bend.isSeen() && load > bend.size() ? roundsPastBend + rounds : 0;
   }
 
   /**
    * A server with a queue ends calls as fast as it ever has. One that stays slow while it does less
-   * is no longer the server that was measured.
+   * is no longer the server that was measured. Nor is one that has become slow at a load that it
+   * used to take well, which fits no bend.
    */
   boolean hasChanged() {
-    return roundsPastBend > CHANGE_ROUNDS && recent.isBelow(LESS_WORK * usual.get());
+    return (roundsPastBend > CHANGE_ROUNDS && recent.isBelow(LESS_WORK * usual.get()))
+        || slowness > LEAST_SLOWED + SLOWED_VARIANCES * bend.variance();
   }
 
   /** Measures its size afresh, from a shut window. */
   void restart() {
     roundsPastBend = 0;
+    slowness = 0;
     latencies = new Latencies();
     bend.restart();
   }

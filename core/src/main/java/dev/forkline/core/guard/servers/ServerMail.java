@@ -12,7 +12,7 @@ public record ServerMail(List<Report> reports, List<View> views) {
   /**
    * From a gate to the ledger.
    *
-   * @param guesses how many of the gate's open calls are speculative
+   * @param guesses how many of the gate's open calls are speculative, or overdue beside one that is
    * @param answered the highest load at which one of its calls has been answered
    * @param memory the gate's last view, if the ledger may be a new one
    */

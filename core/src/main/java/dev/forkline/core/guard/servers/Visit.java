@@ -31,8 +31,18 @@ public final class Visit {
   /** Whether guesses may have filled the server for it. It is set before the call leaves. */
   boolean crowded;
 
+  /**
+   * Whether it is a needed call that found the server near full, and would not have but for
+   * guesses.
+   */
+  boolean filledByGuesses;
+
+  volatile boolean crowdedOut;
+
+  Care care = Care.NONE;
   long tookMillis = OPEN;
   boolean failed;
+  boolean late;
   boolean counted;
 
   /** Set while it is a write that waits for guesses to leave. */
@@ -53,6 +63,10 @@ public final class Visit {
     }
     // A path's first view comes long before that.
     return sentAt + Math.max(LEAST_LOST_MILLIS, view == null ? 0 : view.overdueMillis());
+  }
+
+  public boolean wasCrowdedOut() {
+    return crowdedOut;
   }
 
   public boolean isWaiting() {

@@ -1,0 +1,82 @@
+package dev.forkline.core.guard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A server has shown a few slots, and slow guesses hold all that one confirmed read leaves. */
+class CrowdedServerTest {
+  private final Site site = new Site(3, "", 1);
+
+  private void fillWithGuesses(int slots) {
+    for (int round = 0; round < 20; round++) {
+      for (int call = 0; call < slots; call++) {
+        site.confirmed(0, "cart");
+      }
+      site.run(200);
+    }
+    site.latency = _ -> 8_000;
+    site.confirmed(0, "cart");
+    while (site.open.size() < slots) {
+      site.guess(0, new Gate.Bid(0.9, 900, false), true);
+      site.run(10);
+    }
+  }
+
+  private Gate.Permit ask(String fields) {
+    return ask(0, fields);
+  }
+
+  private Gate.Permit ask(int shard, String fields) {
+    String source = "{'kind':'tool','name':'other','url':'http://127.0.0.1/other'," + fields + "}";
+    Tool tool = Tool.of(Json.parse(source.replace('\'', '"')));
+    var target = new Gate.Target("default", "triage", tool, Json.NULL);
+    return site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "4, 0", "4, 1"})
+  void aWriteOnAnyNodeWaitsUntilTheGuessesHaveLeft(int slots, int shard) {
+    fillWithGuesses(slots);
+    site.run(1_500);
+    Gate.Permit write = ask(shard, "'effect':'write'");
+
+    site.run(6_000);
+    assertThat(write.isGranted()).isFalse();
+    site.run(1_000);
+    assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatDeduplicatesIfItHasLittleTimeToRetry() {
+    fillWithGuesses(4);
+
+    assertThat(ask("'effect':'write','deduplicates':'1h'").isGranted()).isTrue();
+    assertThat(ask("'effect':'write','deduplicates':'1h','retry_for':'3s'").isGranted()).isFalse();
+  }
+
+  @Test
+  void aReadThatFailsThereWasCrowdedOut() {
+    fillWithGuesses(4);
+    Gate.Permit read = ask("'effect':'read'");
+    read.end(new Outcome.Unknown("503", 0), 1, site.now);
+
+    assertThat(read.wasCrowdedOut()).isTrue();
+  }
+
+  @Test
+  void oneThatFailsWithNoGuessOpenWasNot() {
+    fillWithGuesses(4);
+    site.run(10_000);
+    Gate.Permit read = requireNonNull(site.confirmed().permit);
+    read.end(new Outcome.Unknown("503", 0), 1, site.now);
+
+    assertThat(read.wasCrowdedOut()).isFalse();
+  }
+}
