@@ -53,6 +53,9 @@ public final class Lessons implements AutoCloseable {
   public Lessons(
       Speculator speculator, LessonHomes homes, Peers peers, ClusterClock clock, Path file) {
     this.speculator = speculator;
+    speculator.reportFailuresTo(
+        (workflow, bug) ->
+            LOG.error("{} goes on without guesses, after a bug in its planner.", workflow.key(), bug));
     this.homes = homes;
     this.peers = peers;
     this.clock = clock;
