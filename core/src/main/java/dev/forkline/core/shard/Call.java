@@ -149,7 +149,9 @@ final class Call implements Outlook.Call {
   }
 
   Progress.@Nullable Retry retryToLog(int item) {
-    return isSettled() ? null : time.toLog(item, abandoned == null ? null : abandoned.id);
+    return isSettled()
+        ? null
+        : time.toLog(item, version.tool(), abandoned == null ? null : abandoned.id);
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */

@@ -39,7 +39,7 @@ final class RetryLog {
 
   void passOn(int item, Call call) {
     Progress.Retry retry = inherited.remove(item);
-    if (retry != null) {
+    if (retry != null && retry.tool().equals(call.version().tool())) {
       call.inherit(retry, skewMillis);
     }
   }

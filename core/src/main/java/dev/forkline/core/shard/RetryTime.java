@@ -122,12 +122,12 @@ final class RetryTime {
   }
 
   /** What a new leader must know, or null if there is nothing. */
-  Progress.@Nullable Retry toLog(int item, @Nullable CallId abandoned) {
+  Progress.@Nullable Retry toLog(int item, String tool, @Nullable CallId abandoned) {
     if (!hasStarted()) {
-      return allowedAt == 0 ? null : new Progress.Retry(item, until, allowedAt, null);
+      return allowedAt == 0 ? null : new Progress.Retry(item, tool, until, allowedAt, null);
     }
     long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
-    return new Progress.Retry(item, rounded, allowedAt, abandoned);
+    return new Progress.Retry(item, tool, rounded, allowedAt, abandoned);
   }
 
   void allowFrom(long time) {

@@ -40,11 +40,13 @@ public record Progress(
   /**
    * One item's read may be tried again from {@code notBefore}, and fails at {@code until}.
    *
+   * @param tool the digest of the definition that was called
    * @param abandoned an attempt whose outcome no longer counts
    */
   @Since(Formats.THIRD)
-  public record Retry(int item, long until, long notBefore, @Nullable CallId abandoned) {
-    private static final int BYTES = 100;
+  public record Retry(
+      int item, String tool, long until, long notBefore, @Nullable CallId abandoned) {
+    private static final int BYTES = 150;
   }
 
   /** A poll's next round. */

@@ -88,6 +88,18 @@ class InheritedRetriesTest {
   }
 
   @Test
+  void aToolThatWasMendedMeanwhileGetsItsWholeTime() {
+    var story = started("tool: logs");
+    story.end(story.reads.getLast(), ERROR);
+    story.passUnnoticed(60_000);
+    story.stage.redefine("logs", "url", "http://127.0.0.1/mended");
+    story.failOver();
+
+    story.end(story.reads.getLast(), ERROR);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void noItemFailsOnAnothersTime() {
     var story = started("tool: logs, for_each: [1, 2], args: {n: '${{ item }}'}");
     story.end(story.reads.getFirst(), ERROR);
