@@ -104,12 +104,37 @@ final class Database implements AutoCloseable {
     ColumnFamilyHandle family = handle(from.family());
     // RocksDB rounds down to whole files. Rounding up makes sure that each round frees one.
     long files = Math.max(1, rocks.getLongProperty(family, "rocksdb.num-blob-files"));
-    moveBlobsOutOf(family, Math.min(1, shareOfFiles + 1.0 / files));
+    try {
+      compactMoving(from, to, Math.min(1, shareOfFiles + 1.0 / files));
+    } finally {
+      moveBlobsOutOf(family, 0);
+    }
+  }
+
+  /**
+   * Frees the blobs that were deleted in a range of the index, unless they cannot come to {@code
+   * worthBytes}. Only a compaction tells how many they are.
+   */
+  void reclaim(Key from, Key to, long worthBytes) throws RocksDBException {
+    ColumnFamilyHandle family = handle(from.family());
+    if (rocks.getLongProperty(family, "rocksdb.live-blob-file-size") > worthBytes) {
+      try {
+        compactMoving(from, to, 0);
+        if (rocks.getLongProperty(family, "rocksdb.live-blob-file-garbage-size") > worthBytes) {
+          compactMoving(from, to, 1);
+        }
+      } finally {
+        moveBlobsOutOf(family, Engine.INDEX_BLOBS_MOVED);
+      }
+    }
+  }
+
+  private void compactMoving(Key from, Key to, double shareOfFiles) throws RocksDBException {
+    ColumnFamilyHandle family = handle(from.family());
+    moveBlobsOutOf(family, shareOfFiles);
     try (var options = new CompactRangeOptions()) {
       options.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocks.compactRange(family, from.bytes(), to.bytes(), options);
-    } finally {
-      moveBlobsOutOf(family, 0);
     }
   }
 

@@ -35,6 +35,9 @@ final class Engine implements AutoCloseable {
   /** From this size on, a value goes to a blob file, and compaction moves only its address. */
   private static final long BLOB_BYTES = 1024;
 
+  /** The oldest share of the index's blob files, which every compaction empties. */
+  static final double INDEX_BLOBS_MOVED = 0.25;
+
   final DBOptions options;
   final List<ColumnFamilyDescriptor> families;
   final WriteOptions unlogged;
@@ -96,7 +99,7 @@ final class Engine implements AutoCloseable {
         table.setBlockSize(16 << 10);
         // Each submission looks for an id that is not there.
         tuned.setMemtablePrefixBloomSizeRatio(0.02).setMemtableWholeKeyFiltering(true);
-        storeLargeValuesOnce(tuned.setBlobGarbageCollectionAgeCutoff(0.25));
+        storeLargeValuesOnce(tuned.setBlobGarbageCollectionAgeCutoff(INDEX_BLOBS_MOVED));
       }
       case HISTORY -> {
         table.setBlockSize(16 << 10);

@@ -76,6 +76,12 @@ final class Expiry {
     }
   }
 
+  /** Frees what expired keys and programs still take, so that no history goes in their place. */
+  void reclaim(long worthBytes) throws RocksDBException {
+    inChunks(this::dropKeys);
+    database.reclaim(Keys.ALL_APPLIED_KEYS, Keys.ALL_PROGRAMS.end(), worthBytes);
+  }
+
   static void dropHistory(Change change, Summary ended) throws RocksDBException {
     Key history = Keys.history(ended.key(), ended.startedAt());
     for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + ended.committed(); slot++) {

@@ -46,6 +46,8 @@ final class Keys {
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');
   static final Key ALL_ENDINGS = new Key(Family.INDEX, 'e');
+  static final Key ALL_APPLIED_KEYS = new Key(Family.INDEX, 'k');
+  static final Key ALL_PROGRAMS = new Key(Family.INDEX, 'p');
   static final Key ALL_ROWS = new Key(Family.INDEX, 's');
   static final Key ALL_KEY_EXPIRIES = new Key(Family.INDEX, 'x');
   static final Key ALL_FIRING_EXPIRIES = new Key(Family.INDEX, 'y');
@@ -85,7 +87,7 @@ final class Keys {
   }
 
   static Key program(String digest) {
-    return new Key(Family.INDEX, 'p').and(digest);
+    return ALL_PROGRAMS.and(digest);
   }
 
   static Key use(String digest) {
@@ -118,7 +120,7 @@ final class Keys {
   }
 
   static Key appliedKey(KeyId id) {
-    return new Key(Family.INDEX, 'k').and(id);
+    return ALL_APPLIED_KEYS.and(id);
   }
 
   static Key keyExpiry(long expiresAt, KeyId id) {

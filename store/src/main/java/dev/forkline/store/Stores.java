@@ -23,6 +23,9 @@ public final class Stores implements AutoCloseable {
   /** Each round ends with a compaction, so rounds that only age calls for are rare. */
   private static final Duration AGE_CHECK = Duration.ofMinutes(10);
 
+  /** Less dead space than this part of a shard's share is not worth a compaction. */
+  private static final int WORTH_ONE_PART_IN = 20;
+
   private final Path directory;
   private final Retention retention;
   private final LongSupplier clock;
@@ -77,11 +80,15 @@ public final class Stores implements AutoCloseable {
   }
 
   private void expire(boolean onlyOverBudget) {
-    var sizes = new LinkedHashMap<ShardStore, Long>();
-    for (ShardStore store : shards.values()) {
-      attempt(store, () -> sizes.put(store, store.diskBytes()));
+    boolean bound = !waived.getAsBoolean();
+    if (bound && retention.mostForOneShard(sizes().values()) < Long.MAX_VALUE) {
+      long worthBytes = retention.diskBudgetBytes() / shards.size() / WORTH_ONE_PART_IN;
+      for (ShardStore store : shards.values()) {
+        attempt(store, () -> store.reclaim(clock.getAsLong(), worthBytes));
+      }
     }
-    long most = waived.getAsBoolean() ? Long.MAX_VALUE : retention.mostForOneShard(sizes.values());
+    Map<ShardStore, Long> sizes = sizes();
+    long most = bound ? retention.mostForOneShard(sizes.values()) : Long.MAX_VALUE;
     sizes.forEach(
         (store, bytes) -> {
           if (!onlyOverBudget || bytes > most) {
@@ -89,6 +96,15 @@ public final class Stores implements AutoCloseable {
                 store, () -> store.expire(clock.getAsLong(), retention.history().toMillis(), most));
           }
         });
+  }
+
+  /** Of the stores that are open. */
+  private Map<ShardStore, Long> sizes() {
+    var sizes = new LinkedHashMap<ShardStore, Long>();
+    for (ShardStore store : shards.values()) {
+      attempt(store, () -> sizes.put(store, store.diskBytes()));
+    }
+    return sizes;
   }
 
   private static void attempt(ShardStore store, Runnable work) {

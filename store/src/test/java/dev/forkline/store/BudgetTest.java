@@ -2,7 +2,14 @@ package dev.forkline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -50,6 +57,26 @@ class BudgetTest extends StoreFixture {
     spreading.set(false);
     expireAt(HOUR);
     assertThat(hasOldest(0)).isFalse();
+  }
+
+  @Test
+  void expiredKeysGiveTheirRoomBackBeforeAnyHistoryGoes() throws Exception {
+    fill(0, BUDGET_BYTES / 4);
+    var holder = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);
+    for (int i = 0; i < 2 * BUDGET_BYTES / WORKFLOW_BYTES; i++) {
+      var receipt =
+          new SharedKey.Receipt(Json.NULL, Facts.noise(random, WORKFLOW_BYTES), null, null, 0);
+      long window = i % 16 == 0 ? DAY : 1; // One that is still good must not keep its whole file.
+      var key = new SharedKey(new KeyId("default", "page", "k" + i), holder, window, receipt);
+      store.apply(new Batch(List.of(new Fact.KeyChanged(key))));
+    }
+    snapshot("keys");
+
+    expireAt(HOUR);
+
+    assertThat(hasOldest(0)).isTrue();
+    assertThat(store.diskBytes()).isLessThan(BUDGET_BYTES);
+    assertThat(store.key(new KeyId("default", "page", "k16"))).isNotNull();
   }
 
   private void fill(int shard, long bytes) throws IOException {
