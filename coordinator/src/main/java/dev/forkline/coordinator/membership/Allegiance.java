@@ -3,7 +3,10 @@ package dev.forkline.coordinator.membership;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.peers.Offer;
 import dev.forkline.coordinator.peers.Seeds;
+import dev.forkline.coordinator.peers.Topic;
 import dev.forkline.coordinator.process.Sealed;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +21,12 @@ import org.slf4j.LoggerFactory;
 public final class Allegiance {
   record Saved(String clusterId) {}
 
+  /** From a node that holds its cluster's metadata alone, and so is no leftover of another. */
+  @Since(Formats.THIRD)
+  record Founding(String clusterId) {}
+
+  static final Topic<Founding> FOUNDING = new Topic<>("founding", Founding.class);
+
   private static final Logger LOG = LoggerFactory.getLogger(Allegiance.class);
 
   private final Path file;
@@ -26,6 +35,7 @@ public final class Allegiance {
   private @Nullable Saved saved;
   private @Nullable String waitingFor;
   private volatile boolean toldToGoOn;
+  private volatile @Nullable String beingFounded;
 
   /** Call it before the mesh has any link. {@code founded} is null on any but a founder. */
   public Allegiance(Path file, Seeds seeds, @Nullable String founded) throws IOException {
@@ -40,6 +50,17 @@ public final class Allegiance {
     String known = saved == null ? founded : saved.clusterId();
     if (known != null) {
       mesh.swearTo(known);
+    }
+    mesh.listen(FOUNDING, (_, news) -> beingFounded = news.clusterId());
+  }
+
+  /**
+   * A lone founder needs the others' answers before it can lead, so they must believe it sooner.
+   */
+  static void announceFounding(Mesh mesh) {
+    String cluster = mesh.cluster();
+    if (cluster != null) {
+      mesh.broadcast(FOUNDING, new Founding(cluster));
     }
   }
 
@@ -69,7 +90,10 @@ public final class Allegiance {
   /** A leftover disk cannot elect a leader alone, so a cluster that works is the right one. */
   private @Nullable String choose() {
     List<Offer> all = mesh.offers();
-    List<Offer> working = all.stream().filter(Offer::working).toList();
+    List<Offer> working =
+        all.stream()
+            .filter(offer -> offer.working() || offer.cluster().equals(beingFounded))
+            .toList();
     List<String> clusters =
         (working.isEmpty() ? all : working).stream().map(Offer::cluster).distinct().toList();
     List<String> silent = seeds.notAmong(mesh.contacts());

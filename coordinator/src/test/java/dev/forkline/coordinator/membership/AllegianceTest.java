@@ -37,6 +37,15 @@ class AllegianceTest {
   }
 
   @Test
+  void aFounderIsBelievedAtOnceAndOverAnyLeftovers() {
+    a.hears("c", "c", "old", false);
+    a.hears("b", "b", "restored", false);
+    a.mesh.send("a", Allegiance.FOUNDING, new Allegiance.Founding("restored"));
+
+    assertThat(allegiance.clusterId()).isEqualTo("restored");
+  }
+
+  @Test
   void twoDisksOfOneClusterAreBelieved() {
     a.hears("b", "b", "ours", false);
     a.hears("c", "c", "ours", false);
