@@ -55,7 +55,8 @@ public final class Lessons implements AutoCloseable {
     this.speculator = speculator;
     speculator.reportFailuresTo(
         (workflow, bug) ->
-            LOG.error("{} goes on without guesses, after a bug in its planner.", workflow.key(), bug));
+            LOG.error(
+                "{} goes on without guesses, after a bug in its planner.", workflow.key(), bug));
     this.homes = homes;
     this.peers = peers;
     this.clock = clock;
