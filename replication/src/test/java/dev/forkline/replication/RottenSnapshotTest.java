@@ -39,14 +39,19 @@ class RottenSnapshotTest extends ClusterStory {
 
   @Test
   void aDamagedTableStopsNoReplicaThatTheGroupNeeds() throws Exception {
-    cluster.kill("b");
-    flipABit(inSnapshot("b", Ledger.TABLE));
-    // Once b has recovered, it hears no more from c.
     cluster.wires.drop(
         call ->
-            call.touches("c")
-                && call.request() instanceof Message.Probe(var asker, _)
-                && asker.whole());
+            call.to().equals("c")
+                && (call.carriesEntries() || call.request() instanceof Message.Offer));
+    long onC = cluster.status("a").appliedIndex();
+    cluster.commitMany("not on c", 25);
+    cluster.await(
+        "b's snapshot to pass c's log",
+        () ->
+            cluster.files("b", "snapshots/\\d+").stream()
+                .anyMatch(dir -> Long.parseLong(dir.toFile().getName()) > onC + 10));
+    cluster.kill("b");
+    flipABit(inSnapshot("b", Ledger.TABLE));
 
     cluster.start("b");
 

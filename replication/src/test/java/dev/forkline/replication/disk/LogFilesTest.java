@@ -39,4 +39,28 @@ class LogFilesTest {
         .filteredOn(sync -> dir.toString().equals(sync.getString("path")))
         .hasSize(3);
   }
+
+  @Test
+  void aClosedSegmentIsSyncedBeforeTheNextCounts() throws Exception {
+    Path dir = Files.createDirectory(root.resolve("current"));
+    Path first = Files.createFile(dir.resolve("log_inprogress_0"));
+    var log = new LogFiles(dir, root.resolve("damaged"));
+    log.syncSegmentName();
+    Files.move(first, dir.resolve("log_0-6"));
+    Files.createFile(dir.resolve("log_inprogress_7"));
+    Path events = root.resolve("syncs.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withThreshold(Duration.ZERO).withoutStackTrace();
+      recording.start();
+      log.syncSegmentName();
+      log.releaseSegment();
+      recording.dump(events);
+    }
+
+    assertThat(RecordingFile.readAllEvents(events))
+        .filteredOn(event -> event.hasField("path"))
+        .extracting(sync -> sync.getString("path"))
+        .contains(first.toString());
+  }
 }

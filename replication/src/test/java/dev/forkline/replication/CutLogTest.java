@@ -7,7 +7,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A follower gives up entries, and takes a change of members in their place. */
-class TruncationTest extends ClusterStory {
+class CutLogTest extends ClusterStory {
   @Test
   void aLeaderThatWasCutOffDuringAMoveDoesNotLeadTheOldMembers() throws Exception {
     cluster.electionMillis = 500;

@@ -10,7 +10,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
 /** The most complete log is with a node that the other logs do not name, or name no more. */
-class ElectionAfterAMoveTest extends ClusterStory {
+class MoveElectionTest extends ClusterStory {
   /** Only b and d are left, and b still takes a, b and c for the members. */
   private void moveWithoutB() throws Exception {
     cluster.found("a", "b", "c");
