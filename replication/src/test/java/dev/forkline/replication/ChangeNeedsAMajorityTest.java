@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.replication.wire.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,5 +124,28 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
 
     assertThat(succeeds(change)).isFalse();
     cluster.assertNothingLost("a", "b", "e");
+  }
+
+  @Test
+  void aChangeThatWasCalledOffTakesNoFurtherStep() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.start("d");
+    Log a = cluster.ledger("a").log;
+    var probes = new AtomicInteger();
+    var callingOff = new CompletableFuture<CompletableFuture<Void>>();
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.from().equals("a") && call.isProbe() && probes.getAndIncrement() == 0) {
+            var back = a.changeMembers(cluster.members("a", "b", "c"));
+            callingOff.complete(back);
+            back.exceptionally(_ -> null).completeOnTimeout(null, 500, MILLISECONDS).join();
+          }
+          return delivery.deliver();
+        });
+
+    assertThat(succeeds(a.changeMembers(cluster.members("a", "b", "d")))).isFalse();
+
+    assertThat(succeeds(callingOff.get())).isTrue();
+    assertThat(a.status().members()).isEqualTo(cluster.members("a", "b", "c"));
   }
 }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
 /**
@@ -23,10 +25,14 @@ import java.util.stream.Collectors;
  */
 final class Steps {
   private static final long LOOK_MILLIS = 20;
+  private static final long CALL_OFF_MILLIS = 5_000;
 
   private final Gate gate;
   private final Engine engine;
   private final Map<String, Long> stoppingIncarnations = new HashMap<>();
+  private final Semaphore changing = new Semaphore(1);
+  private final AtomicReference<Set<Member>> wanted = new AtomicReference<>(Set.of());
+  private volatile Set<Member> aim = Set.of();
   private int open;
 
   Steps(Gate gate, Engine engine) {
@@ -47,7 +53,21 @@ final class Steps {
     return silent;
   }
 
-  /** The two differ by one member. */
+  /**
+   * Begins a change, which calls off any other. An earlier one that went on by itself could undo
+   * this one after it had been reported as done.
+   */
+  Open aimAt(List<Member> members) throws IOException, InterruptedException {
+    Set<Member> next = Set.copyOf(members);
+    boolean isRepeat = next.equals(wanted.getAndSet(next));
+    if (!changing.tryAcquire(isRepeat ? 0 : CALL_OFF_MILLIS, MILLISECONDS)) {
+      throw new IOException("the members are being changed");
+    }
+    aim = next;
+    return changing::release;
+  }
+
+  /** A step of the change that was begun. The two differ by one member. */
   void take(List<Member> from, List<Member> to)
       throws IOException, InterruptedException, ExecutionException {
     List<Member> joining = MemberChange.lacking(from, to);
@@ -57,33 +77,42 @@ final class Steps {
       }
       return;
     }
-    begin(from, to)
-        .close(); // Catching up is dear, and may take so long that all must be asked again.
-    String newcomer = joining.getFirst().id();
+    begin(from, to).close(); // Catching up is dear, and may take so long that all are asked again.
     CompletableFuture<?> step = engine.setMembers(from, to);
-    while (!step.isDone() && !engine.hasCaughtUp(newcomer)) {
-      MILLISECONDS.sleep(LOOK_MILLIS);
-    }
-    if (step.isDone()) {
+    try {
+      while (!step.isDone() && !engine.newcomerHasCaughtUp()) {
+        // Until Ratis has begun to call the newcomer, there is nothing to give up.
+        if (engine.hasNewcomer()) {
+          checkIsWanted();
+        }
+        MILLISECONDS.sleep(LOOK_MILLIS);
+      }
+      if (!step.isDone()) {
+        try (var _ = begin(from, to)) {
+          engine.admitNewcomer();
+          step.get();
+        }
+      }
       step.get();
-      return;
-    }
-    try (var _ = begin(from, to)) {
-      engine.admit(newcomer);
-      step.get();
-    } catch (IOException tooFew) {
+    } finally {
       engine.giveUpNewcomer();
-      throw tooFew;
     }
   }
 
-  private interface Open extends AutoCloseable {
+  private void checkIsWanted() throws IOException {
+    if (!aim.equals(wanted.get())) {
+      throw new IOException("other members have been asked for since");
+    }
+  }
+
+  interface Open extends AutoCloseable {
     @Override
     void close();
   }
 
   private Open begin(List<Member> from, List<Member> to) throws IOException, InterruptedException {
     List<Standing> answers = gate.ask(from);
+    checkIsWanted();
     synchronized (this) {
       Set<String> up =
           answers.stream()
