@@ -12,6 +12,7 @@ import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.clock.TimeFile;
+import dev.forkline.coordinator.deletion.Erasure;
 import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
 import dev.forkline.coordinator.format.Upgrade;
@@ -223,6 +224,7 @@ final class Parts {
 
     var pulse = own(new Pulse());
     schedule(pulse);
+    pulse.every(Erasure.EVERY_MILLIS, new Erasure(mesh, host, stores, shards)::check);
     metadataReplica.schedule(pulse);
     pulse.start(network.bootstrap().config().group());
     metadata.start();

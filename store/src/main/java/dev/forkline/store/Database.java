@@ -138,6 +138,11 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** For a family that is small, and has no blobs. */
+  void compact(Family family) throws RocksDBException {
+    rocks.compactRange(handle(family));
+  }
+
   private void moveBlobsOutOf(ColumnFamilyHandle family, double shareOfFiles)
       throws RocksDBException {
     rocks.setOptions(

@@ -73,6 +73,8 @@ final class Expiry {
           (after.history() - before.history())
               / (double) Math.max(1, after.next() - before.history());
       database.compact(Keys.ALL_HISTORY, Keys.ALL_HISTORY.and(latestStartDropped + 1), share);
+      database.compact(Family.OPEN); // The arguments of their writes were there.
+      tables.dropped.set(true);
     }
   }
 

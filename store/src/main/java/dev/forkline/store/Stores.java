@@ -21,7 +21,7 @@ public final class Stores implements AutoCloseable {
   private static final Duration BUDGET_CHECK = Duration.ofSeconds(5);
 
   /** Each round ends with a compaction, so rounds that only age calls for are rare. */
-  private static final Duration AGE_CHECK = Duration.ofMinutes(10);
+  private static final Duration AGE_CHECK = Duration.ofMinutes(8);
 
   /** Less dead space than this part of a shard's share is not worth a compaction. */
   private static final int WORTH_ONE_PART_IN = 20;

@@ -33,9 +33,11 @@ class ExpiryTest extends StoreFixture {
 
     expireAt(7 * DAY + HOUR);
     assertThat(store.steps(quick.key(), 0, 1)).hasSize(1);
+    assertThat(store.takeDropped()).isFalse();
 
     expireAt(7 * DAY + HOUR + 1);
     assertThat(store.progress(quick.key())).isNull();
+    assertThat(store.takeDropped()).isTrue();
     assertThat(store.steps(slow.key(), 0, 1)).hasSize(1);
 
     expireAt(1000 * DAY);

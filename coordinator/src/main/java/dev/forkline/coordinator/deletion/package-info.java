@@ -1,4 +1,7 @@
-/** Deletes a namespace once every shard has shown that nothing of it is open. */
+/**
+ * Deletes a namespace once every shard has shown that nothing of it is open, and clears the disks
+ * of what has expired.
+ */
 @NullMarked
 package dev.forkline.coordinator.deletion;
 

@@ -63,6 +63,9 @@ final class NotingHost implements Host {
     }
 
     @Override
+    public void erase() {}
+
+    @Override
     public int group() {
       return status.group();
     }

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -39,6 +40,7 @@ final class Applier extends BaseStateMachine {
   private volatile CompletableFuture<Void> publishing = CompletableFuture.completedFuture(null);
   private volatile long readyTerm = -1;
   private volatile boolean halted;
+  private final AtomicLong snapshotFrom = new AtomicLong(Long.MAX_VALUE);
 
   Applier(Owner owner, GroupDir.Opened files, Tuning tuning) {
     this.owner = owner;
@@ -55,6 +57,11 @@ final class Applier extends BaseStateMachine {
   /** The last term in which this replica led with its whole log applied. */
   long readyTerm() {
     return halted ? -1 : readyTerm;
+  }
+
+  /** Takes a snapshot at the first entry from this index on, however soon that is. */
+  void snapshotFrom(long index) {
+    snapshotFrom.set(index);
   }
 
   /** No further entry reaches the machine. */
@@ -100,9 +107,11 @@ final class Applier extends BaseStateMachine {
   private void snapshotIfDue(Position applied, int entryBytes) throws IOException {
     entriesToSnapshot--;
     bytesToSnapshot = Math.min(bytesToSnapshot, owner.maxReplayBytes()) - entryBytes;
-    if ((entriesToSnapshot > 0 && bytesToSnapshot > 0) || !publishing.isDone()) {
+    boolean asked = applied.index() >= snapshotFrom.get();
+    if ((entriesToSnapshot > 0 && bytesToSnapshot > 0 && !asked) || !publishing.isDone()) {
       return;
     }
+    snapshotFrom.updateAndGet(from -> applied.index() >= from ? Long.MAX_VALUE : from);
     planSnapshot();
     owner.snapshot(files.snapshots().begin());
     byte[] members = configuration;

@@ -13,6 +13,8 @@ import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
@@ -126,6 +128,27 @@ final class Insides {
   /** Has a leader step down to a later term. It needs no lock. */
   static void stepDown(LeaderState leader, long term) throws IOException {
     call(leader, "submitStepDownEvent", term, LeaderState.StepDownReason.HIGHER_TERM);
+  }
+
+  /**
+   * Closes the open segment, as Ratis does when it installs a snapshot. Returns false, and does
+   * nothing, while an entry is on its way to the disk.
+   */
+  static boolean closeSegment(RaftLog log) throws IOException {
+    try (var _ = ((RaftLogBase) log).writeLock()) {
+      if (log.getFlushIndex() < log.getNextIndex() - 1) {
+        return false;
+      }
+      Object cache = field(log, "cache").get(log);
+      if (call(cache, "getOpenSegment") instanceof LogSegment open
+          && (int) call(open, "numOfEntries") > 0) {
+        call(field(log, "fileLogWorker").get(log), "closeLogSegment", open);
+        call(cache, "rollOpenSegment", false);
+      }
+      return true;
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed: see how it closes a segment", e);
+    }
   }
 
   /** Tells the rest of Ratis that an entry is about to be cut from its log. */
