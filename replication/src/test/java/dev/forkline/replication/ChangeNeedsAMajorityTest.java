@@ -61,6 +61,7 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
   @Test
   void aMemberThatIsToStopSeesAnOpenChangeThrough() throws Exception {
     cluster.found("a", "b", "c");
+    cluster.awaitNoLag("a");
     cluster.kill("c");
     var stopping = new AtomicBoolean();
     cluster.wires.drop(
@@ -73,8 +74,7 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
             call.to().equals("b") && call.carriesEntries() && !stopping.get()
                 ? new Message.Busy()
                 : delivery.deliver());
-    cluster.ledger("a").log.changeMembers(cluster.members("a", "b"));
-    cluster.await("the joint entry", () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+    cluster.logJointEntry("a", "b");
 
     cluster.stop("b");
     cluster.start("b");
@@ -87,7 +87,7 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
     cluster.found("a", "b", "c");
     cluster.start("d");
     var slow = cluster.wires.drop(call -> call.to().equals("d") && call.carriesEntries());
-    var change = cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c", "d"));
+    var change = cluster.beginChange("a", cluster.members("a", "b", "c", "d"), this::callsD);
     cluster.await("d to be called", () -> cluster.isPastSuspicion("d"));
     cluster.kill("c");
     cluster.stop("b");
@@ -103,16 +103,25 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
     cluster.found("a", "b", "c");
     cluster.wires.add(
         (call, delivery) -> call.to().equals("d") ? new Message.Busy() : delivery.deliver());
-    var change = cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "d"));
-    cluster.await("d to be called", () -> cluster.status("a").lag().containsKey("d"));
-    return change;
+    cluster.awaitNoLag("a");
+    return cluster.beginChange("a", cluster.members("a", "b", "d"), this::callsD);
+  }
+
+  private boolean callsD() throws Exception {
+    return cluster.status("a").lag().containsKey("d");
   }
 
   @Test
   void aNewcomerThatNeverCatchesUpDoesNotHoldUpAHandOver() throws Exception {
     callANewcomerThatIsAlwaysBusy();
 
-    assertThat(succeeds(cluster.ledger("a").log.transferLeadership("b"))).isTrue();
+    var told = new AtomicBoolean();
+    cluster.wires.watcher =
+        call -> told.compareAndSet(false, call.request() instanceof Message.TakeOver);
+
+    cluster.ledger("a").log.transferLeadership("b");
+
+    cluster.await("b to be told to stand", told::get);
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.util.FileUtils;
@@ -298,6 +300,39 @@ final class Cluster implements AutoCloseable {
           var leader = latestLeader();
           return leader.isPresent() && succeeds(leader.get().log.changeMembers(members(nodes)));
         });
+  }
+
+  /** Returns once every follower holds all of this leader's log. */
+  void awaitNoLag(String leader) throws Exception {
+    await(
+        "no lag behind " + leader,
+        () -> {
+          lead(leader);
+          return Set.copyOf(status(leader).lag().values()).equals(Set.of(0L));
+        });
+  }
+
+  /** Asks again if it is refused, as it is when a busy machine's answers come late. */
+  CompletableFuture<Void> beginChange(String leader, List<Member> members, Callable<Boolean> begun)
+      throws Exception {
+    var change = new AtomicReference<>(ledger(leader).log.changeMembers(members));
+    await(
+        "the change to begin",
+        () -> {
+          if (begun.call()) {
+            return true;
+          }
+          if (change.get().isDone()) {
+            change.set(ledger(leader).log.changeMembers(members));
+          }
+          return false;
+        });
+    return change.get();
+  }
+
+  /** Has a log the first step towards these members. It must be kept from b, which has no lag. */
+  void logJointEntry(String... nodes) throws Exception {
+    beginChange("a", members(nodes), () -> status("a").lag().getOrDefault("b", 0L) > 0);
   }
 
   static boolean succeeds(CompletableFuture<?> future) throws Exception {

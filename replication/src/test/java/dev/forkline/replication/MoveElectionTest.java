@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -65,14 +66,16 @@ class MoveElectionTest extends ClusterStory {
 
   @Test
   void aNewcomerThatAloneHasItsAdmissionAfterAPowerCutIsElected() throws Exception {
-    cluster.electionMillis = 500;
+    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");
+    cluster.awaitNoLag("a");
     Path before = cluster.copyDisk("a");
     cluster.start("d");
     cluster.wires.drop(call -> call.admits("d") && !call.to().equals("d"));
     cluster.wires.drop(call -> call.request() instanceof Message.Vote);
-    cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c", "d"));
+    cluster.beginChange(
+        "a", cluster.members("a", "b", "c", "d"), () -> cluster.status("a").members().size() == 4);
     cluster.await("d to be admitted", () -> cluster.status("d").members().size() == 4);
 
     cluster.kill("a", "b", "c", "d");
@@ -89,14 +92,14 @@ class MoveElectionTest extends ClusterStory {
   /** It could not stand, and after a power cut all would owe what only it had. */
   @Test
   void aMemberIsNotTheFirstToLearnThatItLeaves() throws Exception {
-    cluster.electionMillis = 500;
+    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.assertNothingLost("a", "b", "c");
+    cluster.awaitNoLag("a");
     Path before = cluster.copyDisk("a");
     cluster.wires.drop(call -> call.to().equals("b") && call.carriesEntries());
     cluster.wires.drop(call -> call.request() instanceof Message.Vote);
-    cluster.ledger("a").log.changeMembers(cluster.members("a", "b"));
-    cluster.await("the joint entry", () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+    cluster.logJointEntry("a", "b");
     cluster.assertStays("b lacks it", () -> cluster.status("b").members().size() == 3);
 
     cluster.kill("a", "b", "c");
@@ -105,6 +108,20 @@ class MoveElectionTest extends ClusterStory {
     cluster.start("a", "b", "c");
 
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void aMemberLearnsThatItHasLeftThoughTheOthersDidNotNeedIt() throws Exception {
+    cluster.electionMillis = 2_000;
+    cluster.found("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    var told = new AtomicBoolean();
+    cluster.wires.watcher =
+        call -> told.compareAndSet(false, call.to().equals("c") && call.admits("a"));
+
+    cluster.changeMembers("a", "b");
+
+    cluster.await("c to be told", told::get);
   }
 
   @Test
@@ -129,13 +146,13 @@ class MoveElectionTest extends ClusterStory {
 
   @Test
   void aLeaderThatWasElectedInMidChangeLetsGoOfTheMemberThatLeft() throws Exception {
-    cluster.electionMillis = 500;
+    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
+    cluster.awaitNoLag("a");
     cluster.wires.drop(Wires.Call::carriesEntries);
     cluster.wires.drop(c -> c.request() instanceof Message.Vote && !c.from().equals("a"));
     Ledger a = cluster.ledger("a");
-    a.log.changeMembers(cluster.members("a", "b"));
-    cluster.await("the joint entry", () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+    cluster.logJointEntry("a", "b");
     a.log.resign(a.term);
     cluster.await("a to drop c", () -> cluster.status("a").members().size() == 2);
     cluster.wires.heal();

@@ -133,12 +133,12 @@ class ReplacementTest extends ClusterStory {
   void aRemovalThatNeverCommittedSparesNoAnswer() throws Exception {
     cluster.electionMillis = 500;
     cluster.found("a", "b", "c");
+    cluster.awaitNoLag("a");
     cluster.wires.drop(call -> call.from().equals("a") && call.carriesEntries());
     var onlyA =
         cluster.wires.drop(c -> c.request() instanceof Message.Vote && !c.from().equals("a"));
     Ledger a = cluster.ledger("a");
-    a.log.changeMembers(cluster.members("a", "b"));
-    cluster.await("the joint entry", () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+    cluster.logJointEntry("a", "b");
     a.log.resign(a.term);
     cluster.await("a to drop c", () -> cluster.status("a").members().size() == 2);
     cluster.wires.isolate("a");

@@ -79,6 +79,14 @@ class RottenSnapshotTest extends ClusterStory {
     Files.delete(table);
     Files.createSymbolicLink(table, root); // It opens, and fails each read.
 
+    Path damaged = cluster.dir("a").resolve("group-0/damaged");
+    cluster.wires.drop(
+        call ->
+            call.from().equals("b")
+                && call.request() instanceof Message.Vote
+                && !Files.exists(damaged));
+    cluster.lead("a");
+
     cluster.start("c");
 
     cluster.awaitReady("c");

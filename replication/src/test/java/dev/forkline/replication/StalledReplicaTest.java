@@ -23,6 +23,8 @@ class StalledReplicaTest extends ClusterStory {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCandidateThatCouldNotWriteItsVoteStandsAgain(boolean toldToStand) throws Exception {
+    cluster.electionMillis =
+        1_000; // Another's election would fail b's log, which is another story.
     cluster.found("a", "b", "c");
     var behind = cluster.wires.drop(call -> call.to().equals("c") && call.carriesEntries());
     cluster.commit("on a and b");
@@ -47,6 +49,7 @@ class StalledReplicaTest extends ClusterStory {
 
   @Test
   void anOrderToStandDoesNotRaiseTheTermForEver() throws Exception {
+    cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     var mended = new CompletableFuture<Void>();
     var cut = new AtomicBoolean();

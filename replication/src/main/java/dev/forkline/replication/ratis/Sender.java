@@ -134,6 +134,26 @@ final class Sender extends LogAppenderBase {
     } finally {
       unpin();
     }
+    if (isLeaving()) {
+      Thread.startVirtualThread(this::tellItHasLeft); // Ratis interrupts this one.
+    }
+  }
+
+  /**
+   * The change can commit before its entry may go to this member, which would then call for votes.
+   */
+  private void tellItHasLeft() {
+    try {
+      getFollower().setNextIndex(held + 1);
+      var request = nextRequest();
+      if (request != null
+          && getServer().getInfo().isLeader()
+          && getServer().getInfo().getCurrentTerm() == term) {
+        owner.call(Protos.member(getFollower().getPeer()), new Message.Append(request));
+      }
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("{} is not told that it has left", getFollower().getName(), e);
+    }
   }
 
   /** Returns whether to go on without waiting for the next heartbeat. Throws for our own faults. */
