@@ -213,7 +213,7 @@ final class Parts {
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
     Bystanders.answer(mesh, host);
-    recovery = new Recovery(mesh, host);
+    recovery = new Recovery(mesh, host, allegiance);
     invitations = new Invitations(mesh, metadata, shards);
     mover =
         own(

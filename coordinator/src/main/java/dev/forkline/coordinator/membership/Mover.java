@@ -145,7 +145,7 @@ public final class Mover implements AutoCloseable {
 
   /** From the nodes themselves, so that the metadata group can find a member that has moved. */
   private void learnAddresses() {
-    for (Contact contact : mesh.contacts()) {
+    for (Contact contact : mesh.contacts(metadata.topology())) {
       if (!contact.member().equals(addresses.put(contact.id(), contact.member()))) {
         host.setAddress(contact.member());
       }

@@ -30,8 +30,10 @@ public final class Recovery {
 
   private final Peers peers;
   private final Host host;
+  private final Allegiance allegiance;
 
-  public Recovery(Peers peers, Host host) {
+  public Recovery(Peers peers, Host host, Allegiance allegiance) {
+    this.allegiance = allegiance;
     this.peers = peers;
     this.host = host;
     peers.answer(GO_ON, this::resumeHere);
@@ -62,6 +64,7 @@ public final class Recovery {
   }
 
   private CompletableFuture<Outcomes> resumeHere(GoOn order) {
+    allegiance.goOn();
     var outcomes = new ConcurrentHashMap<Integer, String>();
     var asked = new ArrayList<CompletableFuture<Void>>();
     for (Log log : host.logs()) {
