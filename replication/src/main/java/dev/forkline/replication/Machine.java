@@ -33,6 +33,12 @@ public interface Machine {
    */
   void snapshot(Path directory) throws IOException;
 
+  /**
+   * Checks a file that is new in a snapshot, before that is published. Unlike the other calls, it
+   * comes at any time. If it throws, the replica starts again from the snapshot before.
+   */
+  default void verify(Path file) throws IOException {}
+
   /** Asks for a snapshot sooner than usual, where entries are dear to apply for their size. */
   default long maxReplayBytes() {
     return Long.MAX_VALUE;

@@ -30,6 +30,7 @@ final class Ledger implements Machine {
   volatile Hook beforeApply = () -> {};
   volatile Hook duringSnapshot = () -> {};
 
+  volatile Hook whenVerifying = () -> {};
   private final String node;
   private final History history;
   private final Path bulk;
@@ -92,6 +93,11 @@ final class Ledger implements Machine {
     var lines = new ArrayList<>(entries());
     lines.addFirst("ledger");
     Files.write(directory.resolve("entries"), lines, ISO_8859_1);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    whenVerifying.run();
   }
 
   @Override

@@ -35,6 +35,7 @@ final class ShardReplica implements Machine {
     this.log = log;
     this.store = store;
     this.shards = shards;
+    store.reportTo(new Refetch(log));
   }
 
   @Nullable Term term() {
@@ -96,6 +97,11 @@ final class ShardReplica implements Machine {
     synchronized (applying) { // A backup's checkpoint, too, must fall between two batches.
       store.snapshot(directory);
     }
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    store.verify(file);
   }
 
   @Override

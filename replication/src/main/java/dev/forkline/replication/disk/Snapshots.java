@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica's snapshots. It keeps the latest, and any that a follower is catching up from. */
 public final class Snapshots {
+  /** The machine's own test of one of its files. */
+  public interface Check {
+    void verify(Path file) throws IOException;
+  }
+
   private final Path dir;
   private final List<Snapshot> pinned = new ArrayList<>();
   private final Object dropping = new Object();
@@ -69,7 +74,12 @@ public final class Snapshots {
 
   /** Makes the begun snapshot durable, and the latest. */
   public void publish(Position position, byte[] configuration) throws IOException {
-    var manifest = new Manifest(position, configuration, syncNewFiles());
+    publish(position, configuration, _ -> {});
+  }
+
+  /** The same, unless a file that the last snapshot lacks fails the check. */
+  public void publish(Position position, byte[] configuration, Check check) throws IOException {
+    var manifest = new Manifest(position, configuration, syncNewFiles(check));
     Disk.write(Snapshot.manifestIn(draft()), manifest);
     Path place = place(dir, position);
     Disk.rename(draft(), place);
@@ -99,7 +109,7 @@ public final class Snapshots {
   }
 
   /** A file that the last snapshot links to as well has been summed and synced already. */
-  private List<Manifest.Item> syncNewFiles() throws IOException {
+  private List<Manifest.Item> syncNewFiles(Check check) throws IOException {
     Snapshot last = latest;
     Map<String, Manifest.Item> known = new HashMap<>();
     if (last != null) {
@@ -116,10 +126,17 @@ public final class Snapshots {
       }
       Disk.sync(path);
       if (Files.isRegularFile(path)) {
-        items.add(new Manifest.Item(name, Files.size(path), Snapshot.scan(path, (_, _) -> {})));
+        items.add(summed(name, path, check));
       }
     }
     return items;
+  }
+
+  /** The check comes last, so that the sum is known to be of sound bytes. */
+  private static Manifest.Item summed(String name, Path file, Check check) throws IOException {
+    var item = new Manifest.Item(name, Files.size(file), Snapshot.scan(file, (_, _) -> {}));
+    check.verify(file);
+    return item;
   }
 
   /** Deletes the snapshots before the latest that no follower needs. */

@@ -72,6 +72,11 @@ final class Driver {
     }
   }
 
+  /** Applying goes on meanwhile. */
+  void verify(Path file) throws IOException {
+    machine.get().verify(file);
+  }
+
   long maxReplayBytes() {
     try (var _ = AutoCloseableLock.acquire(calling)) {
       return machine.get().maxReplayBytes();

@@ -38,7 +38,8 @@ public final class Hosts {
   /**
    * As {@link #found(Path, int, List)}, with a first state.
    *
-   * @param snapshot a directory that {@link Machine#snapshot} filled, which is copied
+   * @param snapshot a directory that {@link Machine#snapshot} filled, whose files are linked, and
+   *     so must be on the same file system
    */
   public static void found(Path dataDir, int group, List<Member> members, @Nullable Path snapshot)
       throws IOException {

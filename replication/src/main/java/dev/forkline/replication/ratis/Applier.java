@@ -129,7 +129,7 @@ final class Applier extends BaseStateMachine {
 
   private void publish(Position position, byte[] members) {
     try {
-      files.snapshots().publish(position, members);
+      files.snapshots().publish(position, members, owner::verify);
       owner.changed();
     } catch (IOException | RuntimeException e) {
       owner.failed(e);

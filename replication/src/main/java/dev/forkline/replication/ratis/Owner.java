@@ -13,6 +13,8 @@ public interface Owner {
 
   void snapshot(Path directory) throws IOException;
 
+  void verify(Path file) throws IOException;
+
   /** The machine's own bound on the log that a start must apply. */
   long maxReplayBytes();
 
