@@ -105,6 +105,7 @@ public final class Bystanders implements Witnesses {
     if (!origin.alone()) {
       return ask(live); // It has one replica by choice, and a config that need not name anyone.
     }
+    Allegiance.announceFounding(mesh);
     boolean spreads = origin.spreads();
     List<String> silent =
         seeds.notAmong(live).stream().filter(seed -> !removed.contains(seed)).toList();
