@@ -1,44 +1,52 @@
 package dev.forkline.runbook;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One call of a function fails its step before it can fill a heap or a stack. */
 class HugeValuesTest {
-  /** A text of 9 million copies. */
-  private static final String LONG = "steps.a.text.replace('x', steps.a.text.replace('x', '%s'))";
-
   private static final String REPLY =
       "{'text':'" + "x".repeat(3_000) + "','tiny':[" + "1e-300,".repeat(220_000) + "0]}";
 
-  static Stream<String> fillers() {
+  /** Each has an operand that is within the budget, and a call on it. */
+  static Stream<Arguments> fillers() {
     return Stream.of(
-        "'%s %s %s %s'.format([steps.a.tiny, steps.a.tiny, steps.a.tiny, {'k': steps.a.tiny}])",
-        "'%.900000000f'.format([1.0])",
-        LONG.formatted("é") + ".split('')",
-        "json.decode('[' + "
-            + LONG.formatted("0,")
-                .replace(
-                    "steps.a.text.replace('x', steps",
-                    "steps.a.text.substring(1400).replace('x', steps")
-            + " + '0]')");
+        arguments("[steps.a.tiny, {'k': steps.a.tiny}]", "'%s %s'.format(@)"),
+        arguments("[1.0]", "'%.900000000f'.format(@)"),
+        arguments(repeated("é", 3_000), "@.split('')"),
+        arguments("'[' + " + repeated("{},", 1_000) + " + '0]'", "json.decode(@)"));
+  }
+
+  private static String repeated(String text, int times) {
+    return "steps.a.text.substring(0, %d).replace('x', steps.a.text.replace('x', '%s'))"
+        .formatted(times, text);
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }
 
   @ParameterizedTest
   @MethodSource("fillers")
-  void aResultIsWeighedBeforeItIsBuilt(String expression) {
-    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = thread.getCurrentThreadAllocatedBytes();
+  void aResultIsWeighedBeforeItIsBuilt(String operand, String call) {
+    long start = allocatedBytes();
+    assertThat(ExpressionsTest.evaluate("${{ size(" + operand + ") }}", REPLY))
+        .containsOnlyDigits();
+    long forOperand = allocatedBytes() - start;
 
-    assertThat(ExpressionsTest.evaluate("${{ size(" + expression + ") }}", REPLY))
+    assertThat(ExpressionsTest.evaluate("${{ size(" + call.replace("@", operand) + ") }}", REPLY))
         .contains("more work than one step may do");
-    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(200L << 20);
+
+    // The result would take over 600 MB.
+    assertThat(allocatedBytes() - start - 2 * forOperand).isLessThan(300L << 20);
   }
 
   @Test

@@ -1,10 +1,9 @@
 package dev.forkline.runbook.expression;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.StringJoiner;
 
 /** The functions on text that the library gets wrong. Places are counted in code points. */
 final class Texts {
@@ -12,7 +11,11 @@ final class Texts {
 
   /** Each item reads as it would in a placeholder. */
   static String join(Collection<?> items, Object glue) {
-    return items.stream().map(Texts::shown).collect(joining(text("join", glue)));
+    var joined = new StringJoiner(text("join", glue));
+    for (Object item : items) {
+      Budget.CURRENT.get().foresee(joined.add(shown(item)).length());
+    }
+    return joined.toString();
   }
 
   private static String shown(Object item) {

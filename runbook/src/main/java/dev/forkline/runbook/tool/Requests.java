@@ -50,16 +50,6 @@ public final class Requests {
     return build(tool, dialect, args, idempotencyKey, NullNode.getInstance(), secrets);
   }
 
-  /** The same, in the original dialect. */
-  public static Request build(
-      Tool tool,
-      Json args,
-      @Nullable String idempotencyKey,
-      Function<String, @Nullable String> secrets)
-      throws RequestException {
-    return build(tool, Dialect.ORIGINAL, args, idempotencyKey, secrets);
-  }
-
   /** The same, for a request about a job. */
   public static Request build(
       Tool tool,
