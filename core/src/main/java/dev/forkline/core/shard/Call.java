@@ -211,9 +211,15 @@ final class Call implements Outlook.Call {
       Pause pause = requireNonNull(refused.pause);
       // By the earliest that it can have begun, so that a slow report fails no step.
       long endsAt = pause.endsAt(refused.sentAt + refused.tookMillis);
-      long excused = refused.wasCrowdedOut() ? RetryTime.CROWDED_MILLIS : 0;
-      if (endsAt - excused > time.until(now + retryMillisLeft())) {
-        giveUp(refused, pause.reason());
+      // Serial mode may never have met a refusal of a guess, or one that guesses caused.
+      boolean excused = refused.guessed || refused.wasCrowdedOut();
+      if (endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > time.until(now + retryMillisLeft())) {
+        if (refused.guessed) {
+          time.dropPause();
+          forgetRefusal();
+        } else {
+          giveUp(refused, pause.reason());
+        }
       }
     }
     return isSettled();

@@ -24,6 +24,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -353,6 +354,10 @@ final class Reads {
         tool,
         version.args(),
         Priority.of(prefix.submission().priority()));
+  }
+
+  Dialect dialect() {
+    return prefix.dialect();
   }
 
   long startedAt() {

@@ -130,6 +130,11 @@ final class RetryTime {
     return new Progress.Retry(item, tool, rounded, allowedAt, abandoned);
   }
 
+  void dropPause() {
+    allowedAt = 0;
+    retryAt = 0;
+  }
+
   void allowFrom(long time) {
     allowedAt = Math.max(allowedAt, time);
     retryAt = Math.max(retryAt, allowedAt);

@@ -13,8 +13,11 @@ import dev.forkline.core.sharing.SharedQuery;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A read's {@code retry_for} counts the tool's time and the pauses, and no delay of the cluster.
@@ -85,6 +88,24 @@ class RetryTimeTest {
     assertThat(story.readsOf("look")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"30000, 30000", "3600000, 0"})
+  void aGuessThatItsToolShedsFailsNoStep(long pauseMillis, long waitMillis) {
+    var story = new Story("steps: [{id: slow, tool: owners}, {id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.readsOf("look").getLast(), refusal(pauseMillis));
+    story.reply("slow", "1");
+    long turnAt = story.now();
+    while (story.readsOf("look").size() == 1 && story.status("a") == Status.RUNNING) {
+      story.pass(1_000);
+    }
+    story.reply("look", "2");
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.now() - turnAt).isEqualTo(waitMillis);
+  }
+
   @Test
   void aHedgesErrorDoesNotEndThePauseThatTheAttemptBesideItGot() {
     var story = new Story("steps: [{id: look, tool: logs}]");
@@ -141,7 +162,7 @@ class RetryTimeTest {
     story.on(new Event.WorkerLost(Story.WORKER));
     story.pass(30);
     String tool = requireNonNull(story.stage.tool("default", "metrics")).digest();
-    var query = new SharedQuery("default", tool, Story.json("{}").digest());
+    var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
     var neighbour = new Seeker(story.commons, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(neighbour.offer(new CallId(7, 1, 1), 10_000, story.now())).isTrue();
     story.pass(5_500);

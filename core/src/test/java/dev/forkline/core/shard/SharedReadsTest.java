@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
@@ -14,6 +15,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -70,7 +72,7 @@ class SharedReadsTest {
   /** A workflow of another shard opens a call. Returns how to answer it. */
   private static Runnable neighbourCalls(Story story, String output) {
     String tool = Objects.requireNonNull(story.stage.tool("default", "metrics")).digest();
-    var query = new SharedQuery("default", tool, Story.json("{}").digest());
+    var query = SharedQuery.of("default", tool, Dialect.REVISED, Story.json("{}"));
     var call = new CallId(7, 1, story.now());
     var seeker = new Seeker(story.commons, query, new Requirement(null, 0, 0, 0), () -> {});
     assertThat(seeker.offer(call, 10_000, story.now())).isTrue();
@@ -378,6 +380,19 @@ class SharedReadsTest {
             callOf(story, "a", "load").call().id(), new Outcome.Unknown("503", 0), 1_100));
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void workflowsThatReadTheToolsExpressionsDifferentlyShareNothing() {
+    var story = new Story("steps: [{id: load, tool: metrics}]");
+    story.stage.format = Formats.SECOND;
+    submit(story, "old", "{}");
+    story.pass(100);
+    story.stage.format = Formats.THIRD;
+    submit(story, "new", "{}");
+    story.pass(100);
+
+    assertThat(callers(story)).containsExactly("old", "new");
   }
 
   @Test
