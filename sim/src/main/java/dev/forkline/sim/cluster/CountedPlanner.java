@@ -1,11 +1,11 @@
 package dev.forkline.sim.cluster;
-import dev.forkline.core.state.Submission;
 
 import static dev.forkline.sim.world.Violation.require;
 
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Step;
 import java.util.List;
 
