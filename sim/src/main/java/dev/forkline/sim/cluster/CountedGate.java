@@ -119,6 +119,11 @@ final class CountedGate implements Gate {
     }
 
     @Override
+    public boolean wasCrowdedOut() {
+      return permit.wasCrowdedOut();
+    }
+
+    @Override
     public void settle(boolean needed, long now) {
       require(unsettled, "a speculative permit is settled once", tool);
       unsettled = false;
