@@ -1,6 +1,7 @@
 package dev.forkline.worker;
 
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Address;
@@ -24,6 +25,7 @@ final class Coordinators {
   private final Map<String, Link> links = new HashMap<>();
   private long revision = Long.MIN_VALUE;
   private long linkedAt;
+  private int asked;
   private @Nullable String cluster;
 
   Coordinators(Network network, List<Address> seeds, Link.Handler handler) {
@@ -92,6 +94,16 @@ final class Coordinators {
     Link link = links.get(coordinator);
     if (link != null) {
       link.send(Codec.encode(message));
+    }
+  }
+
+  /** Each time to the next that can answer, since any one of them may be cut off. */
+  void askOne(List<? extends Uplink> questions) {
+    List<Link> able =
+        links.values().stream().filter(link -> link.peer().format() >= Formats.THIRD).toList();
+    if (!able.isEmpty()) {
+      Link link = able.get(Math.floorMod(asked++, able.size()));
+      questions.forEach(question -> link.send(Codec.encode(question)));
     }
   }
 

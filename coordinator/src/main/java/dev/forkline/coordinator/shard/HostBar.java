@@ -3,6 +3,8 @@ package dev.forkline.coordinator.shard;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each order to its namespace's limit on hosts as it leaves. A look when the tool is defined
@@ -23,6 +25,16 @@ final class HostBar {
           new ToWorker.Release(checked(call, catalog), write, deadline);
       default -> order;
     };
+  }
+
+  /** Why the reads that a worker goes on with must stop. A copy that is behind stops none. */
+  static @Nullable String ofOpenReads(String namespace, Json tool, LocalCatalog catalog) {
+    if (!catalog.isCurrent()) {
+      return null;
+    }
+    return catalog.state().namespaces().containsKey(namespace)
+        ? catalog.whyBarred(namespace, tool)
+        : "its namespace has been deleted";
   }
 
   private static ToolCall checked(ToolCall call, LocalCatalog catalog) {

@@ -25,6 +25,7 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
+import dev.forkline.runbook.Json;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.Stores;
 import java.io.IOException;
@@ -202,6 +203,17 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   @Override
   public void lost(WorkerId worker) {
     terms().forEach(term -> term.post(new Event.WorkerLost(worker)));
+  }
+
+  @Override
+  public @Nullable String clusterId() {
+    Topology topology = node.metadata().topology();
+    return topology == null ? null : topology.clusterId();
+  }
+
+  @Override
+  public @Nullable String whyBarred(String namespace, Json tool) {
+    return HostBar.ofOpenReads(namespace, tool, node.metadata().catalog());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
@@ -14,6 +15,7 @@ import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Json;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import java.util.Comparator;
@@ -45,6 +47,16 @@ public final class WorkerPool implements Workers, Link.Handler {
 
     /** Says which shards will send a draining worker nothing more. */
     CompletableFuture<Downlink.Clear> clear(WorkerId worker);
+
+    /** Null until this node knows it. */
+    default @Nullable String clusterId() {
+      return null;
+    }
+
+    /** Why a namespace's open reads of a tool must stop, or null unless that is certain. */
+    default @Nullable String whyBarred(String namespace, Json tool) {
+      return null;
+    }
   }
 
   private record Roster(List<WorkerId> up, WorkerOrder takingCalls) {}
@@ -162,11 +174,20 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   /** Tells every worker, now and when it connects, which coordinators to dial. */
   public synchronized void advertise(long revision, List<String> addresses) {
-    if (coordinators == null || !coordinators.addresses().equals(addresses)) {
-      var next = new Downlink.Coordinators(revision, addresses);
+    var next = new Downlink.Coordinators(revision, addresses, listener.clusterId());
+    if (coordinators == null
+        || !coordinators.addresses().equals(addresses)
+        || !Objects.equals(coordinators.cluster(), next.cluster())) {
       coordinators = next;
-      byId.values().forEach(worker -> worker.send(next));
+      byId.values().forEach(worker -> introduce(next, worker));
     }
+  }
+
+  private static void introduce(Downlink.Coordinators list, WorkerLink worker) {
+    worker.send(
+        worker.link.peer().format() >= Formats.THIRD
+            ? list
+            : new Downlink.Coordinators(list.revision(), list.addresses()));
   }
 
   public List<NodeStatus.Worker> status() {
@@ -198,7 +219,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       replaced.link.close();
     }
     if (coordinators != null) {
-      worker.send(coordinators);
+      introduce(coordinators, worker);
     }
   }
 
@@ -210,6 +231,12 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
+      case Uplink.Calling(var namespace, var tool) -> {
+        String why = listener.whyBarred(namespace, tool);
+        if (why != null) {
+          worker.send(new Downlink.Barred(namespace, tool, why));
+        }
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,4 +52,8 @@ public sealed interface Downlink {
    * and every shard is named, the worker need not wait for intents that might be on their way.
    */
   record Clear(List<Integer> shards, int shardCount) implements Downlink {}
+
+  /** The calls of an {@link Uplink.Calling} must make no further request. */
+  @Since(Formats.THIRD)
+  record Barred(String namespace, Json tool, String why) implements Downlink {}
 }

@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
 
 /** From a worker to a coordinator. */
@@ -32,4 +33,10 @@ public sealed interface Uplink {
 
   /** Answers {@link Downlink.Check}, and only when that worker has certainly exited. */
   record Exited(WorkerId worker) implements Uplink {}
+
+  /**
+   * Asks whether a read that takes many requests may go on. Only a {@link Downlink.Barred} answers.
+   */
+  @Since(Formats.THIRD)
+  record Calling(String namespace, Json tool) implements Uplink {}
 }

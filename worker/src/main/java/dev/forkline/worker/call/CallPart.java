@@ -14,6 +14,7 @@ record CallPart(
     ToolCall call,
     ReplyRoom room,
     Sending sending,
+    Bars.Pass pass,
     Verdicts verdicts,
     HttpCall.Maker maker,
     Verdicts.AnswerReader reader,

@@ -43,6 +43,7 @@ final class HttpCall {
 
   private final Http http;
   private final Order first;
+  private final Bars.Pass pass;
   private final Signer signer;
   private final Maker maker;
   private final Verdicts.AnswerReader reader;
@@ -56,18 +57,18 @@ final class HttpCall {
   HttpCall(
       Http http,
       Order first,
-      Verdicts verdicts,
+      CallPart part,
       Signer signer,
       Maker maker,
-      Verdicts.AnswerReader reader,
       Executor thread,
       Consumer<Outcome> report) {
     this.http = http;
     this.first = first;
-    this.verdicts = verdicts;
+    this.verdicts = part.verdicts();
+    this.pass = part.pass();
     this.signer = signer;
     this.maker = maker;
-    this.reader = reader;
+    this.reader = part.reader();
     this.thread = thread;
     this.report = report;
   }
@@ -83,7 +84,15 @@ final class HttpCall {
 
   private void send(Request request, long sendBy, Executor when) {
     Order order = first.then(signer.sign(request), first.write(), sendBy, first.timeoutAt());
-    when.execute(() -> http.send(order, ending -> ended(request, ending)));
+    when.execute(
+        () -> {
+          String barred = pass.whyBarred();
+          if (barred == null) {
+            http.send(order, ending -> ended(request, ending));
+          } else {
+            report.accept(failure(barred));
+          }
+        });
   }
 
   private void ended(Request request, Ending ending) {

@@ -49,10 +49,12 @@ final class JobCall implements JobMachine.Shell {
   private final Tool tool;
   private final Job job;
   private final ReplyRoom room;
+  private final Bars.Pass pass;
   private final Means means;
   private final Keyring keyring;
   private final Consumer<Outcome> report;
   private final JobMachine machine;
+  private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
   /** Of this attempt alone. An earlier attempt's job may be too old, or cancelled at any time. */
   private final String key = UUID.randomUUID().toString();
@@ -60,10 +62,17 @@ final class JobCall implements JobMachine.Shell {
   private volatile JsonNode id = NullNode.getInstance();
   private Future<?> timer = CompletableFuture.completedFuture(true);
 
-  JobCall(ToolCall call, Tool tool, ReplyRoom room, Means means, Consumer<Outcome> report) {
+  JobCall(
+      ToolCall call,
+      Tool tool,
+      ReplyRoom room,
+      Bars.Pass pass,
+      Means means,
+      Consumer<Outcome> report) {
     this.call = call;
     this.tool = tool;
     this.room = room;
+    this.pass = pass;
     this.means = means;
     this.report = report;
     job = requireNonNull(tool.endpoint().job());
@@ -71,7 +80,9 @@ final class JobCall implements JobMachine.Shell {
     machine = new JobMachine(tool, this, now());
   }
 
-  void start(long deadline, CompletableFuture<Outcome> stopped) {
+  /** Completes {@code over} once it makes no more requests, which may be after its report. */
+  void start(long deadline, CompletableFuture<Outcome> stopped, CompletableFuture<Boolean> over) {
+    var _ = finished.thenAccept(over::complete);
     onLoop(() -> machine.start(deadline - room.waitedMillis()));
     var _ = stopped.thenAccept(outcome -> onLoop(() -> machine.stop(outcome, now())));
   }
@@ -91,6 +102,8 @@ final class JobCall implements JobMachine.Shell {
               if (machine.nextWakeAt() != JobMachine.NEVER) {
                 timer =
                     means.loop().schedule(this::wake, machine.nextWakeAt() - now(), MILLISECONDS);
+              } else {
+                finished.complete(true);
               }
             });
   }
@@ -143,6 +156,7 @@ final class JobCall implements JobMachine.Shell {
                   call,
                   room,
                   new Sending(null),
+                  pass,
                   new Verdicts(asked, dialect, call.args(), false, used),
                   args -> Requests.build(asked, dialect, args, key, id, used::get),
                   request == JobRequest.FETCH ? Verdicts::success : this::read,
