@@ -157,7 +157,10 @@ final class Parts {
     var allegiance =
         new Allegiance(
             data.allegiance(), seeds, founding == null ? null : founding.topology().clusterId());
-    door = new Door(ClusterClock::monotonicMillis, QuotaKeeper.among(mesh, this::quotaOf));
+    door =
+        new Door(
+            ClusterClock::monotonicMillis,
+            QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf));
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
     stores.waiveBudgetWhile(this::isSpreading);
     upgrade = new Upgrade(mesh, metadata, network::peers);
@@ -326,6 +329,12 @@ final class Parts {
     WorkerPool workers = shards.workers();
     long delayMillis = shards.tailDelayMillis() + workers.lateMillis();
     workers.intake().advance(Pulse.MILLIS, delayMillis);
+  }
+
+  /** A node of an older format does not count its live workflows by shard. */
+  private int shardsThatCount() {
+    Topology topology = metadata.topology();
+    return topology == null || metadata.catalog().format() < Formats.THIRD ? 0 : topology.shards();
   }
 
   private @Nullable NamespaceQuota quotaOf(String namespace) {

@@ -92,7 +92,7 @@ public final class Door implements Admission {
       quotas.tell(each.getKey(), tab.live(), now);
       tabs.computeIfPresent(each.getKey(), (_, still) -> still.isIdle() ? null : still);
     }
-    quotas.forgetIdle(now);
+    quotas.tend(now);
     overloaded = holding;
     guessing =
         holding || next.lacksRoomForTheBiggest()
@@ -195,6 +195,11 @@ public final class Door implements Admission {
   /** A namespace's oldest job is still waiting for a side thread, and has for so long. */
   public void standing(String namespace, long waitedMillis) {
     tab(namespace).standing(waitedMillis);
+  }
+
+  /** Where a term's leader counts its workflows, before it tells {@link #live} of each. */
+  public LiveCounts.Seat seat(int shard, long term) {
+    return quotas.counts.seat(shard, term);
   }
 
   /** The node leads more live workflows of a namespace, or fewer. */

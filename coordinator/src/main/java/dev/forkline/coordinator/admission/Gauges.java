@@ -1,11 +1,19 @@
 package dev.forkline.coordinator.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
 import dev.forkline.coordinator.clock.ClusterClock;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 
 /** Reads the heap and the disk for the node's {@link Load}. */
 public final class Gauges {
@@ -24,6 +32,8 @@ public final class Gauges {
 
   private long collectedAt = ClusterClock.monotonicMillis();
 
+  private final HeapTrend trend = new HeapTrend(collectedAt);
+
   public Gauges(Path data) {
     this.data = data;
   }
@@ -34,8 +44,7 @@ public final class Gauges {
 
   /** The share of the heap that collections could not free. */
   public double heap() {
-    long used = oldPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-    double share = (double) used / Runtime.getRuntime().maxMemory();
+    double share = share(MemoryPoolMXBean::getUsage);
     long now = ClusterClock.monotonicMillis();
     // Much of it may be garbage, and a node that refuses work makes too little to cause a
     // collection. It would then refuse for ever.
@@ -43,6 +52,22 @@ public final class Gauges {
       collectedAt = now;
       Thread.ofPlatform().name("collect").daemon().start(System::gc);
     }
-    return share;
+    return trend.share(share, collectedShare(), now);
+  }
+
+  /** Any collection frees the large arrays that have died. */
+  private double collectedShare() {
+    return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+        .map(GarbageCollectorMXBean::getLastGcInfo)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(GcInfo::getEndTime))
+        .map(
+            last -> share(pool -> requireNonNull(last.getMemoryUsageAfterGc().get(pool.getName()))))
+        .orElse(0.0);
+  }
+
+  private double share(Function<MemoryPoolMXBean, MemoryUsage> usage) {
+    long used = oldPools.stream().map(usage).mapToLong(MemoryUsage::getUsed).sum();
+    return (double) used / Runtime.getRuntime().maxMemory();
   }
 }

@@ -22,6 +22,8 @@ public record Load(
     double cores) {
   public static final Load NONE = new Load(0, Long.MAX_VALUE, 0, 0, 0, 0, 0, 1);
 
+  static final double FULL_HEAP = 0.85;
+
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
   /** Disks are uneven even when idle, and only some steps wait for a commit. */
@@ -50,7 +52,7 @@ public record Load(
   }
 
   boolean lacksRoomForAny() {
-    return heap > 0.85 || lacksDisk();
+    return heap > FULL_HEAP || lacksDisk();
   }
 
   public boolean lacksDisk() {

@@ -30,9 +30,11 @@ public final class QuotaKeeper {
   private record Heard(int live, long at) {}
 
   private static final Topic<Count> COUNTS = new Topic<>("quota", Count.class);
+  private static final Topic<LiveCounts.Census> CENSUS =
+      new Topic<>("quota-census", LiveCounts.Census.class);
   private static final long RETELL_MILLIS = 500;
 
-  /** A node that is silent for so long has lost its shards to others, which count them now. */
+  /** Before format 3, a node that is silent for so long is taken to have lost its shards. */
   private static final long STALE_MILLIS = 3 * RETELL_MILLIS;
 
   /** At the limit, each node still gathers its news into this many parts of a large quota. */
@@ -40,23 +42,41 @@ public final class QuotaKeeper {
 
   private final Consumer<Count> broadcast;
   private final IntSupplier nodes;
+  private final IntSupplier shards;
+  final LiveCounts counts;
+  private long censusAt = Long.MIN_VALUE;
   private final Function<String, @Nullable NamespaceQuota> catalog;
   private final Map<String, Book> books = new ConcurrentHashMap<>();
 
+  /** {@code shards} gives 0 while some node cannot count by shard. */
   QuotaKeeper(
       Consumer<Count> broadcast,
+      Consumer<LiveCounts.Census> census,
       IntSupplier nodes,
+      IntSupplier shards,
       Function<String, @Nullable NamespaceQuota> catalog) {
     this.broadcast = broadcast;
     this.nodes = nodes;
+    this.shards = shards;
+    counts = new LiveCounts(census, namespace -> catalog.apply(namespace) != null);
     this.catalog = catalog;
   }
 
   /** Only a cluster of the second format has quotas, so no older node is told of one. */
-  public static QuotaKeeper among(Peers peers, Function<String, @Nullable NamespaceQuota> catalog) {
+  public static QuotaKeeper among(
+      Peers peers, IntSupplier shards, Function<String, @Nullable NamespaceQuota> catalog) {
     var keeper =
         new QuotaKeeper(
-            count -> peers.broadcast(COUNTS, count), () -> peers.live().size(), catalog);
+            count -> peers.broadcast(COUNTS, count),
+            census -> {
+              if (shards.getAsInt() > 0) {
+                peers.broadcast(CENSUS, census);
+              }
+            },
+            () -> peers.live().size(),
+            shards,
+            catalog);
+    peers.listen(CENSUS, (_, census) -> keeper.counts.hear(census));
     peers.listen(COUNTS, (from, count) -> keeper.hear(from, count, ClusterClock.monotonicMillis()));
     return keeper;
   }
@@ -88,7 +108,12 @@ public final class QuotaKeeper {
     }
   }
 
-  void forgetIdle(long now) {
+  /** One thread calls it, after each reading. */
+  void tend(long now) {
+    if (censusAt <= now - RETELL_MILLIS) {
+      censusAt = now;
+      counts.tell(null);
+    }
     books.values().removeIf(book -> book.isIdle(now));
   }
 
@@ -124,7 +149,10 @@ public final class QuotaKeeper {
     }
 
     synchronized @Nullable String take(int liveHere, long now) {
-      if (liveRoom(liveHere, now) < 1) {
+      if (quota.maxLive() != null && counts.shards() < shards.getAsInt()) {
+        return "Namespace %s has a quota, and some shards have not yet counted its live workflows."
+            .formatted(namespace);
+      } else if (liveRoom(liveHere, now) < 1) {
         return "Namespace %s is at its quota of %d live workflows."
             .formatted(namespace, quota.maxLive());
       } else if (rateRoom(now) < 1) {
@@ -182,14 +210,18 @@ public final class QuotaKeeper {
       toldLive = liveHere;
       toldAt = now;
       untoldStarts = 0;
+      counts.tell(namespace);
       broadcast.accept(count);
     }
 
     private double liveRoom(int liveHere, long now) {
       Integer limit = quota.maxLive();
       forgetSilent(now);
-      return limit == null
-          ? Double.MAX_VALUE
+      if (limit == null) {
+        return Double.MAX_VALUE;
+      }
+      return shards.getAsInt() > 0
+          ? limit - counts.live(namespace)
           : limit - liveHere - others.values().stream().mapToInt(Heard::live).sum();
     }
 

@@ -265,7 +265,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         mishap,
         node,
         leaders::get,
-        new TermTime(node.admission(), side),
+        new TermTime(node.admission(), side, seat),
         threads,
         readers);
   }

@@ -1,7 +1,9 @@
 package dev.forkline.coordinator.shard;
 
 import dev.forkline.coordinator.admission.Door;
+import dev.forkline.coordinator.admission.LiveCounts;
 import dev.forkline.core.port.Timeshare;
+import dev.forkline.core.shard.Seat;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.expression.Ration;
 import java.util.HashMap;
@@ -19,9 +21,11 @@ final class TermTime implements Timeshare {
 
   private final Door door;
   private final SideThreads side;
+  final LiveCounts.Seat counted;
   private final Map<String, Integer> live = new HashMap<>();
 
-  TermTime(Door door, SideThreads side) {
+  TermTime(Door door, SideThreads side, Seat seat) {
+    counted = door.seat(seat.shard(), seat.term());
     this.door = door;
     this.side = side;
   }
@@ -57,6 +61,7 @@ final class TermTime implements Timeshare {
   @Override
   public void live(String namespace, int change) {
     live.merge(namespace, change, (before, _) -> before + change == 0 ? null : before + change);
+    counted.add(namespace, change);
     door.live(namespace, change);
   }
 

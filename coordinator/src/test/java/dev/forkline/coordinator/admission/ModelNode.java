@@ -59,7 +59,8 @@ final class ModelNode {
 
   long now;
   double delayMillis;
-  final Door door = new Door(() -> now, new QuotaKeeper(_ -> {}, () -> 1, _ -> null));
+  final Door door =
+      new Door(() -> now, new QuotaKeeper(_ -> {}, _ -> {}, () -> 1, () -> 0, _ -> null));
   private final List<Flow> flows = new ArrayList<>();
   private final List<Workflow> live = new ArrayList<>();
   private int names;

@@ -25,7 +25,11 @@ class QuotaKeeperTest {
       int self = i;
       keepers.add(
           new QuotaKeeper(
-              count -> tell(self, count), () -> NODES, name -> name.equals("team") ? quota : null));
+              count -> tell(self, count),
+              _ -> {},
+              () -> NODES,
+              () -> 0,
+              name -> name.equals("team") ? quota : null));
       doors.add(new Door(() -> now, keepers.getLast()));
     }
   }

@@ -1,0 +1,104 @@
+package dev.forkline.coordinator.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.catalog.NamespaceQuota;
+import dev.forkline.core.state.Priority;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two nodes, two shards, and a quota of ten live workflows. */
+class LiveCountsTest {
+  private final List<Node> nodes = new ArrayList<>();
+  private long now;
+
+  private final class Node {
+    final QuotaKeeper keeper =
+        new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> 2, _ -> new NamespaceQuota(10, null));
+    final Door door = new Door(() -> now, keeper);
+
+    Node() {
+      nodes.add(this);
+    }
+
+    private void tell(LiveCounts.Census census) {
+      nodes.stream().filter(it -> !it.equals(this)).forEach(it -> it.keeper.counts.hear(census));
+    }
+
+    LiveCounts.Seat lead(int shard, long term, int live) {
+      LiveCounts.Seat seat = door.seat(shard, term);
+      add(seat, live);
+      seat.onLoaded();
+      return seat;
+    }
+
+    void add(LiveCounts.Seat seat, int change) {
+      seat.add("team", change);
+      door.live("team", change);
+    }
+
+    int fill(LiveCounts.Seat seat) {
+      int taken = 0;
+      for (; taken < 100 && door.refusal("team", Priority.NORMAL) == null; taken++) {
+        add(seat, 1);
+      }
+      return taken;
+    }
+  }
+
+  private void pass(long millis) {
+    for (long end = now + millis; now < end; now += Gauges.EVERY_MILLIS) {
+      nodes.forEach(node -> node.door.read(Load.NONE, false));
+    }
+  }
+
+  @Test
+  void aShardWithNoLeaderKeepsItsCount() {
+    var staying = new Node();
+    var dying = new Node();
+    LiveCounts.Seat seat = staying.lead(0, 1, 0);
+    assertThat(dying.fill(dying.lead(1, 1, 0))).isEqualTo(10);
+
+    nodes.remove(dying);
+    pass(60_000);
+    assertThat(staying.fill(seat)).isZero();
+
+    staying.lead(1, 2, 7);
+    assertThat(staying.fill(seat)).isEqualTo(3);
+  }
+
+  @Test
+  void soDoesOneThatItsLeaderHasLetGo() {
+    var node = new Node();
+    LiveCounts.Seat kept = node.lead(0, 1, 0);
+    LiveCounts.Seat moving = node.lead(1, 1, 10);
+
+    moving.end();
+    node.add(moving, -10);
+
+    assertThat(node.fill(kept)).isZero();
+  }
+
+  @Test
+  void afterARestartNothingIsTakenUntilEveryShardHasCounted() {
+    var first = new Node();
+    LiveCounts.Seat seat = first.lead(0, 2, 4);
+    assertThat(first.fill(seat)).isZero();
+
+    new Node().lead(1, 2, 5);
+    assertThat(first.fill(seat)).isOne();
+  }
+
+  @Test
+  void aDeposedLeadersCountIsPassedOver() {
+    var stale = new Node();
+    var real = new Node();
+    stale.lead(0, 1, 0);
+    LiveCounts.Seat other = real.lead(1, 1, 0);
+    real.lead(0, 2, 10);
+    pass(2_000);
+
+    assertThat(real.fill(other)).isZero();
+  }
+}
