@@ -1,0 +1,110 @@
+package dev.forkline.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.coordinator.backup.Manifest;
+import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.metadata.Metadata;
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.core.codec.Codec;
+import dev.forkline.transport.config.NodeConfig;
+import dev.forkline.worker.Worker;
+import dev.forkline.worker.secret.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A coordinator that founds a cluster alone, empty or from a backup. */
+@Timeout(120)
+class FounderTest {
+  private final Path directory;
+  @AutoClose private final TestCluster cluster;
+  private final NodeConfig config;
+  private final List<Contact> alone;
+
+  FounderTest(@TempDir Path directory) throws IOException {
+    this.directory = directory;
+    cluster = new TestCluster(directory, 4);
+    config = cluster.configs().getFirst();
+    alone = List.of(Contact.of(config));
+  }
+
+  @Test
+  void itsClusterFormsThoughItsPeersNameANodeThatIsYetToStart() throws IOException {
+    cluster.seed("c0", "c0", "c1", "c2");
+    Coordinator.found(cluster.configs().getFirst(), new Founding("test", alone, 1, 3));
+
+    for (String id : List.of("c0", "c1", "c2")) {
+      cluster.start(id);
+    }
+
+    cluster.awaitReady();
+    assertThat(cluster.node("c1").parts.metadata.requireTopology().staying()).hasSize(3);
+  }
+
+  @Test
+  void itGivesWorkersNoListOfItsOwnWhileItWaits() throws Exception {
+    Coordinator.found(config, new Founding("test", alone, 1, 3));
+    Node founder = cluster.start("c0");
+    var worker =
+        new NodeConfig(
+            "w0", "a", config.coordinators(), config.token(), null, new NodeConfig.Worker(null, 1));
+
+    try (var _ = Worker.start("w0", worker, new Secrets(null, Map.of()))) {
+      awaitWorker(founder);
+      awaitWorker(cluster.start("c1"));
+    }
+  }
+
+  @Test
+  void twoRestoresOfOneBackupAreTwoClusters() throws IOException {
+    Path backup = backupOf(1);
+
+    assertThat(restore(backup, "first", 1)).isNotEqualTo(restore(backup, "second", 2));
+  }
+
+  @Test
+  void aRestoreThatFailsHalfWayCanBeFollowedByAnother() throws IOException {
+    Path lacksAShard = backupOf(2);
+    assertThatThrownBy(() -> restore(lacksAShard, "data", 1)).isInstanceOf(IOException.class);
+
+    assertThat(restore(backupOf(1), "data", 2)).isNotEmpty();
+  }
+
+  private static void awaitWorker(Node node) {
+    TestCluster.await(
+        node.id() + " to hear the worker",
+        () -> node.parts.status().workers().isEmpty() ? "none" : null);
+  }
+
+  /** Returns the new cluster's id. */
+  private String restore(Path backup, String into, long now) throws IOException {
+    try (var data = new DataDirectory(directory.resolve(into))) {
+      data.restore(config, alone, backup, now);
+      return requireNonNull(data.founding()).topology().clusterId();
+    }
+  }
+
+  /** It has a file of the first shard only. */
+  private Path backupOf(int shards) throws IOException {
+    var old =
+        Metadata.founding(new Founding("old", alone, shards, 1).topology(), CatalogState.initial());
+    Path file = directory.resolve(shards + ".zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(file))) {
+      zip.putNextEntry(new ZipEntry("manifest"));
+      zip.write(Codec.encode(new Manifest(0, 1, "", old)));
+      zip.putNextEntry(new ZipEntry("shard-0/CURRENT"));
+    }
+    return file;
+  }
+}
