@@ -164,7 +164,7 @@ class PlacementTest {
     List<String> living = List.of("c0", "c1", "c2");
     Topology five = found(5, 1, 3);
 
-    Topology waiting = Placement.next(five.removing("c2"), living);
+    Topology waiting = settle(five.removing("c2"), living);
 
     assertThat(waiting.group(Topology.METADATA)).isEqualTo(five.group(Topology.METADATA));
     Topology settled =
