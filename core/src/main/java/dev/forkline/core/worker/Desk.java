@@ -2,6 +2,7 @@ package dev.forkline.core.worker;
 
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.Room;
+import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +49,7 @@ public final class Desk {
     switch (event) {
       case DeskEvent.Ordered(var coordinator, var message) -> obey(coordinator, message, now);
       case DeskEvent.OrderedLate(var coordinator, var read) ->
-          reads.asked(coordinator, read, isRefused(read), now);
+          reads.asked(coordinator, read, isRefused(read, now), now);
       case DeskEvent.WaitBegan(var call) -> {
         reads.waitBegan(call, now);
         attempts.waitsOf(call).ifPresent(waits -> waits.begin(now));
@@ -113,7 +114,8 @@ public final class Desk {
   private void obey(String from, ToWorker message, long now) {
     switch (message) {
       case ToWorker.Read read ->
-          reads.asked(from, read, isRefused(read) || reads.mayBeForgotten(read.call().id()), now);
+          reads.asked(
+              from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
       case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
       case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
       case ToWorker.Release release -> {
@@ -131,8 +133,12 @@ public final class Desk {
   }
 
   /** A deposed leader's read would count against no tool's limit. */
-  private boolean isRefused(ToWorker.Read read) {
-    return !leaders.heard(read.call().id().shard(), read.call().id().term()) || draining;
+  private boolean isRefused(ToWorker.Read read, long now) {
+    CallId call = read.call().id();
+    if (leaders.goesBackTo(call.shard(), call.term(), now)) {
+      reads.forgetLaterTerms(call);
+    }
+    return !leaders.heard(call.shard(), call.term()) || draining;
   }
 
   private void adopt(String from, int shard, long term, long now) {

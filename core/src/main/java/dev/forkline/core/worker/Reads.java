@@ -21,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,10 +178,21 @@ final class Reads {
 
   /** No leader will ask for any of them. */
   void forgetAll() {
+    cancelEach(_ -> true);
+    floors.clear();
+  }
+
+  /** The shard has lost those terms, so what was forgotten of them must stop none of its reads. */
+  void forgetLaterTerms(CallId current) {
+    cancelEach(call -> call.shard() == current.shard() && call.term() > current.term());
+    floors.remove(current.shard());
+  }
+
+  private void cancelEach(Predicate<CallId> lost) {
     Stream.concat(finished.keySet().stream(), open.keySet().stream())
+        .filter(lost)
         .toList()
         .forEach(this::cancel);
-    floors.clear();
   }
 
   private void forget(CallId call) {
