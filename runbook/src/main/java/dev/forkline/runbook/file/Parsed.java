@@ -26,7 +26,8 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
    * @param jsonExpected says of text that is not JSON whether it was meant to be, or may be YAML's
    *     flow style
    */
-  private static Parsed from(SourceFile file, Predicate<String> jsonExpected, boolean allFreeText) {
+  private static Parsed from(
+      SourceFile file, Predicate<String> jsonExpected, boolean allFreeText, int maxBytes) {
     String text;
     try {
       text = decode(file.bytes());
@@ -35,21 +36,21 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
     }
     String start = text.stripLeading();
     if (start.startsWith("{") || start.startsWith("[") || start.startsWith("/")) {
-      Parsed json = parse(file.name(), text, JsonSyntax::read);
+      Parsed json = parse(file.name(), text, maxBytes, JsonSyntax::read);
       if (json.stop() == null || jsonExpected.test(start)) {
         return json;
       }
     }
-    return parse(file.name(), text, (yaml, to) -> YamlSyntax.read(yaml, to, allFreeText));
+    return parse(file.name(), text, maxBytes, (yaml, to) -> YamlSyntax.read(yaml, to, allFreeText));
   }
 
   static Parsed from(SourceFile file) {
-    return from(file, _ -> isNamedJson(file), false);
+    return from(file, _ -> isNamedJson(file), false, Limits.MAX_FILE_BYTES);
   }
 
   /** Any value in an input may be free text. */
   static Parsed fromInput(SourceFile file) {
-    return from(file, _ -> isNamedJson(file), true);
+    return from(file, _ -> isNamedJson(file), true, Limits.MAX_FILE_BYTES);
   }
 
   private static boolean isNamedJson(SourceFile file) {
@@ -58,11 +59,13 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
 
   /** A body has no name to tell by. If its first key is in double quotes, it is held to JSON. */
   static Parsed fromBody(SourceFile body) {
-    return from(body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt(), false);
+    return from(
+        body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt(), false, Limits.MAX_DOCUMENT_BYTES);
   }
 
-  private static Parsed parse(String file, String text, BiConsumer<String, TreeBuilder> syntax) {
-    var builder = new TreeBuilder();
+  private static Parsed parse(
+      String file, String text, int maxBytes, BiConsumer<String, TreeBuilder> syntax) {
+    var builder = new TreeBuilder(maxBytes);
     try {
       syntax.accept(text, builder);
       return new Parsed(file, builder.trees(), null);

@@ -45,7 +45,14 @@ final class TreeBuilder {
   private final Deque<Open> open = new ArrayDeque<>();
   private final IdentityHashMap<JsonNode, Map<String, Integer>> lines = new IdentityHashMap<>();
   private final List<Tree.Slip> slips = new ArrayList<>();
+  private final int maxWrittenBytes;
   private long size;
+  private long aliased;
+
+  /** {@code maxWrittenBytes} leaves aliases out, since they share their nodes. */
+  TreeBuilder(int maxWrittenBytes) {
+    this.maxWrittenBytes = maxWrittenBytes;
+  }
 
   /** The values finished so far. */
   List<Tree> trees() {
@@ -100,11 +107,13 @@ final class TreeBuilder {
 
   Sized scalar(JsonNode node, int line) {
     var scalar = new Sized(node, node.asText().length() + 1);
-    add(scalar, line);
+    grow(scalar.size(), line);
+    attach(node, line);
     return scalar;
   }
 
   void add(Sized value, int line) {
+    aliased += value.size();
     grow(value.size(), line);
     attach(value.node(), line);
   }
@@ -148,6 +157,12 @@ final class TreeBuilder {
               + Limits.MAX_FILE_BYTES
               + " bytes.",
           "Use fewer aliases, or split it.");
+    }
+    if (size - aliased > maxWrittenBytes) {
+      throw new UnreadableException(
+          line,
+          "this document is larger than the limit of " + maxWrittenBytes + " bytes.",
+          "Make it smaller.");
     }
   }
 }
