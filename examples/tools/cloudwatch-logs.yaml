@@ -3,7 +3,7 @@ kind: tool
 name: logs-insights
 description: >
   A CloudWatch Logs Insights query. Takes group and query, and start and end in seconds since 1970.
-  Gives the rows, each a list of {field, value}.
+  Gives the rows, each a list of {field, value}, and fails if there are 10,000 or more.
 # AWS charges for the bytes that a query scans, also if it was started on a wrong guess.
 effect: read
 url: https://logs.eu-west-1.amazonaws.com
@@ -27,7 +27,11 @@ job:
     headers: {X-Amz-Target: Logs_20140328.GetQueryResults}
     body: {queryId: "${{ job_id }}"}
   done: body.status == 'Complete'
-  failed: "body.status in ['Failed', 'Cancelled', 'Timeout'] ? body.status : null"
+  # A query stops at 10,000 rows unless it says otherwise, and a reply holds no more.
+  failed: >
+    body.status in ['Failed', 'Cancelled', 'Timeout'] ? body.status
+    : body.status == 'Complete' && (body.?nextToken.orValue('') != '' || size(body.results) >= 10000)
+    ? 'there may be more rows than these' : null
   cancel:
     headers: {X-Amz-Target: Logs_20140328.StopQuery}
     body: {queryId: "${{ job_id }}"}

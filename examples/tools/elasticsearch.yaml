@@ -18,7 +18,13 @@ job:
     query: {keep_alive: 1m, wait_for_completion_timeout: 5s}
   every: 10ms
   done: "!body.is_running"
-  failed: "!body.is_running && body.is_partial"
+  # On one cluster, is_partial is false even if a shard failed or the search timed out.
+  failed: >
+    body.is_running ? null
+    : body.is_partial ? 'the result is partial'
+    : body.response.?timed_out.orValue(false) ? 'the search timed out'
+    : body.response.?_shards.?failed.orValue(0) > 0 ? 'some shards failed'
+    : null
   cancel:
     method: DELETE
     path: /_async_search/${{ job_id }}

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The shipped definitions, with only their address changed, on replies of their services' shapes.
@@ -72,12 +74,47 @@ class JobExamplesTest extends Rig {
     String args = "{\"index\":\"logs\",\"request\":{\"size\":0}}";
     String running =
         "200 {\"id\": \"Fm=\", \"is_running\": true, \"is_partial\": true, \"response\": 1}\n";
-    String whole = "200 {\"is_running\": false, \"is_partial\": false, \"response\": 2}";
+    String whole = "200 {\"is_running\": false, \"is_partial\": false, \"response\": {}}";
     String broken = "500 {\"is_running\": false, \"is_partial\": true, \"response\": 1}";
 
-    assertThat(read("elasticsearch", args, whole)).isEqualTo(success("2"));
-    assertThat(read("elasticsearch", args, running + running + whole)).isEqualTo(success("2"));
+    assertThat(read("elasticsearch", args, whole)).isEqualTo(success("{}"));
+    assertThat(read("elasticsearch", args, running + running + whole)).isEqualTo(success("{}"));
     assertThat(read("elasticsearch", args, running + broken)).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          elasticsearch   | timed out  | "response": {"timed_out": true}
+          elasticsearch   | shards     | "response": {"timed_out": false, "_shards": {"failed": 1}}
+          splunk          | cut short  | "isFinalized": true
+          splunk          | 1,000 rows | "resultCount": 1001
+          splunk          | no peer    | "messages": [{"type": "INFO", "text": "a"}, {"type": "WARN", "text": "no peer"}]
+          cloudwatch-logs | more rows  | "nextToken": "rest", "results": []
+          """)
+  void aSearchThatEndsWithAPartOfItsResultFails(String example, String reason, String fields)
+      throws Exception {
+    String args =
+        switch (example) {
+          case "elasticsearch" -> "{\"index\":\"logs\",\"request\":{}}";
+          case "splunk" -> SPLUNK_ARGS;
+          default -> "{\"group\":\"g\",\"query\":\"q\",\"start\":1,\"end\":2}";
+        };
+    String replies =
+        switch (example) {
+          case "elasticsearch" -> "200 {'is_running': false, 'is_partial': false, %s}";
+          case "splunk" ->
+              "201 {'sid': '1'}\n200 {'entry': [{'content': {'dispatchState': 'DONE', 'isFailed': false, %s}}]}";
+          default -> "200 {'queryId': 'q'}\n200 {'status': 'Complete', %s}";
+        };
+
+    assertThat(read(example, args, replies.replace('\'', '"').formatted(fields)))
+        .isInstanceOf(Outcome.Rejected.class)
+        .asString()
+        .contains(reason);
   }
 
   @Test
