@@ -69,6 +69,14 @@ class BadClientsTest {
   }
 
   @Test
+  void anUpgradeIsDeclinedIfItsBodyWaitsForAnInvitation() throws IOException {
+    String upgrade = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: \r\n";
+
+    assertThat(untilClosed(SUBMIT + upgrade + "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n"))
+        .startsWith("HTTP/1.1 100");
+  }
+
+  @Test
   void aChunkedBodyIsRefusedWhenItPassesTheLimit() throws IOException {
     String chunk = "100001\r\n" + " ".repeat(0x100001) + "\r\n";
     String request =

@@ -61,6 +61,7 @@ final class WatchedTransport extends NioTransport implements Transport {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
       var watch = ConnectionWatch.attach(channel, patience, backlog);
+      channel.pipeline().addFirst(new UpgradeGuard());
       context.fireChannelRead(channel); // Gives it its event loop.
       if (!channel.isOpen()) {
         return; // A server that is stopping closes it instead.
