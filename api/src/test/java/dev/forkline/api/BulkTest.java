@@ -53,6 +53,10 @@ class BulkTest {
     team.put("/runbooks/tells", "steps: [%s]\noutput: ${{ steps.wake.incident }}".formatted(SHARED))
         .expect(201);
 
+    String elsewhere = SHARED.replace("cart", "\"db/${{ input.name }}\"");
+    team.put("/runbooks/apart", "steps: [%s]\noutput: ${{ steps.wake.url }}".formatted(elsewhere))
+        .expect(201);
+
     assertThat(team.run("sender", "wakes").at("/next_step/needed_by_sharers"))
         .hasToString("[\"/incident\"]");
     assertThat(team.run("own", "lone").get("next_step").has("needed_by_sharers")).isFalse();

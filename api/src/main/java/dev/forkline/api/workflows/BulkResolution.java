@@ -88,7 +88,9 @@ final class BulkResolution {
     var needed = new ArrayList<String>();
     if (checkedOutput != null) {
       needed.addAll(NeededOutput.own(found));
-      needed.addAll(NeededOutput.ofSharers(found, exchange.coordinator().catalog().state()));
+      if (doubt.write().workflow().equals(request.key())) { // Only the sender knows the key itself.
+        needed.addAll(NeededOutput.ofSharers(found, exchange.coordinator().catalog().state()));
+      }
     }
     return new Entry(place, request, doubt.write(), found.progress().committed(), needed, null);
   }

@@ -6,7 +6,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.state.Doubt;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.json.Usage;
@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 
 /** What workflows go on to read of the output of a write in doubt, as JSON pointers. */
 public final class NeededOutput {
+  private record Keyed(Step step, KeyShape key) {}
+
   private NeededOutput() {}
 
   /** Those that the output lacks. A null output lacks even itself: it reads as a skipped step. */
@@ -41,26 +43,30 @@ public final class NeededOutput {
 
   /**
    * What else is read by runbooks that may share the write's key, now or later in its window. Keys
-   * are expressions, so any step that gives this tool one may. It can take long.
+   * are expressions, so any step may whose key for this tool has the same text around them. It can
+   * take long.
    */
   static List<String> ofSharers(Reply.Found found, CatalogState catalog) {
     NextStep next = found.remarks().next();
-    Doubt doubt = found.progress().doubt();
+
     Namespace in = catalog.namespaces().get(found.submission().key().namespace());
-    if (next == null || doubt == null || in == null) {
+    if (next == null || found.progress().doubt() == null || in == null) {
       return List.of();
     }
-    boolean shared =
+    List<KeyShape> keys =
         next.write() != null
-            ? next.write().sharedKey() != null
-            : !doubt.write().workflow().equals(found.submission().key())
-                || keyedSteps(in, found.submission().runbook(), next.tool())
-                    .anyMatch(step -> step.id().equals(next.id()));
-    if (!shared) {
+            ? Stream.ofNullable(next.write().sharedKey()).map(KeyShape::ofKey).toList()
+            : keyedSteps(in, found.submission().runbook(), next.tool())
+                .filter(own -> own.step().id().equals(next.id()))
+                .map(Keyed::key)
+                .toList();
+    if (keys.isEmpty()) {
       return List.of();
     }
     return in.callersOf(next.tool()).keySet().stream()
         .flatMap(runbook -> keyedSteps(in, runbook, next.tool()))
+        .filter(other -> keys.stream().anyMatch(other.key()::mayEqual))
+        .map(Keyed::step)
         .flatMap(NeededOutput::ofEachReply)
         .flatMap(usage -> usage.leaves().stream())
         .map(JsonPointer::toString)
@@ -71,11 +77,22 @@ public final class NeededOutput {
   }
 
   /** In every version that is kept, since a workflow stays with its own. */
-  private static Stream<Step> keyedSteps(Namespace in, String runbook, String tool) {
+  private static Stream<Keyed> keyedSteps(Namespace in, String runbook, String tool) {
     return Stream.ofNullable(in.runbooks().get(runbook))
         .flatMap(entry -> entry.versions().stream())
-        .flatMap(version -> Runbook.of(version.source()).steps().stream())
-        .filter(step -> tool.equals(step.tool()) && step.idempotencyWindowMillis() > 0);
+        .flatMap(version -> keyedSteps(version.source(), tool));
+  }
+
+  private static Stream<Keyed> keyedSteps(Json runbook, String tool) {
+    JsonNode written = runbook.tree().path("steps");
+    return Runbook.of(runbook).steps().stream()
+        .filter(step -> tool.equals(step.tool()) && step.idempotencyWindowMillis() > 0)
+        .map(
+            step ->
+                new Keyed(
+                    step,
+                    KeyShape.ofTemplate(
+                        written.path(step.index()).path("idempotency_key").asText())));
   }
 
   private static Stream<Usage> ofEachReply(Step step) {
