@@ -1,7 +1,14 @@
 package dev.forkline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A client's first try is served after its second, and after a later change. */
@@ -33,6 +40,70 @@ class LateCopiesTest {
 
     assertThat(team.get("/tools/page").expect(200).at("/document/url").asText())
         .endsWith("/mended");
+  }
+
+  @Test
+  void aChangeWhoseSenderHungUpBeforeItWasReadIsNotMade() throws Exception {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    var held = new CompletableFuture<Boolean>();
+    var hungUp = new CompletableFuture<Boolean>();
+    // The first request holds the connection's thread, as a pause of the node would.
+    RIG.leader =
+        request -> {
+          if (request.key().id().equals("pause")) {
+            held.complete(true);
+            hungUp.join();
+          }
+          return null;
+        };
+    String head =
+        " "
+            + URI.create(team.base()).getPath()
+            + "/workflows/%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "
+            + Rig.ROOT_TOKEN
+            + "\r\n";
+    var sockets = new ArrayList<Socket>();
+    try {
+      // Connections take the event loops in turn, and there are four, so the last shares the first
+      // one's.
+      for (int i = 0; i < 9; i++) {
+        sockets.add(connected());
+      }
+      sockets
+          .getFirst()
+          .getOutputStream()
+          .write(("GET" + head.formatted("pause") + "\r\n").getBytes(UTF_8));
+      held.join();
+      String late =
+          "PUT"
+              + head.formatted("late")
+              + "Forkline-Request: 0123456789abcdef\r\nContent-Length: 17\r\n\r\n{\"runbook\":\"nap\"}";
+      Socket onThatLoop = sockets.getLast();
+      onThatLoop.getOutputStream().write(late.getBytes(UTF_8));
+      onThatLoop.shutdownOutput();
+      hungUp.complete(true);
+      assertThat(onThatLoop.getInputStream().readAllBytes()).isEmpty();
+    } finally {
+      hungUp.complete(true);
+      RIG.leader = _ -> null;
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+
+    team.run("later", "nap");
+    team.get("/workflows/late").expect(404);
+  }
+
+  /** One that has had an answer, and so has its event loop. */
+  private static Socket connected() throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), RIG.port);
+    socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+    for (int next = 0; next != '}'; ) {
+      next = socket.getInputStream().read();
+      assertThat(next).isNotNegative();
+    }
+    return socket;
   }
 
   @Test

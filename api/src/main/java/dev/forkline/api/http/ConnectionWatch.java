@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.impl.HttpServerConnection;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Closes a connection that has had no request to answer for too long. A time-out on silence would
@@ -62,6 +63,11 @@ final class ConnectionWatch {
       Runnable giveBack = unread.hold(bytes);
       over.onComplete(_ -> giveBack.run());
     }
+  }
+
+  /** Tells whether the connection is still open, once its socket has been read again. */
+  void afterNextRead(Consumer<Boolean> then) {
+    Lobby.afterNextTurn(channel.eventLoop(), () -> then.accept(channel.isOpen()));
   }
 
   void begin() {

@@ -74,6 +74,9 @@ final class Dispatcher {
           upload != null
               ? CompletableFuture.completedFuture(BodyReader.NOTHING)
               : bodies.read(request, route.maxBodyBytes(), answered);
+      if (request.getHeader(RequestMark.HEADER) != null) {
+        whole = whole.thenCompose(body -> responder.whileAwaited().thenApply(_ -> body));
+      }
       answer =
           whole.thenCompose(
               body ->

@@ -67,7 +67,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
   }
 
   /** A timer that is set in one turn goes off after the next one has read every socket. */
-  private static void afterNextTurn(EventLoop loop, Runnable task) {
+  static void afterNextTurn(EventLoop loop, Runnable task) {
     loop.execute(() -> loop.schedule(task, 0, MILLISECONDS));
   }
 }

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param again whether an earlier try got no answer
  */
 record RequestMark(String command, boolean again) {
+  static final String HEADER = "Forkline-Request";
   private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{16,64})(; ?again)?");
 
   /** Null if it has none. A POST has none: its repeat would show a secret that was never stored. */
   static @Nullable RequestMark of(HttpServerRequest request, Token token, byte[] body) {
-    String header = request.getHeader("Forkline-Request");
+    String header = request.getHeader(HEADER);
     if (header == null
         || request.method().equals(HttpMethod.POST)
         || request.method().equals(HttpMethod.GET)) {

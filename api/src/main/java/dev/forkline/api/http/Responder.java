@@ -71,6 +71,25 @@ final class Responder {
     return next;
   }
 
+  /**
+   * Completes if the client is still there. One that gave up on a paused node has hung up, which
+   * lies in the socket right behind its request.
+   */
+  CompletableFuture<Boolean> whileAwaited() {
+    var awaited = new CompletableFuture<Boolean>();
+    watch.afterNextRead(
+        open ->
+            context.runOnContext(
+                _ -> {
+                  if (open && !gone) {
+                    awaited.complete(true);
+                  } else {
+                    awaited.cancel(false);
+                  }
+                }));
+    return awaited;
+  }
+
   private void abandon() {
     gone = true;
     CompletableFuture<?> open = wait;
