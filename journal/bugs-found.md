@@ -32,7 +32,7 @@ The leader and the desk had passed 56 story tests. Each of their bugs now has on
 | Repeating the operator's order to resume raised the term each time, and starved the election. | The coordinator's membership test |
 | Group 0 could not start, since Ratis reserves its id. | The first end-to-end run |
 | A state machine could use its log before the replica was built. | A run with an unrelated bug planted |
-| Closing a replica could deadlock inside Ratis, whose log joins its eviction thread while holding the lock that the thread waits for. We stop that thread first. A close that Ratis begins by itself can still meet it. | `BackupTest` hung, and so did a control in `bin/check-planted` |
+| Closing a replica could deadlock inside Ratis, whose log joins its eviction thread while holding the lock that the thread waits for. We stop that thread first. A close that Ratis begins by itself could still meet it, until [S9](bugs/S9.md). | `BackupTest` hung, and so did a control in `bin/check-planted` |
 | A newcomer whose seeds lacked the metadata leader never joined. | Growing a cluster of real processes |
 | A cold node stalled submissions for 3 s on its return. | A fault probe |
 | An approval or a resolve took effect, and was answered 409. | `forkline faults` |

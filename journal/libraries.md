@@ -18,7 +18,7 @@ others no source jar could be had, so we read the nearest source that could, and
 | A leader commits nothing that its own disk lacks | `RaftLogBase.updateCommitIndex` | Holds. |
 | A new segment's name is synced | `StartLogSegment` | It is not, so we sync it. Ratis reports a truncation when it queues it, not when it runs it, so we tell a new segment by its inode: `LogFilesTest`. |
 | A vote is synced before it is given | `AtomicFileOutputStream.close` | **Wrong.** The bytes are synced, the rename is not. Recovery's poll hides most of that, but a replica could count as whole on a term that a power cut then took back, which the model forbids. A voter now syncs the directory, and so does a replica before it counts as whole. A candidate's own vote is synced with its first entry, before it commits anything. The price is a second sync within each election's time-out. |
-| A failed sync stops the replica | `FinalizeLogSegment` | **Not always.** When a segment is closed, an error is only logged. If that sync fails and the next succeeds, the replica is short of data, as with any damaged disk. Syncing each entry would close this, and would leave a slow follower no way to catch up. Left. |
+| A failed sync stops the replica | `FinalizeLogSegment` | **Not always.** When a segment is closed, an error is only logged. If that sync fails and the next succeeds, the replica is short of data, as with any damaged disk. Syncing each entry would close this, and would leave a slow follower no way to catch up. We now sync the closed segment again: see [K16](bugs/K16-replication.md). |
 | A truncation outlasts a power cut | `TruncateLog`, `SegmentedRaftLogInputStream` | It is not synced, but the segment's new name is, and the reader stops at the end that the name gives. Holds. |
 | Only we purge the log | `StateMachineUpdater.takeSnapshot` | Holds. Ratis asks for a snapshot at each stop, gets -1, and purges nothing. We purge to the snapshot before the last synced one. |
 | A sole member waits to be told | Its election code, through `checkMayLead` | It elects itself. So an old disk is now judged [before Ratis starts](safe-recovery.md#a-replica-that-seems-to-be-alone). |
