@@ -70,7 +70,8 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
     // An older replica can leave a shard with no leader while a dead member is replaced.
     List<String> replaced = now.format() >= Formats.THIRD ? dead : List.of();
-    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced));
+    return reshape(
+        now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced, now.format()));
   }
 
   /** The wall clock of the one machine that ran the restore may have been wrong. */
