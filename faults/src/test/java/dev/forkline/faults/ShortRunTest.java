@@ -29,16 +29,7 @@ class ShortRunTest {
         "--upgrade-from=../target/servers/forkline-c462a9c/bin/forkline");
   }
 
-  @Test
-  void anUpgradeFromTheSecondReleaseUnderLoadBreaksNoPromise(
-      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
-    passes(
-        directory,
-        "--seconds=90",
-        "--upgrade-from=../target/servers/forkline-db653faf/bin/forkline");
-  }
-
-  private static void passes(Path directory, String... options) throws Exception {
+  static void passes(Path directory, String... options) throws Exception {
     Path output = directory.resolve("output");
     var command =
         new ProcessBuilder(
