@@ -92,7 +92,7 @@ abstract class InterveningStories extends Story {
   void aWriteThatWasAppliedCommitsWithThePersonsOutput(String output) {
     Tool write = write().answers(Reply.HANG_UP);
     Workflow workflow = both(write, read());
-    workflow.resolve("outcome: 'applied', output: " + output).is(200);
+    workflow.resolve("outcome: 'applied', output: " + output).isDecided();
     JsonNode state = workflow.ends("completed");
     assertAt(state, "/steps/0/status", "'completed'");
     assertAt(state, "/steps/0/output", output);

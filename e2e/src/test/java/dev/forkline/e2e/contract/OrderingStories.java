@@ -201,8 +201,8 @@ abstract class OrderingStories extends Story {
                 tool));
     workflow.stops("waiting");
     long approved = System.nanoTime();
-    api.post(workflow.path() + "/approve", json("{step: 'ask'}")).is(200);
-    workflow.ends("completed");
+    api.post(workflow.path() + "/approve", json("{step: 'ask', comment: 'mine'}")).isDecided();
+    assertAt(workflow.ends("completed"), "/steps/0/output/comment", "'mine'");
     assertThat(tool.calls().getFirst().since(approved)).isGreaterThan(Duration.ofMillis(1500));
   }
 }

@@ -161,11 +161,15 @@ abstract class RetryStories extends Story {
   void aWriteIsResentOnlyWhileItsToolRemembersTheKey() {
     Tool tool = tool("effect: 'write', deduplicates: '12s'").answers(Reply.status(500));
     call(tool).stops("in_doubt");
-    assertThat(tool.calls())
-        .as("resends, though the timeout is longer than the window")
-        .hasSizeGreaterThan(1);
     assertThat(tool.calls().getLast().since(tool.calls().getFirst().nanos()))
         .isLessThan(Duration.ofSeconds(12));
+  }
+
+  @Test
+  void aWriteIsResentThoughItsTimeoutIsLongerThanThatWindow() {
+    Tool tool =
+        tool("effect: 'write', deduplicates: '1h', timeout: '2h'").answers(Reply.status(500), DONE);
+    assertResent(tool, 2);
   }
 
   @ParameterizedTest
@@ -179,12 +183,16 @@ abstract class RetryStories extends Story {
   @ValueSource(strings = {READ, WRITE, DEDUPLICATING})
   void anyOther4xxFailsTheStep(String kind) {
     for (String status : List.of("400", "404", "409", "422")) {
-      Tool tool = tool(kind, status, DONE);
+      // A new leader may ask a read again, so a read's tool refuses every call.
+      boolean read = kind.equals(READ);
+      Tool tool = tool(kind, status, read ? Reply.status(Integer.parseInt(status)) : DONE);
       JsonNode state = call(tool).stops("failed");
       assertAt(state, "/steps/0/status", "'failed'");
       assertAt(state, "/steps/0/args", "{n: 1}");
-      assertThat(state.at("/steps/0/error").asText()).contains(status);
-      assertThat(tool.calls()).hasSize(1);
+      assertThat(state.at("/steps/0/error").asText()).contains(status).doesNotContain("gave up");
+      if (!read) {
+        assertThat(tool.calls()).hasSize(1);
+      }
     }
   }
 

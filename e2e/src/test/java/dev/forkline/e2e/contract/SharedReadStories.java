@@ -9,6 +9,7 @@ import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.Workflow;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,20 +56,31 @@ abstract class SharedReadStories extends Story {
     Tool tool = shared().hold();
     Workflow neighbour = start(reading(tool), "input: {}, mode: 'parallel'");
     tool.awaitCalls(1);
+    var readsBefore = new AtomicInteger();
+    Tool write =
+        write()
+            .answers(
+                _ -> {
+                  readsBefore.set(tool.calls().size());
+                  return Reply.ok("{}");
+                });
 
     List<Workflow> fixers =
         crowd(
             runbook(
                 "steps: [{id: 'fix', tool: '%s', idempotency_key: 'k', idempotency_window: '1h'}, {id: 'load', tool: '%s'}]",
-                write(), tool));
+                write, tool));
     fixers.forEach(fixer -> fixer.commits(1));
     tool.release();
 
-    assertAt(neighbour.ends("completed"), "/steps/0/output", "0");
+    JsonNode own = neighbour.ends("completed").at("/steps/0/output");
+    assertThat(tool.calls()).anyMatch(call -> own.isInt() && own.intValue() == call.number());
     assertThat(fixers)
         .allSatisfy(
             fixer ->
-                assertThat(fixer.ends("completed").at("/steps/1/output").intValue()).isPositive());
+                assertThat(fixer.ends("completed").at("/steps/1/output").intValue())
+                    .isPositive()
+                    .isGreaterThanOrEqualTo(readsBefore.get()));
   }
 
   @Test

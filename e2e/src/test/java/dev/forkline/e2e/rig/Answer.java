@@ -16,6 +16,11 @@ public record Answer(int status, HttpHeaders headers, String text, boolean repea
     return repeated ? is(200, 201) : is(201);
   }
 
+  /** For a decision, whose repeat conflicts with its first try. Check its effect afterwards. */
+  public Answer isDecided() {
+    return repeated ? is(200, 409) : is(200);
+  }
+
   public JsonNode json() {
     return Terse.strict(text);
   }
