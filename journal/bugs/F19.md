@@ -7,3 +7,4 @@ Found by a tester of the fixes.
 - **Fix.** A guess's pause is waited out, up to a minute past the retry time. Past that, the step makes its own attempt.
 - **Test.** `RetryTimeTest.aGuessThatItsToolShedsFailsNoStep`.
 - **Cost.** Two promises conflict here, and the serial run's result wins: that one attempt is made inside the guess's `Retry-After`.
+- **What went wrong.** A hedge's pause still ended the retries of the attempt beside it, under that one's error. About one simulator seed in 1,500 showed it.

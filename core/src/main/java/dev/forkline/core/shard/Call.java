@@ -540,7 +540,9 @@ final class Call implements Outlook.Call {
     if (timedOut) {
       restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
     }
-    long retryAt = Backoff.retryAt(failed.id, failures, time.allowedAt() - now, now, time.until());
+    // Another attempt's pause is judged by itself, once the next attempt is due.
+    long pauseMillis = failed.equals(refused) ? time.allowedAt() - now : 0;
+    long retryAt = Backoff.retryAt(failed.id, failures, pauseMillis, now, time.until());
     if (retryAt == Alarms.NEVER) {
       giveUp(failed, reason);
     } else {

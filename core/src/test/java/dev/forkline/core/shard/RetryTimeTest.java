@@ -107,6 +107,17 @@ class RetryTimeTest {
   }
 
   @Test
+  void aGuessesPauseDoesNotEndTheRetriesOfTheAttemptBesideIt() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.reads.getLast(), refusal(30_000));
+    story.end(story.reads.getFirst(), ERROR);
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aHedgesErrorDoesNotEndThePauseThatTheAttemptBesideItGot() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
