@@ -140,7 +140,7 @@ final class Call implements Outlook.Call {
 
   /** Goes on with the retries that an earlier leader logged. */
   void inherit(Progress.Retry logged, long skewMillis) {
-    time.inherit(logged, skewMillis);
+    time.inherit(logged, skewMillis, context.now());
     failures++;
     if (logged.abandoned() != null && abandoned == null) {
       abandoned = standIn(logged.abandoned(), context.now());
@@ -149,9 +149,12 @@ final class Call implements Outlook.Call {
   }
 
   Progress.@Nullable Retry retryToLog(int item) {
-    return isSettled()
-        ? null
-        : time.toLog(item, version.tool(), abandoned == null ? null : abandoned.id);
+    if (isSettled()) {
+      return null;
+    }
+    long since = ticket != null && isQueueingExcused() ? queuedAt : room.waitingSince();
+    return time.toLog(
+        item, version.tool(), since, abandoned == null ? null : abandoned.id, context.now());
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */
@@ -257,8 +260,12 @@ final class Call implements Outlook.Call {
     return room.step();
   }
 
+  private boolean isQueueingExcused() {
+    return limits.excusesQueueing() && !isAbandonedAtTool();
+  }
+
   private void excuseQueueing() {
-    if (limits.excusesQueueing() && !isAbandonedAtTool()) {
+    if (isQueueingExcused()) {
       time.extend(context.now() - queuedAt);
     }
   }

@@ -35,9 +35,14 @@ final class CallRoom {
       return granted;
     }
     granted = step.admits(bytesPerAttempt);
-    waitedMillis += Math.max(0, now - Math.min(now, waitingSince));
-    waitingSince = granted ? NOT_WAITING : now;
+    waitedMillis += granted ? now - Math.min(now, waitingSince) : 0;
+    waitingSince = granted ? NOT_WAITING : Math.min(now, waitingSince);
     return granted;
+  }
+
+  /** The end of time unless it is waiting. */
+  long waitingSince() {
+    return waitingSince;
   }
 
   /** Since the last time that this was asked. */

@@ -111,23 +111,29 @@ final class RetryTime {
   }
 
   /** Goes on from what an earlier leader logged, by a clock that may be this far off. */
-  void inherit(Progress.Retry logged, long skew) {
+  void inherit(Progress.Retry logged, long skew, long now) {
     if (logged.until() != Alarms.NEVER) {
       until = logged.until() + skew;
       skewMillis = skew;
+      extend(logged.waitingSince() == 0 ? 0 : now - logged.waitingSince());
     }
     if (logged.notBefore() > 0) {
       allowFrom(logged.notBefore() + skew);
     }
   }
 
-  /** What a new leader must know, or null if there is nothing. */
-  Progress.@Nullable Retry toLog(int item, String tool, @Nullable CallId abandoned) {
+  /**
+   * What a new leader must know, or null if there is nothing. {@code waitingSince} is when the read
+   * began a wait that does not count, or the end of time.
+   */
+  Progress.@Nullable Retry toLog(
+      int item, String tool, long waitingSince, @Nullable CallId abandoned, long now) {
     if (!hasStarted()) {
-      return allowedAt == 0 ? null : new Progress.Retry(item, tool, until, allowedAt, null);
+      return allowedAt == 0 ? null : new Progress.Retry(item, tool, until, allowedAt, 0, null);
     }
     long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
-    return new Progress.Retry(item, tool, rounded, allowedAt, abandoned);
+    long since = Math.min(waitingSince, dueAt);
+    return new Progress.Retry(item, tool, rounded, allowedAt, since <= now ? since : 0, abandoned);
   }
 
   void dropPause() {

@@ -41,12 +41,18 @@ public record Progress(
    * One item's read may be tried again from {@code notBefore}, and fails at {@code until}.
    *
    * @param tool the digest of the definition that was called
+   * @param waitingSince when a wait began that does not count and is still going on, or 0
    * @param abandoned an attempt whose outcome no longer counts
    */
   @Since(Formats.THIRD)
   public record Retry(
-      int item, String tool, long until, long notBefore, @Nullable CallId abandoned) {
-    private static final int BYTES = 150;
+      int item,
+      String tool,
+      long until,
+      long notBefore,
+      long waitingSince,
+      @Nullable CallId abandoned) {
+    private static final int BYTES = 180;
   }
 
   /** A poll's next round. */

@@ -100,6 +100,19 @@ class InheritedRetriesTest {
   }
 
   @Test
+  void aWaitThatDoesNotCountIsLeftOutThoughItsLeaderNeverSawItsEnd() {
+    var story = started("tool: owners, on_error: continue");
+    story.permits.full = true;
+    story.end(story.reads.getLast(), ERROR);
+    story.pass(25_000);
+    story.permits.full = false;
+    story.failOver();
+
+    story.end(story.reads.getLast(), ERROR);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void noItemFailsOnAnothersTime() {
     var story = started("tool: logs, for_each: [1, 2], args: {n: '${{ item }}'}");
     story.end(story.reads.getFirst(), ERROR);
