@@ -2,6 +2,7 @@ package dev.forkline.replication.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.forkline.replication.recovery.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -47,6 +48,12 @@ record Segment(List<LogEntryProto> entries, ByteString bytes, boolean whole) {
             ? bytes.length == Files.size(file) && isPadding(rest)
             : endsAt(file, first + entries.size());
     return new Segment(entries, ByteString.copyFrom(bytes, 0, rest.position()), whole);
+  }
+
+  Position end() {
+    return entries.isEmpty()
+        ? Position.EMPTY
+        : new Position(entries.getLast().getTerm(), entries.getLast().getIndex());
   }
 
   private static boolean endsAt(Path file, long next) {

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -35,7 +36,7 @@ class BadLogDiskTest {
   @BeforeEach
   void writeALog() throws IOException {
     group = new GroupDir(root, 0);
-    group.found(List.of(new Member("a", "host:1")), null);
+    group.found(List.of(new Member("a", "host:1"), new Member("b", "host:2")), null);
     Path dir = Files.createDirectories(group.logRoot().resolve(group.uuid() + "/current"));
     closed = write(dir.resolve("log_0-4"), 0, 4);
     open = write(dir.resolve("log_inprogress_5"), 5, 9);
@@ -128,6 +129,25 @@ class BadLogDiskTest {
     Files.writeString(members, Files.readString(members).replace("\"format\":1", "\"format\":5"));
 
     assertThat(group.open().firstRoster().known()).isFalse();
+  }
+
+  /** If a majority lost the same entries, the group then waits, and does not go on without them. */
+  @Test
+  void whereALogEndedIsNotedIfDamageCutsOffLaterSegments() throws Exception {
+    Files.write(closed, Arrays.copyOf(Files.readAllBytes(closed), 20));
+
+    assertThat(group.open().tip().last().index()).isLessThan(4);
+
+    assertThat(group.held()).isEqualTo(new Position(1, 9));
+  }
+
+  @Test
+  void aTornWriteIsNotNotedSinceEveryReplicaMayHaveOne() throws Exception {
+    Files.write(open, Arrays.copyOf(Files.readAllBytes(open), 20));
+
+    group.open();
+
+    assertThat(group.held()).isEqualTo(Position.EMPTY);
   }
 
   @Test
