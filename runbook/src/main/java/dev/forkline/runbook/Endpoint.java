@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
@@ -105,7 +106,27 @@ public record Endpoint(
    *
    * @param next null to follow the {@code Link} header
    */
-  public record Pages(int max, @Nullable OnReply next) {}
+  public record Pages(int max, @Nullable OnReply next) {
+    /** Whether {@code next} spells out this key, in its object or as a string. */
+    public boolean names(String key) {
+      if (next == null) {
+        return false;
+      }
+      return next.value() instanceof Template.Members(var members)
+          ? members.containsKey(key)
+          : next.value().expressions().stream()
+              .flatMap(each -> Lexemes.of(each.source()).strings().stream())
+              .anyMatch(
+                  string ->
+                      string.written().equals("'" + key + "'")
+                          || string.written().equals('"' + key + '"'));
+    }
+
+    /** Whether it counts the pages itself, and so may find their end only by asking past it. */
+    public boolean areCounted() {
+      return next != null && next.args() != null;
+    }
+  }
 
   /** An expression over a reply, and what it reads. */
   public record OnReply(

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,10 @@ final class OpenCalls {
 
   void write(ToolCall call, long deadline, String coordinator) {
     var open = new OpenCall(call, true, coordinator);
+    if (call.cutAt() != null) {
+      open.cutting =
+          loop.schedule(open.sending::cut, call.cutAt() - clock.getAsLong(), MILLISECONDS);
+    }
     caller.write(call, deadline, open.room, open.sending, open::ended);
   }
 
@@ -213,6 +218,7 @@ final class OpenCalls {
     final List<Room.Portion> heldUntilEnd = new ArrayList<>(1);
     final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
+    @Nullable Future<?> cutting;
 
     /** A read's report, while it waits for its link. */
     @Nullable FromWorker leaving;
@@ -253,6 +259,9 @@ final class OpenCalls {
 
     private void onEnded(Outcome outcome) {
       hasEnded = true;
+      if (cutting != null) {
+        cutting.cancel(false);
+      }
       if (sending.isWatched() && !(outcome instanceof Outcome.Succeeded)) {
         sending.cut(); // Its leader takes this report for the end of its sender.
       }

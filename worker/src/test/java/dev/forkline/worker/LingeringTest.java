@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Uplink;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,18 @@ class LingeringTest extends Rig {
     assertThat(leader.outcomeOf(overdue("deduplicates: 2200ms")))
         .isEqualTo(new Outcome.Unknown("no reply within 2000 ms", 0));
     assertThat(hungUp.await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aResendIsCutOffWhenItsToolMayHaveForgottenTheFirstAttempt() throws Exception {
+    long cutAt = leader.await(Uplink.Heartbeat.class, _ -> true).clockMillis() + 3_000;
+
+    CallId call =
+        leader.release(
+            tool("write", "timeout: 1h"), "{}", it -> it.wantingTimes().cuttingAt(cutAt));
+
+    assertThat(hungUp.await(30, SECONDS)).isTrue();
+    assertThat(leader.outcomeOf(call)).asString().contains("Unknown", "forgotten the key");
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,19 +52,36 @@ class PagesTest extends Rig {
         .isInstanceOf(Outcome.Rejected.class);
   }
 
-  @Test
-  void aCursorKeepsNothingOfThePageBefore() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+  {g: '${{ body.?g }}', from: '${{ body.?from }}'} | {"g":"b","own":1}
+  "{'g': body.?g, 'from': body.?from}" | {"g":"b","own":1}
+  body | {"from":"x","g":"b","own":1}
+  """)
+  void aCursorLosesOnlyThePartsThatItsNextNames(String next, String third) throws Exception {
     List<String> pages = List.of("{\"g\":\"a\",\"from\":\"x\"}", "{\"g\":\"b\"}", "{}");
     server.script = request -> request.reply(200, pages.get(server.seen.size() - 1));
 
-    leader.read(
+    leader.read(tool("read", "pages: {max: 5, next: " + next + "}", "output: []"), "{\"own\":1}");
+
+    assertThat(server.seen.getLast().body()).isEqualTo(third);
+  }
+
+  @Test
+  void pagesThatAreCountedMayEndWithA404() throws Exception {
+    server.script = request -> request.reply(server.seen.size() < 3 ? 200 : 404, "[1]");
+    Json counted =
         tool(
             "read",
-            "pages: {max: 5, next: {g: '${{ body.?g }}', from: '${{ body.?from }}'}}",
-            "output: []"),
-        "{\"own\":1}");
+            "pages: {max: 5, next: {page: '${{ status == 404 ? null : args.page + 1 }}'}}",
+            "outcome: \"status == 404 ? 'applied' : null\"",
+            "output: 'status == 404 ? [] : body'");
 
-    assertThat(server.seen.getLast().body()).isEqualTo("{\"g\":\"b\",\"own\":1}");
+    assertThat(leader.read(counted, "{\"page\":1}")).isEqualTo(success("[1,1]"));
   }
 
   @ParameterizedTest

@@ -49,6 +49,11 @@ class TokensTest extends Rig {
 
     assertThat(leader.write(guarded("write"), "{}")).isEqualTo(success("{}"));
     assertThat(issuer.seen).hasSize(2);
+
+    server.script = request -> request.reply(401, "");
+    assertThat(leader.write(guarded("write"), "{}"))
+        .as("it waits for the new token")
+        .isInstanceOf(Outcome.NotApplied.class);
   }
 
   @Test

@@ -23,7 +23,7 @@ class UnusualRepliesTest extends Rig {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"Please <a href=x>sign in</a> | Rejected", "ok, 1 < 2 | Succeeded"})
+      value = {"Please <a href=x>sign in</a> | Rejected", "ok, 1 < 2, owner <none> | Succeeded"})
   void aPageNeedNotStartWithATag(String body, String outcome) throws Exception {
     server.script = request -> request.reply(200, body, "Content-Type: text/html");
 
@@ -44,6 +44,15 @@ class UnusualRepliesTest extends Rig {
 
     assertThat(leader.read(tool("read", "output: size(json.decodeLines(body))"), "{}"))
         .isEqualTo(success("" + count));
+  }
+
+  @Test
+  void oneLineThatIsAStringIsDecodedOnce() throws Exception {
+    server.script =
+        request -> request.reply(200, "\"1.10\"\n", "Content-Type: application/x-ndjson");
+
+    assertThat(leader.read(tool("read", "output: json.decodeLines(body)"), "{}"))
+        .isEqualTo(success("[\"1.10\"]"));
   }
 
   @Test

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param wantsTimes if it is set, a {@link FromWorker.WriteOpen} says how long the tool has had it
  * @param rules those of its workflow's submission, which hold for the tool's expressions too
  * @param resend if it is set, a 409 means that an earlier attempt is still running
+ * @param cutAt on the worker's clock: when the tool may have forgotten an earlier attempt, so that
+ *     no byte of this one may leave any more
  */
 public record ToolCall(
     CallId id,
@@ -35,7 +37,8 @@ public record ToolCall(
     @Since(Formats.SECOND) @Nullable Boolean wantsAge,
     @Since(Formats.THIRD) @Nullable Boolean wantsTimes,
     @Since(Formats.THIRD) @Nullable Integer rules,
-    @Since(Formats.THIRD) @Nullable Boolean resend) {
+    @Since(Formats.THIRD) @Nullable Boolean resend,
+    @Since(Formats.THIRD) @Nullable Long cutAt) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -64,6 +67,7 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
+        null,
         null);
   }
 
@@ -112,7 +116,8 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
-        resend);
+        resend,
+        cutAt);
   }
 
   public ToolCall refused(String why) {
@@ -130,7 +135,8 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
-        resend);
+        resend,
+        cutAt);
   }
 
   public ToolCall wantingAge() {
@@ -148,7 +154,8 @@ public record ToolCall(
         true,
         wantsTimes,
         rules,
-        resend);
+        resend,
+        cutAt);
   }
 
   public ToolCall wantingTimes() {
@@ -166,7 +173,8 @@ public record ToolCall(
         wantsAge,
         true,
         rules,
-        resend);
+        resend,
+        cutAt);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -184,7 +192,8 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         meaning,
-        resend);
+        resend,
+        cutAt);
   }
 
   public ToolCall asResend() {
@@ -202,7 +211,27 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
-        true);
+        true,
+        cutAt);
+  }
+
+  public ToolCall cuttingAt(long workerMillis) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        workerMillis);
   }
 
   @Override

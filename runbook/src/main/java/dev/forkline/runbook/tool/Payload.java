@@ -15,6 +15,7 @@ import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a reply's body holds. */
@@ -40,7 +41,7 @@ public sealed interface Payload {
         return new Value(Json.NULL);
       }
       boolean plain = type.name().equals("text/plain");
-      Json json = plain && !opensStructure(utf8) ? null : parsed(utf8);
+      Json json = (plain || isLines(type)) && !opensStructure(utf8) ? null : parsed(utf8);
       if (json != null) {
         return new Value(json);
       }
@@ -53,9 +54,11 @@ public sealed interface Payload {
 
   /** Whether the body is one JSON object or list, and is not declared to be the first of many. */
   static boolean isOneStructure(MediaType type, byte[] body) {
-    return !type.name().matches(".*(ndjson|jsonl|json-seq).*")
-        && opensStructure(body)
-        && parsed(body) != null;
+    return !isLines(type) && opensStructure(body) && parsed(body) != null;
+  }
+
+  private static boolean isLines(MediaType type) {
+    return Stream.of("ndjson", "jsonl", "json-seq").anyMatch(type.name()::contains);
   }
 
   private static Payload undeclared(int status, MediaType type, byte[] utf8, String text) {
@@ -77,11 +80,14 @@ public sealed interface Payload {
     return new Other(quoted(text));
   }
 
-  /** Webhooks answer a bare "ok" as text/html, and gateways send their pages under any type. */
+  /**
+   * Webhooks answer a bare "ok" as text/html, or "owner &lt;none&gt;", and gateways send their
+   * pages under any type.
+   */
   private static boolean isPage(MediaType type, String text) {
     String sign =
         type.name().contains("html")
-            ? "^\\s*+<|<!|</?[a-z][a-z0-9]*+[\\s/>]"
+            ? "^\\s*+<|<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|br|hr|img|h[1-6])[\\s/>]|<[a-z]++\\s++[a-z-]++="
             : "^\\s*+<(!doctype\\s+html|html)";
     return Pattern.compile("(?i)" + sign).matcher(text).find();
   }

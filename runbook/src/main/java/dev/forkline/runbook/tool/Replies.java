@@ -268,6 +268,17 @@ public record Replies(
         : ((ObjectNode) args.tree()).setAll((ObjectNode) seen.apply(cursor).tree());
   }
 
+  /**
+   * The cursor for the next page. A part that {@code next} names, and gives no value for, is not
+   * left over from this one. A part that it does not speak of stays.
+   */
+  public Json cursorAfter(Endpoint.Pages pages, ObjectNode changes) {
+    ObjectNode parts =
+        cursor == null ? JsonNodeFactory.instance.objectNode() : (ObjectNode) cursor.tree();
+    parts.properties().removeIf(part -> pages.names(part.getKey()));
+    return Json.of(parts.setAll(changes));
+  }
+
   /** The arguments of this page's request. */
   public Json argsSent() {
     return Json.of(args(UnaryOperator.identity()));

@@ -66,7 +66,7 @@ public final class AccessTokens {
     long renewAt = kept == null ? 0 : kept.lifeMillis() * 3 / 4;
     if (kept != null
         && isYoungerThan(kept, write ? Math.min(renewAt, MAX_AGE_FOR_WRITE_MILLIS) : renewAt)) {
-      return CompletableFuture.completedFuture(new Bearer(holder, kept, true, keyring));
+      return CompletableFuture.completedFuture(new Bearer(holder, kept, Age.KEPT, keyring));
     }
     boolean serves = kept != null && isYoungerThan(kept, kept.lifeMillis());
     CompletableFuture<AccessToken> next = holder.fetch(tokenOrigin, patienceMillis, serves);
@@ -75,19 +75,19 @@ public final class AccessTokens {
             ? Math.min(patienceMillis, WRITE_PATIENCE_MILLIS - holder.askedMillisAgo())
             : patienceMillis;
     if (kept != null && serves && (!write || waitMillis <= 0)) {
-      return CompletableFuture.completedFuture(new Bearer(holder, kept, true, keyring));
+      return CompletableFuture.completedFuture(new Bearer(holder, kept, Age.OVERDUE, keyring));
     }
     return next.copy()
         .orTimeout(waitMillis, MILLISECONDS)
         .handleAsync(
             (token, failure) -> {
               if (failure == null) {
-                return new Bearer(holder, token, false, keyring);
+                return new Bearer(holder, token, Age.NEW, keyring);
               }
               // The token server's bad day need not be the tool's.
               AccessToken old = holder.token;
               if (old != null && isYoungerThan(old, old.lifeMillis())) {
-                return new Bearer(holder, old, true, keyring);
+                return new Bearer(holder, old, Age.OVERDUE, keyring);
               }
               throw failure instanceof CompletionException
                       && failure.getCause() instanceof NoTokenException why
@@ -145,16 +145,22 @@ public final class AccessTokens {
     }
   }
 
+  private enum Age {
+    NEW,
+    KEPT,
+    OVERDUE
+  }
+
   private static final class Bearer implements Signer {
     private final Holder holder;
     private final AccessToken token;
-    private final boolean kept;
+    private final Age age;
     private volatile boolean refused;
 
-    Bearer(Holder holder, AccessToken token, boolean kept, Keyring keyring) {
+    Bearer(Holder holder, AccessToken token, Age age, Keyring keyring) {
       this.holder = holder;
       this.token = token;
-      this.kept = kept;
+      this.age = age;
       keyring.remember(token.value());
     }
 
@@ -180,7 +186,12 @@ public final class AccessTokens {
 
     @Override
     public boolean wasKept() {
-      return kept;
+      return age != Age.NEW;
+    }
+
+    @Override
+    public boolean wasOverdue() {
+      return age == Age.OVERDUE;
     }
   }
 }

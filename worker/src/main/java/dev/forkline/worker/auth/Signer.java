@@ -17,6 +17,11 @@ public interface Signer {
     return false;
   }
 
+  /** Whether that token was due for renewal, and served only because the next had not come. */
+  default boolean wasOverdue() {
+    return false;
+  }
+
   /** Whether that token was kept from an earlier call. */
   default boolean wasKept() {
     return false;

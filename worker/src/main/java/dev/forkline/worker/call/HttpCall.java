@@ -157,8 +157,8 @@ final class HttpCall {
     Outcome outcome = verdicts.of(reply, reader);
     Endpoint.Pages pages = verdicts.tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
-      // An outcome that takes a 404 for "there are none" is wrong once there have been some.
-      return list.pages() > 0 && !reply.isSuccess()
+      // An outcome that takes a 404 for "there are none" is wrong about a page that was announced.
+      return list.pages() > 0 && !reply.isSuccess() && !pages.areCounted()
           ? failure("after page " + list.pages() + ": " + verdicts.describe(reply))
           : turnPage(request, reply, page.output(), pages);
     }
@@ -208,7 +208,7 @@ final class HttpCall {
       }
       Request following;
       if (next instanceof ObjectNode changes) {
-        verdicts = verdicts.forPage(Json.of(changes));
+        verdicts = verdicts.forPage(verdicts.replies().cursorAfter(pages, changes));
         following = maker.requestFor(verdicts.replies().argsSent());
       } else {
         following = Links.follow(request, next.textValue(), home());

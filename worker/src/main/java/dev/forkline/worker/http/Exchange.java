@@ -304,7 +304,7 @@ final class Exchange {
   /** Also after a reply, which may have come before the tool had read the whole request. */
   void cut() {
     connection.dropUnsentOnClose(true);
-    hangUp(new Ending.TimedOut());
+    hangUp(new Ending.Broken("it was closed, since the tool may have forgotten the key by now"));
   }
 
   private boolean isWritten() {
