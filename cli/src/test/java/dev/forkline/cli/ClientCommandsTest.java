@@ -59,6 +59,7 @@ class ClientCommandsTest {
       name: keyed
       steps:
         - {id: wake, tool: page, args: {who: lost}, idempotency_key: cart, idempotency_window: 1h, on_doubt: continue}
+        - {id: consent, approval: {message: More?}}
       ---
       {kind: tool, name: echo, effect: read, url: "URL"}
       ---
@@ -241,13 +242,15 @@ class ClientCommandsTest {
 
   @Test
   void doubtWhoseStepCarriedOnIsResolvedByItsNumber() {
-    client("run", "keyed", "--id", "carried").exits(0);
+    client("run", "keyed", "--id", "carried").exits(Exit.NEEDS_PERSON);
 
     client("resolve", "carried", "--step", "wake", "--attempt", 1, "--applied", "--output", "7")
         .exits(0);
 
-    assertThat(client("run", "keyed", "--json").exits(0).json().at("/steps/0/output").asInt())
-        .isEqualTo(7);
+    Result later = client("run", "keyed", "--id", "later", "--json").exits(Exit.NEEDS_PERSON);
+    assertThat(later.json().at("/steps/0/output").asInt()).isEqualTo(7);
+    client("cancel", "carried").exits(0);
+    client("cancel", "later").exits(0);
   }
 
   @Test
