@@ -252,14 +252,18 @@ final class Sender extends LogAppenderBase {
     } else if (next > 0) {
       return null;
     }
+    long counted = getServer().getRaftConf().getLogEntryIndex();
     long end = end();
     for (long bytes = 0; next < end && bytes < Parts.PART_BYTES; next++) {
       LogEntryProto entry = read(next);
       if (entry == null) {
         return null;
       }
-      // Ratis logs the entry a moment before it counts by it.
-      if (omitsFollower(entry) && !isJoining() && next > heldByTheStaying.getAsLong()) {
+      // Ratis logs the entry a moment before it counts by it. Earlier ones may predate this member.
+      if (next > counted
+          && omitsFollower(entry)
+          && !isJoining()
+          && next > heldByTheStaying.getAsLong()) {
         break;
       }
       request.addEntries(entry);
