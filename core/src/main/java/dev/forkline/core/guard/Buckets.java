@@ -41,10 +41,11 @@ final class Buckets {
     filledAt = now;
     var fullAt = new TreeMap<>(told);
     fullAt.putAll(lending.logged());
-    Long every = fullAt.remove(Lending.EVERY);
+    fullAt.remove(Lending.EVERY);
+    long every = lending.everyFullAt(quota, now);
     // Nodes may have spent the last keeper's tokens until now, or for as long as a lease lasts.
     restFullAt =
-        every == null || quota.rate() == 0
+        every == 0
             ? 0
             : Math.clamp(
                 now + quota.millisToEarn(quota.burst()), every, every + Pacing.LEASE_MILLIS);

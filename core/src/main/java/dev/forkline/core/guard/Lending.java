@@ -51,6 +51,14 @@ final class Lending {
     return logged;
   }
 
+  /** When the log has all buckets full, or 0. The quota may have been lowered since. */
+  long everyFullAt(Quota quota, long now) {
+    return quota.rate() == 0
+        ? 0
+        : Math.min(
+            logged.getOrDefault(EVERY, 0L), now + AHEAD_MILLIS + quota.millisToEarn(quota.burst()));
+  }
+
   boolean hasNews() {
     return inFlight != null && inFlight.isDone();
   }
@@ -96,8 +104,7 @@ final class Lending {
     if ((asked && now > leaveUntil - leaveMillis / 2)
         || (lent && now > leaveUntil + AHEAD_MILLIS)) {
       long until = now + leaveMillis;
-      long full =
-          Math.max(until + quota.millisToEarn(quota.burst()), logged.getOrDefault(EVERY, 0L));
+      long full = Math.max(until + quota.millisToEarn(quota.burst()), everyFullAt(quota, now));
       send(Map.of(EVERY, full), new Entry(Map.of(EVERY, 1), until), now);
     }
   }

@@ -70,6 +70,21 @@ class RateThroughFaultsTest {
   }
 
   @Test
+  void aBurstThatHasBeenLoweredDoesNotKeepNewBucketsEmpty() {
+    var site = new Site(3, "'max_rate':2,'max_burst':20000,'max_rate_per':'service'", 1);
+    site.confirmed(0, "cart");
+    site.run(1_000);
+    site.redefine("'max_rate':2,'max_burst':2,'max_rate_per':'service'");
+    site.restartAll();
+    site.confirmed(0, "cart");
+    site.run(10_000);
+
+    Site.Call fresh = site.confirmed(0, "search");
+    site.run(10_000);
+    assertThat(fresh.waited()).isLessThan(100);
+  }
+
+  @Test
   void aSlowLogHoldsCallsBackButStopsNone() {
     var site = site(3, 5, 1);
     site.commitMillis = 6_000;
