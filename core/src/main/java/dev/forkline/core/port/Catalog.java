@@ -63,7 +63,10 @@ public interface Catalog {
    * An operator's word on guessing.
    *
    * @param budget wasted calls for each confirmed call; null for the default
-   * @param unlimited switches the guard off, to show what it prevents
+   * @param unlimited switches the guard off, to show what it prevents. On tools with room for
+   *     anything it made the median wait 1.71 times shorter, against 1.64 with the guard. It is off
+   *     because it makes 2.9 times the calls, and six times once guesses go bad. Turn it on only
+   *     for a benchmark. See journal/throttle.md.
    */
   record Guessing(boolean enabled, @Nullable Double budget, boolean unlimited) {
     public static final Guessing DEFAULT = new Guessing(true, null, false);
