@@ -66,7 +66,7 @@ final class Delivery {
     state = write.state();
     notBefore =
         state.stage() instanceof Write.Stage.Due due ? context.endOf(state.firstAt(), due.at()) : 0;
-    alarm = context.alarms.make(this::proceed);
+    alarm = context.alarms.make(() -> blamed(this::proceed));
     senders = new Senders(context, order().id(), tool(), this::wake);
     if (!isCleared()) {
       change(WriteMachine::onRestored);
@@ -131,6 +131,16 @@ final class Delivery {
     wake();
   }
 
+  /** For a parked workflow, which lets no attempt leave. */
+  void watch(Runnable listener) {
+    onChange = listener;
+  }
+
+  /** Whether it is neither settled nor in doubt. */
+  boolean isUnderWay() {
+    return !WriteMachine.isSettled(state.stage()) && doubt() == null;
+  }
+
   void onOutcome(CallId call, Outcome outcome, long tookMillis, long ageMillis) {
     if (outcome instanceof Outcome.NotSent && call.equals(keptBack)) {
       withhold(call);
@@ -172,12 +182,21 @@ final class Delivery {
   }
 
   private WriteMachine machine() {
-    return new WriteMachine(tool(), state, context.skewAt(state.firstAt()), context.restoreId());
+    return new WriteMachine(
+        tool(), mayResend(), state, context.skewAt(state.firstAt()), context.restoreId());
+  }
+
+  /** Only the same bytes may follow an attempt that may have been applied. */
+  private boolean mayResend() {
+    // A worker reads a secret anew for each attempt, and old rules allow a worker of any release.
+    return tool().deduplicatesMillis() > 0
+        && !tool().hasSecretInBytes()
+        && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
   }
 
   private void change(Consumer<WriteMachine> move) {
     var machine = machine();
-    move.accept(machine);
+    blamed(() -> move.accept(machine));
     if (!machine.state(state.revision()).equals(state)) {
       boolean wasInDoubt = doubt() != null;
       state = machine.state(state.revision() + 1);
@@ -196,7 +215,11 @@ final class Delivery {
   }
 
   private void wake() {
-    context.soon(this::proceed);
+    context.soon(() -> blamed(this::proceed));
+  }
+
+  private void blamed(Runnable move) {
+    context.node.suspects().blaming(order().id().workflow(), order().id(), move);
   }
 
   private void proceed() {
@@ -303,9 +326,7 @@ final class Delivery {
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
     }
-    Gate.Permit permit = ticket.use();
-    ticket = null;
-    release(worker, permit);
+    release(worker, ticket);
   }
 
   /** A notice has no step to say which definition it would use. */
@@ -326,15 +347,17 @@ final class Delivery {
     log();
   }
 
-  private void release(WorkerId worker, Gate.Permit permit) {
+  private void release(WorkerId worker, Context.Ticket granted) {
     long now = context.now();
     boolean third = context.hasFormat(Formats.THIRD);
     long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
+    boolean resend = third && machine().isResend();
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     change(machine -> machine.release(attempt, third, now));
-    senders.expect(attempt, within, permit);
+    ticket = null;
+    senders.expect(attempt, within, granted.use());
     WriteId id = order().id();
     var plain =
         new ToolCall(
@@ -350,9 +373,11 @@ final class Delivery {
     boolean dated =
         order().sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall aged = dated ? plain.wantingAge() : plain;
-    ToolCall call = third ? aged.wantingTimes() : aged;
+    ToolCall timed = third ? aged.wantingTimes() : aged;
+    ToolCall call = resend ? timed.asResend() : timed;
     context.journal.then(
-        namespace(), () -> dispatch(worker, new ToWorker.Release(call, id, deadline)));
+        namespace(),
+        () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline))));
   }
 
   /**

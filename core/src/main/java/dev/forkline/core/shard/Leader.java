@@ -58,7 +58,7 @@ public final class Leader {
       attempts = new Attempts(context);
       writes = new Writes(context);
       keys = new KeyGuard(context);
-      watchers = new Watchers(context, writes, this::progress, this::run);
+      watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
       var services = new Services(context, attempts, writes, watchers);
       runs = new Runs(services);
       Orphans.halt(context, writes, runs);
@@ -66,15 +66,34 @@ public final class Leader {
       keepersLog = new KeepersLog(context);
       adoption = new Adoption(context, attempts, runs, asked);
       requests = new Requests(services, runs, preparations);
-      context.runChores();
     } catch (RuntimeException | StackOverflowError e) {
       context.leaveGate(); // Nobody could resign it.
+      throw e;
+    }
+    try {
+      blaming(context::runChores);
+    } catch (RuntimeException | StackOverflowError e) {
+      resign(context.now());
       throw e;
     }
   }
 
   /** Handles one event. After an exception, only {@link #resign} may follow. */
   public List<Effect> on(Event event, long now) {
+    blaming(() -> handle(event, now));
+    return context.takeEffects();
+  }
+
+  private void blaming(Runnable work) {
+    try {
+      work.run();
+    } catch (WorkflowBug bug) {
+      runs.blame(bug);
+      throw bug;
+    }
+  }
+
+  private void handle(Event event, long now) {
     context.advanceTo(now);
     if (untouched) {
       untouched = false;
@@ -101,7 +120,6 @@ public final class Leader {
     }
     context.runChores();
     context.journal.boundary();
-    return context.takeEffects();
   }
 
   private @Nullable Progress progress(WorkflowKey key) {
@@ -110,6 +128,10 @@ public final class Leader {
 
   private @Nullable Run run(WorkflowKey key) {
     return runs.get(key);
+  }
+
+  private @Nullable ParkedRun parked(WorkflowKey key) {
+    return runs.parked(key);
   }
 
   private void onReport(WorkerId worker, FromWorker message) {
@@ -161,14 +183,16 @@ public final class Leader {
       delivery.reportToKeyShard();
       return;
     }
-    // A step never claims again once it has moved on, so a grant that finds neither a write nor a
-    // claim will never be used. If that write was applied, its receipt is already recorded.
-    runs.claimOf(granted.holder(), granted.key())
-        .ifPresentOrElse(
-            KeyClaim::onGranted,
-            () ->
-                context.tellKeyShard(
-                    granted.key(), new KeyMessage.Settled(granted.key(), granted.holder(), null)));
+    KeyClaim claim = runs.claimOf(granted.holder(), granted.key()).orElse(null);
+    ParkedRun parked = runs.parked(granted.holder().workflow());
+    if (claim != null) {
+      claim.onGranted();
+    } else if (!writes.isParked(granted.holder()) && (parked == null || !parked.keeps(granted))) {
+      // A step never claims again once it has moved on, so a grant that finds neither a write nor a
+      // claim will never be used. If that write was applied, its receipt is already recorded.
+      context.tellKeyShard(
+          granted.key(), new KeyMessage.Settled(granted.key(), granted.holder(), null));
+    }
   }
 
   /** Runs the action once what a namespace's events so far lead to is committed, if ever. */

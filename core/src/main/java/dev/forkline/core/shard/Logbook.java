@@ -170,6 +170,11 @@ final class Logbook {
         : phase;
   }
 
+  void owe(Progress.@Nullable OwedNotice notice) {
+    progress = progress.withOwedNotice(notice);
+    log();
+  }
+
   void stop(@Nullable String by) {
     update(
         progress.committed(),

@@ -2,7 +2,8 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.state.Submission;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Invocation;
@@ -11,35 +12,71 @@ import dev.forkline.runbook.Scope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Tells someone, through a runbook's own tool, that a workflow has failed or is in doubt. */
+/**
+ * Tells someone, through a runbook's own tool, that a workflow has failed or is in doubt. The batch
+ * of its cause logs the notice as a write of its own or, while that is being worked out, as owed.
+ */
 final class Notices {
-  private Notices() {}
+  private final Run run;
+  private final Services services;
+  private final Context context;
+  private final Prefix prefix;
 
-  /**
-   * Logs the notice as a write of its own, in the same batch as its cause.
-   *
-   * @param errands for the notice of a failure, which may have been worked out ahead
-   * @param cleared false if the cluster of a backup may have sent it
-   */
-  static void send(
-      Services services,
-      Prefix prefix,
-      @Nullable Errands errands,
-      @Nullable Notice notice,
-      String step,
-      String reason,
-      boolean cleared) {
-    Submission submission = prefix.submission();
-    if (notice == null || submission.dryRun()) {
+  /** An inherited one may have been owed in a backup too, and sent by its cluster. */
+  private boolean owedHere;
+
+  Notices(Run run, Services services) {
+    this.run = run;
+    this.services = services;
+    context = services.context();
+    prefix = run.prefix();
+  }
+
+  /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
+  boolean isReady(OwedNotice news) {
+    Notice notice = noticeOf(news);
+    return notice == null || args(notice, news) != null;
+  }
+
+  /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
+  boolean send(OwedNotice news) {
+    boolean mayOwe = context.hasFormat(Formats.THIRD) && run.progress().owedNotice() == null;
+    if (mayOwe && !isReady(news)) {
+      owedHere = true;
+      run.logbook().owe(news);
+      return false;
+    }
+    begin(news, news.cleared());
+    return true;
+  }
+
+  /** Sends the notice that is owed, if it has been worked out. */
+  boolean pay(OwedNotice news) {
+    boolean ready = isReady(news);
+    if (ready) {
+      payNow(news);
+    }
+    return ready;
+  }
+
+  /** The same, however long that holds the leader. */
+  void payNow(OwedNotice news) {
+    begin(news, run.isCleared() || (owedHere && news.cleared()));
+    run.logbook().owe(null);
+  }
+
+  private void begin(OwedNotice news, boolean cleared) {
+    Notice notice = noticeOf(news);
+    if (notice == null) {
       return;
     }
-    Context context = services.context();
     String name = WriteId.NOTICE_PREFIX + context.nextName();
-    Evaluated ready = errands == null ? null : args(prefix, errands, notice, step, reason);
-    Evaluated args = ready != null ? ready : notice.args(prefix.scopeOfNotices(), step, reason);
+    Evaluated ready = args(notice, news);
+    Evaluated args =
+        ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
+    run.reads().errands().drop(Integer.MAX_VALUE, errand(notice, news));
     if (args.value() == null) {
-      var id = new WriteId(submission.key(), submission.nonce(), name, 0);
-      reportLost(context, id, requireNonNull(args.error()));
+      reportLost(context, prefix.writeId(name, 0), requireNonNull(args.error()));
       return;
     }
     var invocation = new Invocation(args.value(), null);
@@ -48,21 +85,27 @@ final class Notices {
         .begin(prefix.order(name, 0, prefix.tool(notice.tool()), invocation), true, cleared);
   }
 
-  /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
-  static boolean isReady(
-      Prefix prefix, Errands errands, @Nullable Notice notice, String step, String reason) {
-    return notice == null || args(prefix, errands, notice, step, reason) != null;
+  private @Nullable Notice noticeOf(OwedNotice news) {
+    if (prefix.submission().dryRun()) {
+      return null;
+    }
+    return news.ofFailure() ? prefix.runbook().onFailure() : prefix.runbook().onDoubt();
   }
 
-  private static @Nullable Evaluated args(
-      Prefix prefix, Errands errands, Notice notice, String step, String reason) {
+  private @Nullable Evaluated args(Notice notice, OwedNotice news) {
     Scope scope = prefix.scopeOfNotices();
     // A step that has failed reads as null, as one that was not reached does.
-    return errands.get(
-        Integer.MAX_VALUE,
-        List.of(notice, step, reason),
-        Evaluated.class,
-        () -> notice.args(scope, step, reason));
+    return run.reads()
+        .errands()
+        .get(
+            Integer.MAX_VALUE,
+            errand(notice, news),
+            Evaluated.class,
+            () -> notice.args(scope, news.step(), news.reason()));
+  }
+
+  private static Object errand(Notice notice, OwedNotice news) {
+    return List.of(notice, news.step(), news.reason());
   }
 
   static void reportLost(Context context, WriteId notice, String reason) {

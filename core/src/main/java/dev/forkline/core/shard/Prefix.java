@@ -43,6 +43,7 @@ final class Prefix {
   private int length;
   private long bytes;
   private long confirmedAt;
+  private boolean lastSucceeded;
 
   /** The workflow's output, once an {@code end} step has completed it. */
   private @Nullable Json earlyOutput;
@@ -131,6 +132,9 @@ final class Prefix {
     stopwatch.add(step, record, isRead(step));
     confirmedAt = Math.max(confirmedAt, record.timing().confirmedAt());
     bytes += record.bytes();
+    lastSucceeded =
+        record.result() == StepRecord.Result.COMPLETED
+            && !(step.continuesPerItem() && record.error() != null);
     length++;
   }
 
@@ -269,6 +273,11 @@ final class Prefix {
 
   long bytes() {
     return bytes;
+  }
+
+  /** The last step, unless it did all that it asked for. */
+  @Nullable Step lastShortfall() {
+    return lastSucceeded ? null : runbook.steps().get(length - 1);
   }
 
   /** Whether no step is left to run. */

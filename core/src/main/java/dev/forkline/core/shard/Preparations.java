@@ -37,7 +37,13 @@ final class Preparations {
   Reply on(Request.Prepare request, boolean idIsTaken) {
     Program program = context.node.catalog().program(request.key().namespace(), request.runbook());
     Reply refusal =
-        Vetting.refusal(request.runbook(), program, request.input(), context.newestRules());
+        Vetting.refusal(
+            context,
+            request.key(),
+            request.runbook(),
+            program,
+            request.input(),
+            context.newestRules());
     if (refusal != null) {
       return refusal;
     }

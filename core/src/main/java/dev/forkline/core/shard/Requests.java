@@ -74,17 +74,15 @@ final class Requests {
     Reply other = act(request, before);
     if (other == null) {
       watchers.answer(id, key, 0, before == null);
-    } else if (promisesNothing(other)) {
-      context.emit(new Effect.Answer(id, other));
+    } else if (other instanceof Reply.Prepared) {
+      context.emit(new Effect.Answer(id, other)); // It promises nothing.
+    } else if (other instanceof Reply.Refused refused
+        && refused.cause() == Reply.Cause.OVERLOADED) {
+      // A later leader may have accepted the id. The round waits for no namespace's backlog.
+      context.journal.then(Journal.SHARD, () -> context.emit(new Effect.Answer(id, other)));
     } else {
       watchers.answer(id, key, () -> other);
     }
-  }
-
-  /** Such an answer need not wait for a commit, nor add to the load. */
-  private static boolean promisesNothing(Reply reply) {
-    return reply instanceof Reply.Prepared
-        || (reply instanceof Reply.Refused refused && refused.cause() == Reply.Cause.OVERLOADED);
   }
 
   private @Nullable Reply act(Request request, @Nullable Progress progress) {
@@ -107,14 +105,15 @@ final class Requests {
         if (run != null) {
           run.stop(cancel.by());
         }
+        ParkedRun parked = runs.parked(cancel.key());
+        if (parked != null) {
+          parked.cancel(cancel.by());
+        }
         // Even an ended workflow can have these, and the person wants nothing more sent.
         writes.unclearedNotices(cancel.key()).forEach(notice -> notice.halt(true));
         yield null;
       }
-      case Request.Decide decide ->
-          run != null && run.decide(decide)
-              ? null
-              : conflict("Step \"" + decide.step() + "\" is not waiting for an approval.");
+      case Request.Decide decide -> run != null && run.decide(decide) ? null : undecided(decide);
       case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
       case Request.Resume resume -> Resumption.of(resume, services);
     };
@@ -123,6 +122,14 @@ final class Requests {
   /** A doubt can outlive its workflow's id, and then no state is left to answer with. */
   private static @Nullable Reply settled(@Nullable Reply refusal, @Nullable Progress progress) {
     return refusal == null && progress == null ? new Reply.Expired(Status.IN_DOUBT) : refusal;
+  }
+
+  private Reply undecided(Request.Decide decide) {
+    ParkedRun parked = runs.parked(decide.key());
+    return conflict(
+        parked != null
+            ? "Its workflow cannot go on: " + parked.why().reason() + "."
+            : "Step \"" + decide.step() + "\" is not waiting for an approval.");
   }
 
   private @Nullable Reply submit(
@@ -148,7 +155,7 @@ final class Requests {
             ? inherit.program()
             : context.node.catalog().program(key.namespace(), submit.runbook());
     Integer rules = inherit == null ? context.newestRules() : inherit.from().rules();
-    Reply unfit = Vetting.refusal(submit.runbook(), program, submit.input(), rules);
+    Reply unfit = Vetting.refusal(context, key, submit.runbook(), program, submit.input(), rules);
     if (program == null || unfit != null) {
       return unfit;
     }
@@ -220,7 +227,7 @@ final class Requests {
     if (doubt.write().workflow().equals(key)) {
       Reply refusal = settle(writes.get(doubt.write()), about(doubt.attempt(), resolve));
       if (refusal == null && resolve.sendRest() != null) {
-        requireNonNull(runs.get(key)).logbook().clear();
+        requireNonNull(runs.logbook(key)).clear();
       }
       return refusal;
     }

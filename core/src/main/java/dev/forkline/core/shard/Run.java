@@ -22,6 +22,9 @@ import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * turn's results are often there already.
  */
 final class Run implements ReadsOwner {
+  private static final String DEADLINE_PASSED = "its deadline passed";
   private static final long MAX_HISTORY_BYTES = 192 << 20;
 
   /** A move looks at every open call, so a wide step takes its replies in batches. */
@@ -41,6 +45,8 @@ final class Run implements ReadsOwner {
   private final Logbook logbook;
   private final Reads reads;
   private final Warming warming;
+  private final Notices notices;
+  private final Consumer<String> park;
 
   private final Agenda.Claimant claimant;
   private final Alarms.Alarm alarm;
@@ -56,6 +62,9 @@ final class Run implements ReadsOwner {
 
   private @Nullable Doubt noticed;
 
+  /** The step whose turn it was when its latest move began. */
+  private int movingAt;
+
   private long turnAt;
   private long advancedAt;
   private boolean awake;
@@ -70,7 +79,10 @@ final class Run implements ReadsOwner {
       Prefix prefix,
       Progress progress,
       @Nullable Reads prepared,
+      Consumer<String> park,
       Runnable onEndCommitted) {
+    this.park = park;
+    movingAt = prefix.length();
     this.services = services;
     this.context = services.context();
     this.prefix = prefix;
@@ -81,6 +93,7 @@ final class Run implements ReadsOwner {
 
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
+    notices = new Notices(this, services);
     reads = prepared != null ? prepared.passTo(this, prefix) : new Reads(this, services, prefix);
 
     claimant = context.agenda.enter(prefix.submission().key().namespace());
@@ -120,10 +133,56 @@ final class Run implements ReadsOwner {
 
   /** An earlier leader may have begun its turn, so news of that cannot wait for an evaluation. */
   void catchUp() {
-    if (!begun && !over && !prefix.isWhole() && !prefix.isRead(prefix.next())) {
-      begin(requireNonNullElseGet(loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
-      claimant.insist(this::advance);
+    if (!begun && !isOver() && !prefix.isWhole()) {
+      blamed(this::beginNow);
     }
+  }
+
+  private void beginNow() {
+    if (!parksAsSuspect() && !prefix.isRead(prefix.next())) {
+      Demand demand =
+          orPark(
+              () ->
+                  requireNonNullElseGet(
+                      loggedDemand(), () -> prefix.next().evaluate(prefix.scope())));
+      if (demand != null) {
+        begin(demand);
+        claimant.insist(this::advance);
+      }
+    }
+  }
+
+  /** Half a move must never be committed, so an exception in one ends the leader's term. */
+  private void blamed(Runnable move) {
+    context.node.suspects().blaming(prefix.submission().key(), null, move);
+  }
+
+  /** An evaluation between two turns changes nothing, so its exception need not end the term. */
+  private <T> @Nullable T orPark(Supplier<@Nullable T> evaluation) {
+    return context
+        .node
+        .suspects()
+        .surviving(
+            prefix.submission().key(),
+            () -> Optional.ofNullable(evaluation.get()),
+            cause -> {
+              park.accept(cause);
+              return Optional.<T>empty();
+            })
+        .orElse(null);
+  }
+
+  private boolean parksAsSuspect() {
+    movingAt = prefix.length();
+    String cause = context.node.suspects().against(prefix.submission(), movingAt);
+    if (cause != null) {
+      park.accept(cause);
+    }
+    return cause != null;
+  }
+
+  int movingAt() {
+    return movingAt;
   }
 
   @Override
@@ -142,12 +201,16 @@ final class Run implements ReadsOwner {
   }
 
   private void advance() {
+    blamed(this::takeTurns);
+  }
+
+  private void takeTurns() {
     advancedAt = context.now();
     alarm.clear();
     while (!over && takeTurn()) {
       context.journal.boundary();
     }
-    if (over || progress().stop() != null) {
+    if (over || progress().stop() != null || progress().owedNotice() != null) {
       return;
     }
     if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
@@ -218,6 +281,9 @@ final class Run implements ReadsOwner {
 
   /** Returns whether the workflow moved on. */
   private boolean takeTurn() {
+    if ((turn == null && parksAsSuspect()) || !settleOwedNotice()) {
+      return false;
+    }
     checkDeadline();
     if (prefix.isWhole()) {
       finish();
@@ -240,16 +306,41 @@ final class Run implements ReadsOwner {
     return false;
   }
 
+  /**
+   * Returns whether the workflow may go on. Only a turn that has begun does while a notice is owed,
+   * so that the notice sees the steps that its cause saw.
+   */
+  private boolean settleOwedNotice() {
+    Progress.OwedNotice owed = progress().owedNotice();
+    if (owed == null) {
+      return true;
+    }
+    if (isCancelled()) {
+      logbook.owe(null);
+    } else if (!notices.pay(owed)) {
+      return !owed.ofFailure() && (turn != null || (!prefix.isWhole() && begunStep() != null));
+    }
+    if (owed.ofFailure()) {
+      endFailed(owed.reason());
+    }
+    return !over;
+  }
+
   private @Nullable Turn tryToBegin() {
+    Demand demand = orPark(this::demand);
+    return demand == null ? null : begin(demand);
+  }
+
+  private @Nullable Demand demand() {
     Demand logged = loggedDemand();
     if (logged != null) {
-      return begin(logged);
+      return logged;
     }
     Demand demand = kept != null ? kept.take() : evaluate();
     if (kept == null && demand instanceof Demand.Calls calls && prefix.isRead(prefix.next())) {
       demand = keep(calls, true).take();
     }
-    return demand == null ? null : begin(demand);
+    return demand;
   }
 
   /** What the step whose turn it is asks for; null while that is being worked out. */
@@ -336,7 +427,7 @@ final class Run implements ReadsOwner {
     return turn instanceof WriteTurn
         || turn instanceof ApprovalTurn
         || isCancelled()
-        || Notices.isReady(prefix, reads.errands(), prefix.runbook().onFailure(), step, error);
+        || notices.isReady(new Progress.OwedNotice(true, step, error, isCleared()));
   }
 
   private void failOnceReady(String step, String error) {
@@ -382,8 +473,7 @@ final class Run implements ReadsOwner {
       // Its own write is in doubt for what this cluster did. Another's may have been told of
       // before.
       boolean cleared = isCleared() || doubt.write().workflow().equals(prefix.submission().key());
-      Notices.send(
-          services, prefix, null, prefix.runbook().onDoubt(), step, doubt.reason(), cleared);
+      notices.send(new Progress.OwedNotice(false, step, doubt.reason(), cleared));
     }
   }
 
@@ -401,7 +491,13 @@ final class Run implements ReadsOwner {
       endStopped();
       return;
     }
-    Evaluated output = prefix.output(reads.errands());
+    // Past its deadline it completes only if the write that it waited for took effect.
+    Step shortfall = progress().stop() == null ? null : prefix.lastShortfall();
+    if (shortfall != null) {
+      failOnceReady(shortfall.id(), DEADLINE_PASSED);
+      return;
+    }
+    Evaluated output = orPark(() -> prefix.output(reads.errands()));
     if (output == null) {
       return;
     }
@@ -416,7 +512,7 @@ final class Run implements ReadsOwner {
     if (isCancelled()) {
       end(Status.CANCELLED, null, null);
     } else {
-      failOnceReady(prefix.next().id(), "its deadline passed");
+      failOnceReady(prefix.next().id(), DEADLINE_PASSED);
     }
   }
 
@@ -428,12 +524,24 @@ final class Run implements ReadsOwner {
   }
 
   private void fail(String step, String error) {
-    Notices.send(
-        services, prefix, reads.errands(), prefix.runbook().onFailure(), step, error, isCleared());
-    end(
-        Status.FAILED,
-        null,
-        isCleared() ? error : error + " (after a restore; the old cluster may have got further)");
+    Progress.OwedNotice doubt = progress().owedNotice();
+    if (doubt != null) {
+      notices.payNow(doubt);
+    }
+    if (notices.send(new Progress.OwedNotice(true, step, error, isCleared()))) {
+      endFailed(error);
+    } else {
+      endTurn();
+    }
+  }
+
+  private void endFailed(String error) {
+    String caveat = isCleared() ? "" : " (after a restore; the old cluster may have got further)";
+    if (isCancelled()) {
+      endStopped();
+    } else {
+      end(Status.FAILED, null, error + caveat);
+    }
   }
 
   private void end(Status status, @Nullable Json output, @Nullable String error) {
@@ -456,6 +564,9 @@ final class Run implements ReadsOwner {
 
   boolean decide(Request.Decide decision) {
     catchUp();
+    if (isOver()) {
+      return false;
+    }
     checkDeadline(); // Its alarm may be late, and would drop a decision that we had accepted.
     return progress().stop() == null
         && turn instanceof ApprovalTurn approval
@@ -478,8 +589,10 @@ final class Run implements ReadsOwner {
     return warming.worker();
   }
 
+  /** Whether it will take no further step. */
   boolean isOver() {
-    return over;
+    Progress.OwedNotice owed = progress().owedNotice();
+    return over || (owed != null && owed.ofFailure());
   }
 
   @Override

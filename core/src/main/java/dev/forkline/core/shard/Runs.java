@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's live workflows. One stays here until its end is committed. */
@@ -26,6 +28,7 @@ final class Runs {
   private final Services services;
   private final Context context;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
+  private final Map<WorkflowKey, ParkedRun> parked = new HashMap<>();
 
   /** When each namespace's programs were logged, oldest first. Stores drop one unless renewed. */
   private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
@@ -39,10 +42,14 @@ final class Runs {
     for (WorkflowKey key : store.live()) {
       Submission submission = requireNonNull(store.submission(key));
       Progress progress = requireNonNull(store.progress(key));
-      Program program = programs.computeIfAbsent(submission.program(), store::program);
       add(
-          Prefix.stored(context, submission, requireNonNull(program), progress.committed()),
+          submission,
           progress,
+          () -> {
+            Program program = programs.computeIfAbsent(submission.program(), store::program);
+            return Prefix.stored(
+                context, submission, requireNonNull(program), progress.committed());
+          },
           null);
     }
   }
@@ -68,10 +75,15 @@ final class Runs {
           namespace, new Fact.StepCommitted(submission.key(), index, step), step.bytes());
     }
     var progress = new Progress(request, steps.size(), Phase.RUNNING, items, null);
-    var prefix = new Prefix(context, submission, program, steps);
-    prefix.onLogged();
-    add(prefix, progress.withClearedFor(cleared ? context.restoreId() : null), prepared)
-        .logbook()
+    add(
+            submission,
+            progress.withClearedFor(cleared ? context.restoreId() : null),
+            () -> {
+              var prefix = new Prefix(context, submission, program, steps);
+              prefix.onLogged();
+              return prefix;
+            },
+            prepared)
         .begin();
   }
 
@@ -85,27 +97,85 @@ final class Runs {
     }
   }
 
-  private Run add(Prefix prefix, Progress progress, @Nullable Reads prepared) {
-    WorkflowKey key = prefix.submission().key();
-    var run = new Run(services, prefix, progress, prepared, () -> remove(key));
-    live.put(key, run);
-    run.wake();
-    return run;
+  private Logbook add(
+      Submission submission, Progress progress, Supplier<Prefix> load, @Nullable Reads prepared) {
+    WorkflowKey key = submission.key();
+    Function<String, Optional<Prefix>> unloaded =
+        cause -> {
+          park(submission, progress, "", cause);
+          return Optional.empty();
+        };
+    String cause = services.writes().whyParked(submission);
+    Optional<Prefix> prefix =
+        cause != null
+            ? unloaded.apply(cause)
+            : context.node.suspects().surviving(key, () -> Optional.of(load.get()), unloaded);
+    if (prefix.isPresent()) {
+      var run =
+          new Run(
+              services, prefix.get(), progress, prepared, why -> park(key, why), () -> remove(key));
+      live.put(key, run);
+      run.wake();
+    } else if (prepared != null) {
+      prepared.retire(Integer.MAX_VALUE, List.of());
+    }
+    return requireNonNull(logbook(key));
+  }
+
+  private void park(WorkflowKey key, String cause) {
+    Run run = requireNonNull(live.remove(key));
+    Prefix prefix = run.prefix();
+    run.letGo();
+    park(
+        prefix.submission(),
+        run.progress(),
+        prefix.isWhole() ? "output" : prefix.next().id(),
+        cause);
+  }
+
+  private void park(Submission submission, Progress progress, String step, String cause) {
+    WorkflowKey key = submission.key();
+    parked.put(key, new ParkedRun(services, submission, progress, step, cause, () -> remove(key)));
+  }
+
+  /** Has this node's next leaders park whatever threw. */
+  void blame(WorkflowBug bug) {
+    Run run = live.get(bug.workflow);
+    if (bug.write != null) {
+      context.node.suspects().note(bug, bug.write);
+    }
+    // A write that was never committed is begun again by its step.
+    if (run != null) {
+      context.node.suspects().note(bug, run.prefix().submission(), run.movingAt());
+    }
   }
 
   private void remove(WorkflowKey key) {
     live.remove(key);
+    parked.remove(key);
     services.watchers().onEndCommitted(key);
   }
 
+  @Nullable ParkedRun parked(WorkflowKey key) {
+    return parked.get(key);
+  }
+
+  /** Null unless the workflow is live, whether it runs or is parked. */
+  @Nullable Logbook logbook(WorkflowKey key) {
+    Run run = live.get(key);
+    ParkedRun aside = parked.get(key);
+    return run != null ? run.logbook() : aside != null ? aside.logbook() : null;
+  }
+
+  /** Null for one that is parked. */
   @Nullable Run get(WorkflowKey key) {
     return live.get(key);
   }
 
   /** A workflow's progress with all that this leader has decided, committed or not. */
   @Nullable Progress progress(WorkflowKey key) {
-    Run run = live.get(key);
-    return run != null ? run.progress() : context.store.progress(key);
+    Logbook logbook = logbook(key);
+    return logbook != null ? logbook.progress() : context.store.progress(key);
   }
 
   /** The workflow, with the turn begun that an earlier leader may have told others of. */
@@ -114,13 +184,13 @@ final class Runs {
     if (run != null) {
       run.catchUp();
     }
-    return run;
+    return live.get(key);
   }
 
   /** Whether a live workflow's turn may be at this write. */
   boolean awaits(WriteId write) {
     Run run = live.get(write.workflow());
-    return run != null && run.awaits(write);
+    return run != null ? run.awaits(write) : parked.containsKey(write.workflow());
   }
 
   /** The claim that this write is waiting on now, unless that is for another key. */
@@ -143,7 +213,7 @@ final class Runs {
   }
 
   int count() {
-    return live.size();
+    return live.size() + parked.size();
   }
 
   int calls() {

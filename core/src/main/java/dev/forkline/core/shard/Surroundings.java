@@ -24,7 +24,8 @@ public record Surroundings(
     Planner planner,
     Timeshare timeshare,
     @Nullable Commons commons,
-    Consumer<Event> post) {
+    Consumer<Event> post,
+    Suspects suspects) {
   /** A node on which work takes no time. */
   public Surroundings(
       Catalog catalog,
@@ -33,7 +34,7 @@ public record Surroundings(
       Gate gate,
       Planner planner,
       Consumer<Event> post) {
-    this(catalog, workers, admission, gate, planner, Timeshare.BOUNDLESS, null, post);
+    this(catalog, workers, admission, gate, planner, Timeshare.BOUNDLESS, post);
   }
 
   /** A node that shares no reads. */
@@ -45,10 +46,17 @@ public record Surroundings(
       Planner planner,
       Timeshare timeshare,
       Consumer<Event> post) {
-    this(catalog, workers, admission, gate, planner, timeshare, null, post);
+    this(catalog, workers, admission, gate, planner, timeshare, null, post, Suspects.none());
   }
 
   public Surroundings sharingThrough(Commons others) {
-    return new Surroundings(catalog, workers, admission, gate, planner, timeshare, others, post);
+    return new Surroundings(
+        catalog, workers, admission, gate, planner, timeshare, others, post, suspects);
+  }
+
+  /** A node that parks the workflows which make its leaders throw. */
+  public Surroundings suspecting(Suspects known) {
+    return new Surroundings(
+        catalog, workers, admission, gate, planner, timeshare, commons, post, known);
   }
 }

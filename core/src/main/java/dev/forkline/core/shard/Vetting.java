@@ -6,6 +6,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
+import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
@@ -14,6 +15,7 @@ import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,28 @@ final class Vetting {
 
   /** Null only if there is such a program, and it can run on this input. */
   static @Nullable Reply refusal(
+      Context context,
+      WorkflowKey key,
+      String runbook,
+      @Nullable Program program,
+      Json input,
+      @Nullable Integer rules) {
+    return context
+        .node
+        .suspects()
+        .surviving(
+            key,
+            () -> Optional.ofNullable(refusal(runbook, program, input, rules)),
+            cause ->
+                Optional.of(
+                    invalid(
+                        "It makes its leader meet a bug ("
+                            + cause
+                            + "). That coordinator's log has the details.")))
+        .orElse(null);
+  }
+
+  private static @Nullable Reply refusal(
       String runbook, @Nullable Program program, Json input, @Nullable Integer rules) {
     if (program == null) {
       return invalid("There is no runbook \"" + runbook + "\".");

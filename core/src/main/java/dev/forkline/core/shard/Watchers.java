@@ -23,6 +23,7 @@ final class Watchers {
   private final Context context;
   private final Function<WorkflowKey, @Nullable Progress> latest;
   private final Function<WorkflowKey, @Nullable Run> live;
+  private final Function<WorkflowKey, @Nullable ParkedRun> aside;
   private final Map<WorkflowKey, List<Watcher>> parked = new HashMap<>();
   private final Writes writes;
   private final Endings endings = new Endings();
@@ -32,7 +33,9 @@ final class Watchers {
       Context context,
       Writes writes,
       Function<WorkflowKey, @Nullable Progress> latest,
-      Function<WorkflowKey, @Nullable Run> live) {
+      Function<WorkflowKey, @Nullable Run> live,
+      Function<WorkflowKey, @Nullable ParkedRun> aside) {
+    this.aside = aside;
     this.context = context;
     this.writes = writes;
     this.latest = latest;
@@ -142,6 +145,10 @@ final class Watchers {
 
   /** A leader that is ahead of its log keeps quiet, or it would tell of steps not yet committed. */
   private Reply.@Nullable Retrying retrying(WorkflowKey key, Progress committed) {
+    ParkedRun setAside = aside.apply(key);
+    if (setAside != null && !committed.status().isEnded()) {
+      return setAside.why();
+    }
     Run run = committed.status() == Status.RUNNING ? live.apply(key) : null;
     return run != null && run.prefix().length() == committed.committed() ? run.retrying() : null;
   }

@@ -42,6 +42,7 @@ final class WriteMachine {
   private static final long SEND_WITHIN_MILLIS = 4000;
 
   private final Tool tool;
+  private final boolean mayResend;
   private final long skewMillis;
   private final @Nullable String restore;
   private final List<Write.Attempt> senders;
@@ -58,9 +59,11 @@ final class WriteMachine {
   private @Nullable Long lastSentAt;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
-  WriteMachine(Tool tool, Write.State state, long skewMillis, @Nullable String restore) {
+  WriteMachine(
+      Tool tool, boolean mayResend, Write.State state, long skewMillis, @Nullable String restore) {
     this.restore = restore;
     this.tool = tool;
+    this.mayResend = mayResend;
     this.skewMillis = skewMillis;
     senders = new ArrayList<>(state.senders());
     stage = state.stage();
@@ -143,8 +146,6 @@ final class WriteMachine {
     if (!isUnsure()) {
       return Alarms.NEVER;
     }
-    // A worker reads a secret anew for each attempt, so a resend could have other bytes.
-    boolean mayResend = tool.deduplicatesMillis() > 0 && !tool.hasSecretInBytes();
     return mayResend ? firstAt + usableWindowMillis() - skewMillis : 0;
   }
 
@@ -199,7 +200,7 @@ final class WriteMachine {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
-    if (!isUnsure() && !doubted && resolved == null) {
+    if (mayFail()) {
       firstAt = now;
     }
     if (retryUntil == 0) {
@@ -251,7 +252,7 @@ final class WriteMachine {
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides -> sendAt(now, NOT_SENT);
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
-        if (conflict && mayStillRun() && tool.deduplicatesMillis() > 0) {
+        if (conflict && isResend()) {
           retry(call, reason, 0, now);
         } else {
           giveUp(current ? reason : "its tool's refusal came late: " + reason);
@@ -261,9 +262,12 @@ final class WriteMachine {
     }
   }
 
-  /** Whether the tool may be working on an earlier attempt, even one that a person wrote off. */
-  private boolean mayStillRun() {
-    return isUnsure() || doubted || resolved != null;
+  /**
+   * Whether a 409 may mean that the tool is working on an earlier attempt, even one that a person
+   * wrote off.
+   */
+  boolean isResend() {
+    return tool.deduplicatesMillis() > 0 && (isUnsure() || doubted || resolved != null);
   }
 
   /** Of several, a person could not tell whose refusal they are shown. */

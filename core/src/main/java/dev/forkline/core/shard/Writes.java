@@ -9,15 +9,18 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
@@ -26,9 +29,40 @@ final class Writes {
   private final Map<WriteId, Delivery> deliveries = new LinkedHashMap<>();
   private final Map<WorkflowKey, List<Delivery>> byWorkflow = new HashMap<>();
 
+  /**
+   * Those that throw, and why. They stay as the log has them, and their workers keep their news.
+   */
+  private final Map<WriteId, String> parked = new LinkedHashMap<>();
+
   Writes(Context context) {
     this.context = context;
-    context.store.writes().forEach(write -> add(write, true));
+    context.store.writes().forEach(this::load);
+  }
+
+  private void load(Write write) {
+    WriteId id = write.order().id();
+    Suspects suspects = context.node.suspects();
+    Optional.ofNullable(suspects.against(id))
+        .or(() -> suspects.surviving(id.workflow(), () -> compileTool(write), Optional::of))
+        .ifPresentOrElse(cause -> parked.put(id, cause), () -> add(write, true));
+  }
+
+  private static Optional<String> compileTool(Write write) {
+    Tool.of(write.order().tool());
+    return Optional.empty();
+  }
+
+  boolean isParked(WriteId write) {
+    return parked.containsKey(write);
+  }
+
+  /** Null unless a write of one of its steps is parked, and so the workflow must be. */
+  @Nullable String whyParked(Submission workflow) {
+    return parked.entrySet().stream()
+        .filter(it -> !it.getKey().isNotice() && it.getKey().nonce().equals(workflow.nonce()))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -101,6 +135,9 @@ final class Writes {
   }
 
   void onEnded(WorkerId worker, FromWorker.WriteEnded ended) {
+    if (isParked(ended.write())) {
+      return;
+    }
     Delivery delivery = deliveries.get(ended.write());
     if (delivery != null) {
       delivery.onOutcome(

@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
@@ -89,6 +90,21 @@ class RedefinedWriteTest {
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
     assertThat(story.writtenArgs()).containsExactly("{'selector':'cart'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Formats.SECOND, Formats.THIRD})
+  void aWriteIsNotResentWhileAnOlderWorkerCouldSendOtherBytes(int format) {
+    var story = new Story("steps: [{id: act, tool: ticket, args: {n: 1}}]");
+    story.stage.format = format;
+    story.stage.redefine("ticket", "body", "${{ args.n }}");
+    story.stage.redefine("ticket", "headers", Map.of("Content-Type", "text/plain"));
+    story.submit("a");
+
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.pass(1000);
+
+    assertThat(story.writes).hasSize(format == Formats.THIRD ? 2 : 1);
   }
 
   @ParameterizedTest

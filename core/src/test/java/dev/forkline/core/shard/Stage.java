@@ -43,6 +43,10 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   boolean holding;
   @Nullable String heldRunbook;
+
+  /** Whoever asks whether this tool is held meets a bug. */
+  @Nullable String brokenTool;
+
   boolean pausing;
   boolean stale;
   boolean workerStopped;
@@ -128,6 +132,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public boolean holds(String namespace, String name, String tool) {
+    if (tool.equals(brokenTool)) {
+      throw new IllegalStateException("a planted bug");
+    }
     return holding || name.equals(heldRunbook);
   }
 

@@ -96,6 +96,12 @@ final class Story {
   /** Ended workflows that the store has dropped. */
   final Set<WorkflowKey> expired = new HashSet<>();
 
+  /** The next leader's. With those that it starts with, any exception fails the story. */
+  Suspects suspects = Suspects.none();
+
+  /** If it is set, the store throws it for each piece of a large value. */
+  @Nullable RuntimeException badPieces;
+
   /** While false, no batch commits. */
   boolean replicating = true;
 
@@ -128,6 +134,9 @@ final class Story {
     InvocationHandler counting =
         (_, method, arguments) -> {
           piecesRead += method.getName().equals("piece") ? 1 : 0;
+          if (badPieces != null && method.getName().equals("piece")) {
+            throw badPieces;
+          }
           boolean gone =
               List.of("progress", "submission").contains(method.getName())
                   && expired.contains(arguments[0]);
@@ -140,7 +149,8 @@ final class Story {
 
   private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, time, posted::add);
-    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node.sharingThrough(commons), now);
+    node = node.sharingThrough(commons).suspecting(suspects);
+    return new Leader(new Seat(0, 1, ++term, skewMillis), store, node, now);
   }
 
   /** A new leader takes over what is committed, and the worker hands it these reads. */

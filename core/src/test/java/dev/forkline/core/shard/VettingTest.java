@@ -11,6 +11,17 @@ import org.junit.jupiter.api.Test;
 
 class VettingTest {
   @Test
+  void aLeaderThatMayBeDeposedRefusesNothingAsOverloaded() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.stage.refusal = "full";
+    story.replicating = false;
+
+    story.send(Story.submission("a", "{}"));
+
+    assertThat(story.answers).isEmpty();
+  }
+
+  @Test
   void aRunbookThatWouldStopAnOlderLeaderWaitsForTheUpgrade() {
     var story =
         new Story(

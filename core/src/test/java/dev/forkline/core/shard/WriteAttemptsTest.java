@@ -118,6 +118,34 @@ class WriteAttemptsTest {
   }
 
   @Test
+  void theToolsWindowStartsAfreshOnceAPersonHasRuledOutEveryAttempt() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.submit("a");
+    story.passUnnoticed(120_000);
+    story.endWrite(new Outcome.Unknown("502", 0));
+    story.resolve("a", "act", 1, null, false);
+
+    story.endWrite(new Outcome.Unknown("502", 0));
+    story.pass(1000);
+
+    assertThat(story.writes).hasSize(3);
+  }
+
+  @Test
+  void aWorkerIsToldWhichAttemptsAreResends() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.submit("a");
+    story.endWrite(new Outcome.NotApplied("429", 0, true));
+    story.pass(1000);
+    story.endWrite(new Outcome.Unknown("504", 0));
+    story.pass(1000);
+
+    assertThat(story.writes)
+        .extracting(write -> write.call().equals(write.call().asResend()))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
   void aTermThatComesAgainGivesNoCallAnOldName() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");

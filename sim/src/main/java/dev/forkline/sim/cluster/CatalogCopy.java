@@ -17,10 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class CatalogCopy implements Catalog {
   Definitions definitions;
 
+  private final PlantedBugs bugs;
   private final @Nullable Restore restore;
   private final Map<String, Integer> serverLimits;
 
-  CatalogCopy(Definitions definitions, @Nullable Restore restore, int serverLimit) {
+  CatalogCopy(
+      PlantedBugs bugs, Definitions definitions, @Nullable Restore restore, int serverLimit) {
+    this.bugs = bugs;
     this.definitions = definitions;
     this.restore = restore;
     serverLimits = serverLimit == 0 ? Map.of() : Map.of(Toolbox.SERVER, serverLimit);
@@ -46,7 +49,15 @@ final class CatalogCopy implements Catalog {
 
   @Override
   public Tool tool(String namespace, String name) {
+    bugs.maybeThrow(namespace + "/" + name);
     return requireNonNull(definitions.tools().get(name));
+  }
+
+  /** It is asked as each record is made, and so between the parts of a move. */
+  @Override
+  public int format() {
+    bugs.maybeThrow(null);
+    return Catalog.super.format();
   }
 
   @Override

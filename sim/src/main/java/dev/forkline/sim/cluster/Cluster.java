@@ -12,6 +12,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.sim.oracle.Oracle;
 import dev.forkline.sim.script.Script;
 import dev.forkline.sim.script.Toolbox;
+import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +37,10 @@ public final class Cluster {
   final List<ShardLog> logs = new ArrayList<>();
   Definitions definitions;
   long lives;
+
+  /** A namespace and a tool, at which every leader meets a planted bug. */
+  @Nullable String brokenTool;
+
   @Nullable Restore restore;
   Consumer<Batch> onCommit = _ -> {};
   private final Map<WorkerId, Worker> everyWorker = new HashMap<>();
@@ -85,6 +90,13 @@ public final class Cluster {
     reviewLinks();
     logs.forEach(ShardLog::elect);
     nemesis.start();
+    if (world.mix().has(Fault.WORKFLOW_BUG)) {
+      String tool =
+          world.dice().among(setting.namespaces()) + "/" + world.dice().among(Toolbox.ALL);
+      brokenTool = world.dice().chance(0.3) ? tool : null;
+      long mendedAt = world.calmAt() + PlantedBugs.MENDED_AFTER_CALM_MILLIS;
+      world.after(mendedAt - world.now(), () -> logs.forEach(ShardLog::depose));
+    }
   }
 
   private Worker newWorker(String name) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Coordinator extends Host {
   private static final long GOSSIP_MILLIS = 250;
 
+  final PlantedBugs bugs;
   final CatalogCopy catalog;
   final Links links;
   final Limiter limiter;
@@ -37,7 +38,9 @@ final class Coordinator extends Host {
     this.cluster = cluster;
     int most = world.maxSkewMillis() / 2;
     skew = world.dice().oneOf(-most, most, world.dice().between(-most, most));
-    catalog = new CatalogCopy(cluster.definitions, cluster.restore, cluster.setting.serverLimit());
+    bugs = new PlantedBugs(cluster);
+    catalog =
+        new CatalogCopy(bugs, cluster.definitions, cluster.restore, cluster.setting.serverLimit());
     links = new Links(cluster, this);
     limiter = new Limiter(cluster, this);
     long keptBytes = world.dice().oneOf(2_000L, Commons.MAX_KEPT_BYTES, Commons.MAX_KEPT_BYTES);

@@ -17,6 +17,7 @@ import dev.forkline.core.shard.Leader;
 import dev.forkline.core.shard.Seat;
 import dev.forkline.core.shard.Surroundings;
 import dev.forkline.core.shard.Urgency;
+import dev.forkline.core.shard.WorkflowBug;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.MemoryStore;
@@ -26,6 +27,7 @@ import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,6 +48,7 @@ final class Term {
   private final Set<Long> abandoned = new HashSet<>();
   private final Set<CallId> cancelled = new HashSet<>();
   private final Set<CallId> ended = new HashSet<>();
+  private int loads;
   private int applied;
   private long requests;
   private long wakeAt = NEVER;
@@ -60,22 +63,56 @@ final class Term {
     world = cluster.world;
     world.tell(this, () -> "leads " + log);
     catchUp();
-    Admission admission = (_, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
-    var surroundings =
-        new Surroundings(
-            node.catalog,
-            node.links,
-            admission,
-            node.gate,
-            node.planner,
-            new ErraticTime(world, node),
-            this::post);
-    leader =
-        new Leader(seat, store, surroundings.sharingThrough(node.courier.commons), node.clock());
+    leader = load();
     if (world.dice().chance(0.3)) {
       leader.aimForBatchesOf(world.dice().oneOf(1, 1_000, 10_000));
     }
     keepTime();
+  }
+
+  /** One that throws as it loads has told nobody of itself, so the next can have its seat. */
+  private Leader load() {
+    Admission admission = (_, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
+    var rereading = new Rereading(world, store);
+    while (true) {
+      int attempt = ++loads;
+      Consumer<Event> post = event -> node.after(0, () -> handleIf(attempt == loads, event));
+      var surroundings =
+          new Surroundings(
+              node.catalog,
+              node.links,
+              admission,
+              node.gate,
+              node.planner,
+              new ErraticTime(world, node),
+              node.courier.commons,
+              post,
+              node.bugs.suspectsOf(seat.shard()));
+      try {
+        var loaded = new Leader(seat, rereading.store(), surroundings, node.clock());
+        rereading.loaded();
+        return loaded;
+      } catch (WorkflowBug bug) {
+        node.bugs.met(bug);
+      }
+    }
+  }
+
+  private void handleIf(boolean wanted, Event event) {
+    if (wanted) {
+      handle(event);
+    }
+  }
+
+  private List<Effect> decide(Event event) {
+    try {
+      return leader.on(event, node.clock());
+    } catch (WorkflowBug bug) {
+      world.tell(this, bug::toString);
+      node.bugs.met(bug);
+      resign();
+      return List.of();
+    }
   }
 
   private void catchUp() {
@@ -128,7 +165,7 @@ final class Term {
     if (!(event instanceof Event.TimePassed || event instanceof Event.Committed)) {
       world.tell(this, () -> "hears " + Narrator.of(event));
     }
-    for (Effect effect : leader.on(event, node.clock())) {
+    for (Effect effect : decide(event)) {
       if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
       }

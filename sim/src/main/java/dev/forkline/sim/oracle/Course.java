@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
@@ -122,6 +124,14 @@ final class Course {
 
   boolean isEnded() {
     return !states.isEmpty() && states.getLast().status().isEnded();
+  }
+
+  /** It then says that its next step may have made writes that it does not show. */
+  boolean wasCancelledWhileParked() {
+    return isEnded()
+        && states.getLast().phase() instanceof Phase.Ended end
+        && end.status() == Status.CANCELLED
+        && String.valueOf(end.error()).contains("writes that are not shown");
   }
 
   /** How many steps one that resumes this takes over. */

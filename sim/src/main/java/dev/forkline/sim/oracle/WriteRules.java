@@ -214,7 +214,11 @@ final class WriteRules {
     boolean passed =
         course.isEnded() || course.steps.size() > ScriptStep.indexOf(deed.order.id().step());
     require(
-        deed.isNotice() || !passed || deed.shown || !deed.tookEffect(),
+        deed.isNotice()
+            || !passed
+            || deed.shown
+            || !deed.tookEffect()
+            || course.wasCancelledWhileParked(),
         "rule 5: a write that took effect is shown as applied or in doubt",
         deed);
   }

@@ -1,0 +1,211 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Program;
+import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A workflow that makes its leader throw stops no other, and repeats or frees nothing. */
+class ParkingTest {
+  private static final Outcome DONE = Story.success("{}");
+
+  /** With {@code bad} in its input, it comes to a tool for which the story plants a bug. */
+  private static final String TWO_WRITES =
+      """
+      steps:
+        - {id: wake, tool: page, args: {by: "${{ workflow.id }}"}}
+        - {id: sound, if: "!input.bad", end: completed}
+        - {id: tell, tool: chat, idempotency_key: k, idempotency_window: 1h}
+      """;
+
+  private final List<WorkflowBug> survived = new ArrayList<>();
+
+  private Story story(String runbook) {
+    var story = new Story(runbook);
+    story.stage.planning = false;
+    story.suspects = new Suspects(UncheckedIOException.class::isInstance, survived::add);
+    story.failOver();
+    return story;
+  }
+
+  private static void assertCostsATerm(Story story, Runnable event) {
+    assertThatThrownBy(event::run)
+        .isInstanceOfSatisfying(WorkflowBug.class, bug -> assertThat(bug.isAvoidable()).isTrue());
+    story.failOver();
+  }
+
+  private static void assertParked(Story story, String id) {
+    assertThat(story.get(id).remarks().retrying())
+        .isNotNull()
+        .satisfies(why -> assertThat(why.reason()).contains("set aside"));
+  }
+
+  private static void cancel(Story story, String id) {
+    story.ask(new Request.Cancel(Story.key(id), "test"));
+  }
+
+  /** The write of "a" is applied, and the move that would log it throws. */
+  private Story thrownBehindAWrite() {
+    Story story = story(TWO_WRITES);
+    story.ask(Story.submission("a", "{'bad':true}"));
+    story.stage.brokenTool = "chat";
+    assertCostsATerm(story, () -> story.endWrite(DONE));
+    story.endWrite(DONE);
+    return story;
+  }
+
+  @Test
+  void theShardGoesOnAndANodeWithoutTheBugFinishesTheWorkflow() {
+    Story story = thrownBehindAWrite();
+    assertParked(story, "a");
+    story.ask(Story.submission("b", "{'bad':false}"));
+    story.endWrite(DONE);
+    assertThat(story.status("b")).isEqualTo(Status.COMPLETED);
+
+    story.stage.brokenTool = null;
+    story.suspects = Suspects.none();
+    story.failOver();
+    story.endWrite(DONE);
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writtenArgs()).containsExactly("{'by':'a'}", "{'by':'b'}", "{}");
+  }
+
+  @Test
+  void aCancelEndsIt() {
+    Story story = thrownBehindAWrite();
+
+    cancel(story, "a");
+
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.census()).isEqualTo(new Census(0, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void aStreamOfSuchWorkflowsCostsOnlyAFewTerms() {
+    Story story = story("steps: [{id: tell, tool: chat}]");
+    story.stage.brokenTool = "chat";
+    for (String id : List.of("a", "b", "c")) {
+      assertCostsATerm(story, () -> story.submit(id));
+    }
+
+    story.submit("d");
+
+    assertParked(story, "d");
+  }
+
+  private static void breakProgram(Story story) {
+    String digest = requireNonNull(story.store().submission(Story.key("a"))).program();
+    Program sound = requireNonNull(story.store().program(digest));
+    story.log(new Fact.ProgramLogged(new Program(digest, Json.parse("{}"), sound.tools())));
+    story.failOver();
+  }
+
+  @Test
+  void oneThatCannotBeLoadedIsParkedAtOnceAndItsCancelWaitsForItsWrite() {
+    Story story = story(TWO_WRITES);
+    story.ask(Story.submission("a", "{'bad':false}"));
+
+    breakProgram(story);
+    assertParked(story, "a");
+    assertThat(survived).hasSize(1);
+    cancel(story, "a");
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.endWrite(new Outcome.Unknown("500", 0));
+    story.resolve("a", "wake", story.doubt("a").attempt(), "{}", false);
+
+    var end = (Phase.Ended) story.get("a").progress().phase();
+    assertThat(end.status()).isEqualTo(Status.CANCELLED);
+    assertThat(end.error()).contains("writes that are not shown");
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void itReleasesNothingAndKeepsItsKeyUntilItIsCancelled() {
+    Story story =
+        story("steps: [{id: wake, tool: page, idempotency_key: k, idempotency_window: 1h}]");
+    story.submit("a");
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+
+    breakProgram(story);
+    story.pass(5000);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.store().openKeys()).hasSize(1);
+
+    cancel(story, "a");
+    assertThat(story.store().openKeys()).isEmpty();
+  }
+
+  @Test
+  void aWriteThatThrowsIsLeftAsTheLogHasIt() {
+    Story story = story("steps: [{id: tell, tool: chat}]");
+    story.stage.holding = true;
+    story.submit("a");
+    story.stage.holding = false;
+    story.stage.brokenTool = "chat";
+
+    assertCostsATerm(story, () -> story.pass(1000));
+    story.pass(1000);
+
+    assertParked(story, "a");
+    assertThat(story.store().writes()).hasSize(1);
+  }
+
+  private Story readingALargeValue(RuntimeException failure) {
+    Story story =
+        story(
+            """
+            steps:
+              - {id: go, approval: {message: ok}}
+              - {id: tell, tool: chat, args: {n: "${{ size(input.text) }}"}, on_error: continue}
+            """);
+    story.ask(Story.submission("a", "{'text':'%s'}".formatted("x".repeat(100_000))));
+    story.failOver();
+    story.badPieces = failure;
+    return story;
+  }
+
+  private static Request approval() {
+    return new Request.Decide(Story.key("a"), "go", true, "", "test");
+  }
+
+  @Test
+  void anEvaluationThatThrowsCostsNoTerm() {
+    Story story = readingALargeValue(new IllegalStateException("a planted bug"));
+
+    story.replicating = false;
+    story.send(approval());
+    story.badPieces = null;
+    story.replicating = true;
+
+    assertParked(story, "a");
+    assertThat(story.get("a").steps()).hasSize(1);
+    assertThat(story.ask(approval())).isInstanceOf(Reply.Refused.class);
+  }
+
+  @Test
+  void aBadDiskNeitherParksAWorkflowNorFailsItsStep() {
+    var failure = new UncheckedIOException(new IOException("a bad sector"));
+    Story story = readingALargeValue(failure);
+
+    assertThatThrownBy(() -> story.send(approval())).isSameAs(failure);
+    story.badPieces = null;
+    story.failOver();
+    story.ask(approval());
+
+    assertThat(story.writtenArgs()).containsExactly("{'n':100000}");
+  }
+}
