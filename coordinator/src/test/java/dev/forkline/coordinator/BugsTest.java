@@ -10,6 +10,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.core.codec.Codec;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Mode;
@@ -46,13 +47,40 @@ class BugsTest {
   }
 
   @Test
-  void aLoggedWorkflowThatNoLeaderCanLoadStopsOnlyItsShard() {
+  void aLoggedWorkflowThatNoLeaderCanLoadIsSetAside() {
+    String id = idIn(1, "lost");
+    logAndElect(1, workflowWithoutItsProgram(id));
+
+    assertThat(cluster.ask(Request.Get.now(key(id))).remarks().retrying())
+        .asString()
+        .contains("set aside");
+    assertCompletes(idIn(1, "beside"));
+    cluster.ask(new Request.Cancel(key(id), "test"));
+    assertThat(cluster.ask(untilNot(Status.RUNNING, id)).progress().status())
+        .isEqualTo(Status.CANCELLED);
+  }
+
+  private static void logAndElect(int shard, Batch batch) {
     Node node = cluster.node("c0");
-    Log log = requireNonNull(node.parts.host.log(0));
-    TestCluster.await("a leader", () -> node.peers().leader(0) == null ? "none" : null);
+    Log log = requireNonNull(node.parts.host.log(shard));
+    TestCluster.await("a leader", () -> node.peers().leader(shard) == null ? "none" : null);
     long term = log.status().term();
-    log.append(term, Codec.encode(workflowWithoutItsProgram(idIn(0)))).join();
+    log.append(term, Codec.encode(batch)).join();
     log.resign(term);
+    TestCluster.await("a new term", () -> log.status().term() > term ? null : term);
+  }
+
+  private static void assertCompletes(String id) {
+    cluster.ask(submission(id, "page"));
+    assertThat(cluster.ask(untilNot(Status.RUNNING, id)).progress().status())
+        .isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aLogThatNoLeaderCanLoadStopsOnlyItsShard() {
+    Node node = cluster.node("c0");
+    List<Fact> facts = workflowWithoutItsProgram(idIn(0, "w")).facts();
+    logAndElect(0, new Batch(List.of(facts.getLast()))); // A progress without its submission
 
     TestCluster.await(
         "the shard to be reported",
@@ -61,9 +89,7 @@ class BugsTest {
           return trouble.contains("met a bug") ? null : trouble;
         });
 
-    cluster.ask(submission(idIn(1), "page"));
-    assertThat(cluster.ask(untilNot(Status.RUNNING, idIn(1))).progress().status())
-        .isEqualTo(Status.COMPLETED);
+    assertCompletes(idIn(1, "w"));
   }
 
   @Test
@@ -100,8 +126,8 @@ class BugsTest {
         List.of(new Fact.Started(submission), new Fact.Advanced(key(id), "page", 1, progress)));
   }
 
-  private static String idIn(int shard) {
-    return Stream.iterate("w", id -> id + "w")
+  private static String idIn(int shard, String stem) {
+    return Stream.iterate(stem, id -> id + "w")
         .filter(id -> key(id).shard(SHARDS) == shard)
         .findFirst()
         .orElseThrow();
