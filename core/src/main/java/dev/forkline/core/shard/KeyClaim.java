@@ -19,6 +19,7 @@ final class KeyClaim {
   private long askAt;
   private boolean asked;
   private boolean granted;
+  private boolean clearing;
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
@@ -57,19 +58,35 @@ final class KeyClaim {
     }
   }
 
+  /** A person's word on the doubt, which is on its way to the holder, covers the later writes. */
+  void clearOnceSettled() {
+    clearing = true;
+  }
+
+  /** Cleared any sooner, a step could carry on past a doubt that nobody has settled. */
+  private void leaveDoubt() {
+    if (clearing) {
+      clearing = false;
+      run.logbook().clear();
+    }
+  }
+
   void onGranted() {
+    leaveDoubt();
     granted = true;
     run.wake();
   }
 
   void on(KeyMessage.Taken taken) {
     if (!Objects.equals(doubt, taken.doubt())) {
+      leaveDoubt();
       doubt = taken.doubt();
       run.wake();
     }
   }
 
   void on(KeyMessage.Shared answer) {
+    leaveDoubt();
     shared = answer;
     run.wake();
   }

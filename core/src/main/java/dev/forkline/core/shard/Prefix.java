@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.Version;
@@ -189,11 +190,23 @@ final class Prefix {
     return tool(requireNonNull(step.tool()));
   }
 
-  /** The current definition, so that a fixed URL helps at once, unless its effect has changed. */
+  /** The current definition, so that a fixed URL helps at once, with the effect that it had. */
   Tool tool(String name) {
     Tool pinned = pinnedTool(name);
     Tool current = context.node.catalog().tool(submission.key().namespace(), name);
-    return current != null && current.effect() == pinned.effect() ? current : pinned;
+    if (current == null || current.effect() == pinned.effect()) {
+      return current == null ? pinned : current;
+    }
+    // Between a read and a write, the other fields do not carry over.
+    return current.effect() == ToolEffect.WRITE || pinned.effect() == ToolEffect.WRITE
+        ? pinned
+        : withEffect(current, pinned.effect());
+  }
+
+  private static Tool withEffect(Tool read, ToolEffect effect) {
+    var source = (ObjectNode) read.source().tree();
+    source.put("effect", effect.word()).remove("share_for"); // A live read is never shared.
+    return Tool.of(Json.of(source));
   }
 
   /** The definition with which the workflow began. */

@@ -231,6 +231,11 @@ final class Requests {
       }
       return refusal;
     }
+    Run run = runs.get(key);
+    KeyClaim claim = run == null ? null : run.claim();
+    if (claim != null && resolve.sendRest() != null && !lacksForce(doubt, resolve)) {
+      claim.clearOnceSettled();
+    }
     return new Reply.Elsewhere(
         new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
         new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
@@ -282,12 +287,16 @@ final class Requests {
     if (doubt.attempt() != resolve.attempt()) {
       return wrongAttempt(doubt.attempt(), resolve);
     }
-    if (resolve.output() == null && !doubt.senderStopped() && !resolve.force()) {
+    if (lacksForce(doubt, resolve)) {
       return conflict(
           "Its worker might still send this write. Stop that worker, or resolve with force.");
     }
     write.resolve(resolve);
     return null;
+  }
+
+  private static boolean lacksForce(Doubt doubt, Request.Resolve word) {
+    return word.output() == null && !doubt.senderStopped() && !word.force();
   }
 
   private static Reply notInDoubt(Request.Resolve resolve) {

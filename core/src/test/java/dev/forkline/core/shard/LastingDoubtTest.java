@@ -180,6 +180,28 @@ class LastingDoubtTest {
   }
 
   @Test
+  void aSharerThatIsToldToSendTheRestAsksNoMore() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: wake, tool: page, idempotency_key: k, idempotency_window: 2h}
+              - {id: tell, tool: chat}
+            """);
+    story.submit("first");
+    story.submit("second");
+    story.restore(story.batches.size());
+
+    int attempt = story.doubt("second").attempt();
+    story.ask(new Request.Resolve(Story.key("second"), "wake", attempt, null, false, "test", true));
+    story.endWrite(DONE);
+
+    assertThat(story.writes.getLast().call().step()).isEqualTo("tell");
+    assertThat(story.status("second")).isEqualTo(Status.RUNNING);
+    assertThat(story.status("first")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
   void aNoticeThatASilentWorkerNeverSentIsSentOnceItSaysSo() {
     var story = new Story("steps: [{id: stop, end: failed, reason: x}]\non_failure: {tool: chat}");
     story.submit("a");

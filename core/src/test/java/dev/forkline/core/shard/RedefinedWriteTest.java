@@ -6,13 +6,14 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.ToolEffect;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which definition of its tool a write uses, and what that does to its arguments. */
+/** Which definition of its tool a call uses, and what that does to its arguments. */
 class RedefinedWriteTest {
   private static final String PAGE = "steps: [{id: act, tool: page, args: {selector: cart}}]";
   private static final String OLD = "http://127.0.0.1/page";
@@ -75,6 +76,20 @@ class RedefinedWriteTest {
     assertThat(story.writes).isEmpty();
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
     assertThat(story.get("a").steps().getFirst().error()).contains("\"selector\"");
+  }
+
+  @Test
+  void aReadGoesToItsMendedUrlWithTheEffectThatItHad() {
+    var story = new Story("steps: [{id: pause, wait: 1s}, {id: look, tool: logs}]");
+    story.submit("a");
+
+    story.stage.redefine("logs", "url", MENDED);
+    story.stage.redefine("logs", "effect", "live-read");
+    story.pass(1500);
+
+    Tool called = Tool.of(story.reads.getLast().call().tool());
+    assertThat(called.url()).hasToString(MENDED);
+    assertThat(called.effect()).isEqualTo(ToolEffect.READ);
   }
 
   @Test
