@@ -1,5 +1,6 @@
 package dev.forkline.sim.cluster;
 
+import java.lang.reflect.InvocationTargetException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -92,7 +93,11 @@ final class Rereading {
                 case "program" -> programs.get((String) arguments[0]);
                 default -> null;
               };
-          return other != null ? other : method.invoke(store, arguments);
+          try {
+            return other != null ? other : method.invoke(store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
         };
     return (Store)
         Proxy.newProxyInstance(Store.class.getClassLoader(), new Class<?>[] {Store.class}, handler);
