@@ -1,6 +1,5 @@
 package dev.forkline.sim.cluster;
 
-import java.lang.reflect.InvocationTargetException;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -15,6 +14,7 @@ import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
