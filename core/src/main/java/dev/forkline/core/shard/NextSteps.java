@@ -40,7 +40,9 @@ final class NextSteps {
             committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
             write == null ? null : write.items(),
             write == null || restored ? null : write.sending(),
-            committed.status() == Status.IN_DOUBT ? neededOutput(step, committed) : List.of());
+            committed.status() == Status.IN_DOUBT
+                ? neededOutput(step, write == null ? committed.items().size() : write.row())
+                : List.of());
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
@@ -50,10 +52,10 @@ final class NextSteps {
     return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;
   }
 
-  private static List<String> neededOutput(Step step, Progress committed) {
+  private static List<String> neededOutput(Step step, int row) {
     Usage usage = step.usage();
     if (usage != null && step.isForEach()) {
-      usage = usage.part(Integer.toString(committed.items().size()));
+      usage = usage.part(Integer.toString(row));
     }
     if (usage != null && step.continuesPerItem()) {
       usage = usage.part("output");

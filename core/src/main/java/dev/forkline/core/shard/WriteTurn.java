@@ -44,6 +44,10 @@ final class WriteTurn implements Turn {
   private final Step step;
   private final KeptCalls calls;
   private final int items;
+
+  /** The places in the list of the items that have no call, in order. */
+  private final int[] uncalled;
+
   private final Writes writes;
 
   /** The {@code idempotency_key} of the item whose turn it is. */
@@ -69,6 +73,9 @@ final class WriteTurn implements Turn {
     this.writes = writes;
     calls = run.keep(demand, evaluated);
     items = demand.items().size();
+    List<Roster.Item> listed = demand.roster() == null ? List.of() : demand.roster().items();
+    uncalled =
+        IntStream.range(0, listed.size()).filter(i -> listed.get(i).error() != null).toArray();
     turnToNextItem(demand);
   }
 
@@ -106,6 +113,15 @@ final class WriteTurn implements Turn {
   /** Null unless it has a {@code for_each}. */
   @Nullable Integer items() {
     return step.isForEach() && !diverged ? Integer.valueOf(items) : null;
+  }
+
+  /** The place in the step's output of the item whose turn it is. */
+  int row() {
+    int row = done().size();
+    for (int place : uncalled) {
+      row += place <= row ? 1 : 0;
+    }
+    return row;
   }
 
   NextStep.@Nullable Sending sending() {
