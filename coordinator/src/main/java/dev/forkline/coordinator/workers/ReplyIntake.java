@@ -20,7 +20,7 @@ public final class ReplyIntake {
   private static final int UNPACED_BYTES = 256 << 10;
 
   final ReadRoom reads = new ReadRoom(HEAP_BYTES / 4, Room.SMALL_BYTES, UNPACED_CALLS);
-  final ArgsRoom args = new ArgsRoom(new Room(HEAP_BYTES / 16), ArgsRoom.SMALL_BYTES);
+  final ArgsRoom args = new ArgsRoom(HEAP_BYTES / 16, ArgsRoom.SMALL_BYTES);
   final Room arriving = new Room(ARRIVING_BYTES);
   private volatile Map<String, Long> queues = Map.of();
 

@@ -1,10 +1,14 @@
 package dev.forkline.core.shard;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.room.Room;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one leader holds of its node's {@link ArgsRoom}, and the way to each part for a grant. */
@@ -22,9 +26,24 @@ final class ArgsPortions {
     return bytes > room.smallBytes();
   }
 
+  /** All that a tool's limits read of a call's arguments. */
+  static Json bucketOf(Tool tool, Supplier<Json> args) {
+    String name = tool.maxRatePer();
+    return name == null ? Json.NULL : Json.of(((ObjectNode) args.get().tree()).retain(name));
+  }
+
   /** Takes room for so many bytes, or queues for it. In that case {@code onGrant} follows. */
   Portion take(Room.Line line, long bytes, Runnable onGrant) {
-    var portion = new Portion(line, onGrant);
+    return take(room.steps().portion(line), bytes, onGrant);
+  }
+
+  /** The same, for an attempt at a write. */
+  Portion takeForAttempt(Room.Line line, long bytes, Runnable onGrant) {
+    return take(room.attempts().portion(line), bytes, onGrant);
+  }
+
+  private Portion take(Room.Portion empty, long bytes, Runnable onGrant) {
+    var portion = new Portion(empty, onGrant);
     Runnable post = () -> context.node.post().accept(new Event.Admitted(portion.ticket));
     portion.granted = portion.held.growTo(bytes, post);
     return portion;
@@ -32,7 +51,7 @@ final class ArgsPortions {
 
   /** Null unless there is so much to spare. Nothing that must be done waits for such room. */
   @Nullable Portion spare(Room.Line line, long bytes) {
-    var portion = new Portion(line, () -> {});
+    var portion = new Portion(room.steps().portion(line), () -> {});
     portion.granted = portion.held.tryGrowTo(bytes, Room.Need.SPARE);
     if (!portion.granted) {
       portion.close();
@@ -59,9 +78,9 @@ final class ArgsPortions {
     private final Runnable onGrant;
     private boolean granted;
 
-    private Portion(Room.Line line, Runnable onGrant) {
+    private Portion(Room.Portion held, Runnable onGrant) {
       this.onGrant = onGrant;
-      held = room.room().portion(line);
+      this.held = held;
       open.put(ticket, this);
     }
 

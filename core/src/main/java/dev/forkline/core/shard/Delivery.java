@@ -299,22 +299,27 @@ final class Delivery {
     if (step == null && !order().id().isNotice()) {
       return; // Until it is attached.
     }
-    if (!kept.takeUp(this::wake)) {
-      return;
-    }
     if (machine().hasNeverLeft() && isRedefined()) {
+      if (!kept.takeUp(this::wake)) {
+        return;
+      }
       rebind();
-    }
-    String dropped =
-        ticket == null && machine().mayFail() ? UnusedArgs.ofWrite(tool(), order().args()) : null;
-    if (dropped != null) {
-      change(machine -> machine.refuse(dropped));
-      return;
+      kept.putDown();
     }
     if (ticket == null) {
       ticket = context.queue(target(), order().workflowStartedAt(), this::wake);
     }
+    // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
+      kept.putDown();
+      return;
+    }
+    if (!kept.takeUp(this::wake)) {
+      return;
+    }
+    String dropped = machine().mayFail() ? UnusedArgs.ofWrite(tool(), order().args()) : null;
+    if (dropped != null) {
+      change(machine -> machine.refuse(dropped));
       return;
     }
     Workers workers = context.node.workers();
@@ -501,7 +506,7 @@ final class Delivery {
         namespace(),
         order().runbook(),
         tool(),
-        tool().maxRatePer() == null ? Json.NULL : args(),
+        ArgsPortions.bucketOf(tool(), this::args),
         Priority.of(order().priority()));
   }
 }

@@ -3,9 +3,12 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.room.Room;
+import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Demand;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.Tool;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,10 @@ final class KeptCalls {
   private final Context context;
   private final Step step;
   private final long bytes;
+
+  /** Null if they are small. */
+  private final Room.@Nullable Line line;
+
   private Demand.@Nullable Calls calls;
 
   /** Taken for as long as the step works on them. */
@@ -32,6 +39,7 @@ final class KeptCalls {
     this.context = context;
     step = run.prefix().next();
     bytes = evaluated ? bytesOf(calls) : 0;
+    line = context.args.isLarge(bytes) ? lineOf(calls) : null;
   }
 
   static long bytesOf(Demand.Calls calls) {
@@ -43,11 +51,11 @@ final class KeptCalls {
 
   /** Null if the workflow must ask again when it is woken. */
   Demand.@Nullable Calls take() {
-    if (!context.args.isLarge(bytes) || spare != null) {
+    if (line == null || spare != null) {
       return calls;
     }
     if (working == null) {
-      working = context.args.take(line(), bytes, run::wake);
+      working = context.args.take(line, bytes, run::wake);
     }
     if (!working.isGranted()) {
       calls = null;
@@ -63,9 +71,9 @@ final class KeptCalls {
 
   /** The step waits for something that may take days. With {@code again}, it will need them. */
   void putDown(boolean again) {
-    if (context.args.isLarge(bytes) && calls != null) {
+    if (line != null && calls != null) {
       if (spare == null && again) {
-        spare = context.args.spare(line(), bytes);
+        spare = context.args.spare(line, bytes);
       }
       calls = spare == null ? null : calls;
       giveBack(working);
@@ -81,12 +89,22 @@ final class KeptCalls {
   /** What was made of the calls stays on the heap until it is committed. */
   private void giveBack(ArgsPortions.@Nullable Portion portion) {
     if (portion != null) {
-      context.journal.then(line().namespace(), portion::close);
+      context.journal.then(requireNonNull(line).namespace(), portion::close);
     }
   }
 
-  private Room.Line line() {
-    String namespace = run.prefix().submission().key().namespace();
-    return new Room.Line(namespace, requireNonNull(step.tool()), !run.prefix().isRead(step));
+  /**
+   * A read keeps its room while it queues, so only those that would queue behind it share a line.
+   */
+  private Room.Line lineOf(Demand.Calls asked) {
+    Submission workflow = run.prefix().submission();
+    Tool tool = run.prefix().tool(step);
+    Json bucket =
+        asked.items().isEmpty()
+            ? Json.NULL
+            : ArgsPortions.bucketOf(tool, asked.items().getFirst()::args);
+    String name =
+        workflow.runbook() + " " + step.id() + " " + workflow.priority() + " " + bucket.digest();
+    return new Room.Line(workflow.key().namespace(), name, !run.prefix().isRead(step));
   }
 }

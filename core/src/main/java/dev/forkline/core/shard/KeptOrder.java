@@ -57,8 +57,8 @@ final class KeptOrder {
   /** Brings its arguments in for an attempt. If there is no room yet, {@code onGrant} follows. */
   boolean takeUp(Runnable onGrant) {
     if (room == null && isLarge()) {
-      var line = new Room.Line(namespace(), tool.name(), true).within("attempts");
-      room = context.args.take(line, order.args().size(), onGrant);
+      var line = new Room.Line(namespace(), tool.name() + " " + order.priority(), true);
+      room = context.args.takeForAttempt(line, order.args().size(), onGrant);
     }
     boolean granted = room == null || room.isGranted();
     order = granted ? whole() : order;
@@ -67,9 +67,12 @@ final class KeptOrder {
 
   /** No attempt needs its arguments for now. */
   void putDown() {
-    if (room != null) {
-      room.close();
-      room = null;
+    ArgsPortions.Portion held = room;
+    room = null;
+    if (held != null && stored) {
+      held.close();
+    } else if (held != null) {
+      context.journal.then(namespace(), held::close); // The journal has them until then.
     }
     shed();
   }

@@ -37,16 +37,18 @@ final class ReadTurn implements Turn {
   /** Allows for the time between a step's confirmation and its commit. */
   private static final long FRESHNESS_SLACK_MILLIS = 250;
 
+  private static final Demand.Calls BETWEEN_ROUNDS = new Demand.Calls(List.of(), false);
+
   private final Run run;
   private Entry entry;
   private final Step step;
-  private final Demand.Calls demand;
-  private final ItemCalls items;
   private final RetryLog log;
 
   /** For each item, how many earlier ones have its arguments. No poll has a list. */
   private final int[] repeats;
 
+  private Demand.Calls demand;
+  private ItemCalls items;
   private @Nullable Call awaited;
   private int round;
   private long roundAt;
@@ -77,8 +79,13 @@ final class ReadTurn implements Turn {
   public Verdict poll() {
     if (entry.context().now() < roundAt) {
       run.wakeAt(roundAt);
+      return rest();
+    }
+    Demand.Calls kept = run.kept().take();
+    if (kept == null) {
       return Verdict.RUNNING;
     }
+    demand = kept;
     long freshFor = run.prefix().tool(step).freshForMillis();
     long freshFrom =
         Math.max(
@@ -221,6 +228,15 @@ final class ReadTurn implements Turn {
     roundAt = next;
     log.noteRound(round, next);
     run.wakeAt(next);
+    return rest();
+  }
+
+  /** Between two rounds it holds no arguments, and so no room that others wait for. */
+  private Verdict rest() {
+    run.kept().putDown(true);
+    demand = BETWEEN_ROUNDS;
+    items = new ItemCalls(run.reads(), repeats.length, this::call);
+    awaited = null;
     return Verdict.RUNNING;
   }
 

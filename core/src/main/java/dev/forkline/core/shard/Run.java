@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -358,6 +359,10 @@ final class Run implements ReadsOwner {
   KeptCalls keep(Demand.Calls calls, boolean evaluated) {
     kept = new KeptCalls(this, context, calls, evaluated);
     return kept;
+  }
+
+  KeptCalls kept() {
+    return requireNonNull(kept);
   }
 
   private void endTurn() {

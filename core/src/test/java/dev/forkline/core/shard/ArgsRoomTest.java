@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.core.room.Room;
+import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class ArgsRoomTest {
   private static Story crowd(String fields, boolean held) {
     var story =
         new Story("steps: [{id: act, args: {text: '${{ input.text }}'}, %s}]".formatted(fields));
-    story.stage.args = new ArgsRoom(new Room(ROOM_BYTES), ArgsRoom.SMALL_BYTES);
+    story.stage.args = new ArgsRoom(ROOM_BYTES, ArgsRoom.SMALL_BYTES);
     story.stage.planning = false;
     story.stage.holding = held;
     story.failOver();
@@ -46,7 +46,7 @@ class ArgsRoomTest {
     for (int i = 0; i < WORKFLOWS; i++) {
       assertThat(story.status("w" + i)).isEqualTo(Status.COMPLETED);
     }
-    assertThat(story.stage.args.room().heldBytes()).isZero();
+    assertThat(story.stage.args.heldBytes()).isZero();
   }
 
   @ParameterizedTest
@@ -84,6 +84,50 @@ class ArgsRoomTest {
 
     assertLight(story);
     assertThat(story.doubt("w39").args().tree().path("text").asText()).isEqualTo(TEXT);
+  }
+
+  @Test
+  void pollsHoldNoRoomBetweenTheirRounds() {
+    Story story = crowd("tool: logs, until: output.done, every: 5m, for: 1h", false);
+
+    for (int next = 0; next < story.reads.size(); next++) {
+      story.end(story.reads.get(next), Story.success("{'done':false}"));
+      story.admit();
+    }
+
+    assertThat(story.reads).hasSize(WORKFLOWS);
+    assertLight(story);
+    story.pass(300_000);
+    story.admit();
+    for (int next = WORKFLOWS; next < story.reads.size(); next++) {
+      story.end(story.reads.get(next), Story.success("{'done':true}"));
+      story.admit();
+    }
+    assertAllComplete(story);
+  }
+
+  @Test
+  void writesThatQueueAtALimitHoldNoRoom() {
+    Story story = crowd("tool: page", true);
+    story.permits.full = true;
+
+    story.stage.holding = false;
+    story.pass(1000);
+
+    assertThat(story.writes).isEmpty();
+    assertThat(story.stage.args.heldBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs", "page"})
+  void aWorkflowOfHighPriorityWaitsBehindNoOther(String tool) {
+    Story story = crowd("tool: " + tool, false);
+    int calls = story.reads.size() + story.writes.size();
+
+    String input = "{'text':'%s'}".formatted("x".repeat(5000));
+    story.ask(Story.submission("urgent", input).withPriority(Priority.HIGH));
+
+    assertThat(story.reads.size() + story.writes.size()).isEqualTo(calls + 1);
   }
 
   @Test

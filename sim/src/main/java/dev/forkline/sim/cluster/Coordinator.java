@@ -111,7 +111,7 @@ final class Coordinator extends Host {
       return "%s has %d permits not given back and %d lookaheads not closed"
           .formatted(name, gate.outstanding(), planner.open());
     }
-    long held = links.readRoom().heldBytes() + links.argsRoom().room().heldBytes();
+    long held = links.readRoom().heldBytes() + links.argsRoom().heldBytes();
     if (!isDead() && held != 0) {
       return name + " has " + held + " bytes of room not given back";
     }

@@ -6,7 +6,6 @@ import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.room.Room;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Dice;
@@ -41,7 +40,7 @@ final class Links implements Workers {
             : ReadRoom.unlimited();
     args =
         cluster.world.mix().has(Fault.SHORT_OF_ROOM)
-            ? new ArgsRoom(new Room(cluster.world.dice().oneOf(1, 60, 600)), 0)
+            ? new ArgsRoom(cluster.world.dice().oneOf(1, 60, 600), 0)
             : ArgsRoom.unlimited();
     while (room.pace().tryToPay(BulkPace.CALL_BYTES)) {
       // What it has saved would pay for a whole simulation.
