@@ -3,12 +3,10 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class ChangedEffectTest {
   @Test
-  @KnownBug("N7")
   void aMendedUrlCountsAlsoIfTheReadBecomesALiveOne() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
