@@ -44,7 +44,7 @@ public final class TokenTable extends AbstractMap<String, Token> {
     return byHash.values().stream().filter(token -> namespace.equals(token.namespace())).toList();
   }
 
-  @Nullable Token named(String name) {
+  public @Nullable Token named(String name) {
     String hash = hashByName.get(name);
     return hash == null ? null : byHash.get(hash);
   }

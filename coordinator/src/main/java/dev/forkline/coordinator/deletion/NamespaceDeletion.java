@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
@@ -96,7 +97,7 @@ public final class NamespaceDeletion {
   }
 
   private CompletableFuture<Verdict> closeAndDelete(String namespace, String by) {
-    Command closing = Command.of(by, clock.now(), new Change.CloseNamespace(namespace));
+    Command closing = command(by, new Change.CloseNamespace(namespace));
     return metadata
         .propose(new Proposal.Edit(closing))
         .thenCompose(
@@ -169,6 +170,14 @@ public final class NamespaceDeletion {
   }
 
   private CompletableFuture<Verdict> propose(String by, Change change) {
-    return metadata.propose(new Proposal.Edit(Command.of(by, clock.now(), change)));
+    return metadata.propose(new Proposal.Edit(command(by, change)));
+  }
+
+  /**
+   * A command that is older than its token passes for a revoked one's, and clocks differ a little.
+   */
+  private Command command(String by, Change change) {
+    Token token = metadata.catalog().state().tokenTable().named(by);
+    return Command.of(by, Math.max(clock.now(), token == null ? 0 : token.at()), change);
   }
 }
