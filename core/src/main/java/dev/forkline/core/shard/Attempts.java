@@ -124,6 +124,7 @@ final class Attempts {
     ended.attempt().repliedAt = context.now();
     ended.attempt().pausedAt = context.now();
     ended.attempt().tookMillis = tookMillis;
+    ended.attempt().call.notePause(ended.attempt(), outcome);
     HedgedPair pair = ended.attempt().pair;
     if (pair != null) {
       pair.onEnded(ended.attempt(), outcome);

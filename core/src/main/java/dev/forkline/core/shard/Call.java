@@ -188,6 +188,10 @@ final class Call implements Outlook.Call {
     if (unsendable != null) {
       return;
     }
+    long pausedUntil = reads.pauses.endOf(version);
+    if (pausedUntil - RetryTime.CROWDED_MILLIS <= time.until(now + retryMillisLeft())) {
+      time.allowFrom(pausedUntil);
+    }
     if (time.takeIfDue(now) && timedOut) {
       askToRetry(now);
     }
@@ -305,7 +309,11 @@ final class Call implements Outlook.Call {
         !isSettled()
             && ticket == null
             && (bid.hedge() ? (bid.isRescue() || open() == 1) && waiting() > 0 : ownOpen() == 0);
-    if (!useful || failures > 0 || unsendable != null || !reads.maySend(version)) {
+    if (!useful
+        || failures > 0
+        || reads.pauses.endOf(version) > context.now()
+        || unsendable != null
+        || !reads.maySend(version)) {
       return;
     }
     Sharer sharing = sharer;
@@ -437,6 +445,14 @@ final class Call implements Outlook.Call {
     reads.wake();
   }
 
+  /** Also for an attempt that no longer counts. A tool may refuse a guess for being one. */
+  void notePause(Attempt attempt, Outcome outcome) {
+    Pause pause = Pause.in(outcome);
+    if (pause != null && !attempt.guessed) {
+      reads.pauses.note(version, pause.endsAt(attempt.pausedAt));
+    }
+  }
+
   /** A {@code Retry-After} holds whichever attempt got it, and however early. */
   private void heedPause(Attempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
@@ -551,7 +567,7 @@ final class Call implements Outlook.Call {
     long pauseMillis = failed.equals(refused) ? time.allowedAt() - now : 0;
     long retryAt = Backoff.retryAt(failed.id, failures, pauseMillis, now, time.until());
     if (retryAt == Alarms.NEVER) {
-      giveUp(failed, reason);
+      giveUp(failed, failed.pause == null ? reason : failed.pause.reason());
     } else {
       time.pauseUntil(retryAt);
     }

@@ -51,6 +51,7 @@ final class Reads {
   private final NavigableMap<Integer, StepRoom> rooms = new TreeMap<>();
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Errands errands;
+  final Pauses pauses = new Pauses();
   private final @Nullable Precedents precedents;
   private ReadsOwner owner;
   private Prefix prefix;
@@ -267,6 +268,7 @@ final class Reads {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());
       attempt.pausedAt = repliedBy;
+      call.notePause(attempt, outcome);
       call.onEnded(attempt, outcome);
     }
     return true;
@@ -275,6 +277,7 @@ final class Reads {
   /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */
   void retire(int step, List<Call> used) {
     errands.forget(step);
+    pauses.forgetBefore(prefix.length());
     while (!rooms.isEmpty() && rooms.firstKey() <= step) {
       StepRoom room = rooms.pollFirstEntry().getValue();
       room.retire();

@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +119,17 @@ class FiringsTest {
 
     assertThat(fires(START, START + MINUTE).response()).as("a restart").isEqualTo(PAGED);
     assertThat(fires(START + 2 * MINUTE, START + 2 * MINUTE).response()).as("a relapse").isNull();
+  }
+
+  @Test
+  @KnownBug("N5")
+  void oneThatWasFirstHeardOfLateOutlastsARestartWithoutThatClockToo() {
+    long began = START - 10 * MINUTE;
+    page(began);
+    story.pass(30 * MINUTE);
+    fires(began);
+
+    assertThat(fires(START + 29 * MINUTE).response()).isEqualTo(PAGED);
   }
 
   @Test

@@ -118,6 +118,30 @@ class RetryTimeTest {
   }
 
   @Test
+  void aPauseThatComesAfterItsStepsTimeoutIsKeptToo() {
+    var story = started("{id: look, tool: owners, timeout: 1s}");
+    CallId slow = story.reads.getFirst().call().id();
+    story.pass(1_000);
+    story.report(new FromWorker.ReadOverdue(slow));
+    story.report(new FromWorker.ReadDropped(slow, refusal(3_000), 1_001));
+
+    story.pass(2_999);
+    assertThat(story.reads).hasSize(1);
+    story.pass(1);
+    assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  void aSlowRefusalThatEndsTheRetriesIsNamed() {
+    var story = started("{id: look, tool: logs, timeout: 1s}");
+    story.pass(1_100);
+    story.report(
+        new FromWorker.ReadEnded(story.reads.getFirst().call().id(), refusal(60_000), 1_100));
+
+    assertThat(story.get("a").steps().getFirst().error()).startsWith("HTTP 429");
+  }
+
+  @Test
   void aHedgesErrorDoesNotEndThePauseThatTheAttemptBesideItGot() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
