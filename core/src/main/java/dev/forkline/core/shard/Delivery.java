@@ -349,6 +349,7 @@ final class Delivery {
     leaveQueue();
     kept.redefine(currentTool.get());
     senders = new Senders(context, order().id(), tool(), this::wake);
+    change(WriteMachine::onRedefined);
     log();
   }
 

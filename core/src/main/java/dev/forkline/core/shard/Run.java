@@ -72,6 +72,7 @@ final class Run implements ReadsOwner {
   private boolean queued;
   private boolean begun;
   private boolean planned;
+  private boolean plansClosed;
 
   private boolean over;
 
@@ -250,11 +251,13 @@ final class Run implements ReadsOwner {
   }
 
   private void dropPlans() {
-    if (lookahead != null) {
+    if (lookahead != null && !plansClosed) {
+      plansClosed = true;
       lookahead.close(context.now());
     }
     reads.retire(Integer.MAX_VALUE, List.of()); // It asks the planner what refuted each call.
     lookahead = null;
+    plansClosed = false;
   }
 
   /** What an earlier leader logged of a wait, an approval or a single write needs no evaluation. */
@@ -556,15 +559,18 @@ final class Run implements ReadsOwner {
     context.journal.eventually(prefix.submission().key().namespace(), onEndCommitted);
   }
 
-  /** Gives up its calls and plans, because it has ended or its leader has. */
+  /**
+   * Gives up its calls and plans, because it has ended or its leader has. A repeat finishes what an
+   * exception has cut short.
+   */
   void letGo() {
     if (!over) {
       over = true;
       claimant.leave();
       endTurn();
       alarm.clear();
-      dropPlans();
     }
+    dropPlans();
   }
 
   boolean decide(Request.Decide decision) {

@@ -123,14 +123,21 @@ final class Runs {
   }
 
   private void park(WorkflowKey key, String cause) {
-    Run run = requireNonNull(live.remove(key));
+    Run run = requireNonNull(live.get(key));
     Prefix prefix = run.prefix();
-    run.letGo();
+    // To end the term for this would gain nothing: the next leader would park it in the same way.
+    context.node.suspects().surviving(key, () -> letGo(run), _ -> letGo(run));
+    live.remove(key);
     park(
         prefix.submission(),
         run.progress(),
         prefix.isWhole() ? "output" : prefix.next().id(),
         cause);
+  }
+
+  private static Run letGo(Run run) {
+    run.letGo();
+    return run;
   }
 
   private void park(Submission submission, Progress progress, String step, String cause) {

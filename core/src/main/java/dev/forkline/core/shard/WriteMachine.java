@@ -184,6 +184,11 @@ final class WriteMachine {
         && (attempts == 0 || (attempts == 1 && reason.equals(NOT_SENT)));
   }
 
+  /** The retry time was the old definition's, and no attempt has used any of it. */
+  void onRedefined() {
+    retryUntil = 0;
+  }
+
   /** Whether it could still fail, since no outcome of it was ever unknown. */
   boolean mayFail() {
     return !doubted && !isUnsure();

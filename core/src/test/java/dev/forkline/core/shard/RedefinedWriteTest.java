@@ -79,6 +79,18 @@ class RedefinedWriteTest {
   }
 
   @Test
+  void aWriteThatWasNeverSentGetsItsNewDefinitionsRetryTime() {
+    var story = new Story(PAGE);
+    story.submit("a");
+    story.stage.redefine("page", "retry_for", "1m");
+    story.endWrite(new Outcome.NotSent());
+
+    story.endWrite(new Outcome.NotApplied("429", 10_000, true));
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aReadGoesToItsMendedUrlWithTheEffectThatItHad() {
     var story = new Story("steps: [{id: pause, wait: 1s}, {id: look, tool: logs}]");
     story.submit("a");
