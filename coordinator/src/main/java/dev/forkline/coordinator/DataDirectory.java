@@ -109,6 +109,7 @@ final class DataDirectory implements AutoCloseable {
 
   /** What the cluster was founded with; null if this is no founder, or its record is damaged. */
   @Nullable Metadata founding() throws IOException {
+    requireNoHalfRestore();
     try {
       return Sealed.read(foundingFile(), Metadata.class);
     } catch (Sealed.DamagedException e) {
@@ -125,6 +126,7 @@ final class DataDirectory implements AutoCloseable {
   /** Founds the groups that {@code self} is a member of, empty. */
   void found(String self, Founding founding) throws IOException {
     Topology topology = founding.topology();
+    requireNoHalfRestore();
     requireFounder(self, topology);
     found(self, Metadata.founding(topology, CatalogState.initial()), null);
   }
@@ -133,6 +135,9 @@ final class DataDirectory implements AutoCloseable {
   void restore(NodeConfig config, List<Contact> founders, Path file, long now) throws IOException {
     String self = config.id();
     Path unpacked = checkpoints();
+    if (Files.exists(restoring())) {
+      undoRestore();
+    }
     try (var backup = new Unpacker(file)) {
       Manifest manifest = backup.manifest();
       if (manifest.cameFrom(config.token())) {
@@ -152,20 +157,41 @@ final class DataDirectory implements AutoCloseable {
           new Founding(id, founders, old.shards(), Founding.replicasOf(config)).topology();
       requireFounder(self, topology);
       requireRoom(Files.size(file) / topology.shards() * shardsOf(self, topology));
+      Trees.delete(unpacked);
+      Files.createFile(restoring());
+      Sealed.sync(root);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
         Metadata restored = manifest.restoredAs(topology);
         // As a snapshot, since a catalog may be larger than a log entry.
         MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);
         found(self, restored, unpacked);
+        Files.delete(restoring());
+        Sealed.sync(root);
       } catch (IOException e) {
-        // It was empty, and half a restore must neither start nor stand in the way of another.
-        Trees.delete(replication());
-        Files.deleteIfExists(foundingFile());
+        undoRestore();
         throw e;
       } finally {
         Trees.delete(unpacked);
       }
+    }
+  }
+
+  /** There while a restore runs, or was killed. Only an empty directory is given it. */
+  private Path restoring() {
+    return root.resolve("restoring");
+  }
+
+  private void undoRestore() throws IOException {
+    Trees.delete(checkpoints());
+    Trees.delete(replication());
+    Files.deleteIfExists(foundingFile());
+    Files.deleteIfExists(restoring());
+  }
+
+  private void requireNoHalfRestore() throws IOException {
+    if (Files.exists(restoring())) {
+      throw new IOException("A restore into " + root + " was cut short. Run it again.");
     }
   }
 

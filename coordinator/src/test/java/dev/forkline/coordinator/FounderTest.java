@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.coordinator.backup.Manifest;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.Change;
+import dev.forkline.coordinator.catalog.Command;
+import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.core.codec.Codec;
@@ -79,6 +82,26 @@ class FounderTest {
     assertThatThrownBy(() -> restore(lacksAShard, "data", 1)).isInstanceOf(IOException.class);
 
     assertThat(restore(backupOf(1), "data", 2)).isNotEmpty();
+  }
+
+  @Test
+  void aRestoreThatWasKilledStartsNoNodeAndCanBeRunAgain() throws IOException {
+    restore(backupOf(1), "c0", 1);
+    Files.createFile(directory.resolve("c0/restoring"));
+
+    assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("cut short");
+    assertThat(restore(backupOf(1), "c0", 2)).isNotEmpty();
+  }
+
+  @Test
+  void theRestoresHoldTellsOfTheOneThatItReplaces() {
+    var topology = new Founding("old", alone, 1, 1).topology();
+    var freeze = Command.of("root", 0, new Change.HoldWrites(Level.CLUSTER, "change freeze"));
+    var old = Metadata.founding(topology, CatalogState.initial().apply(freeze).state());
+
+    assertThat(new Manifest(0, 0, "", old).restoredAs(topology).catalog().holds())
+        .singleElement()
+        .satisfies(hold -> assertThat(hold.reason()).contains("Restored", "change freeze"));
   }
 
   private static void awaitWorker(Node node) {

@@ -47,8 +47,8 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
   /** The metadata of a cluster restored from it, which holds every write. */
   public Metadata restoredAs(Topology topology) {
     String reason =
-        "Restored from a backup of %s. Release it once the old cluster has stopped. Any write that the old cluster may have made then waits, in doubt."
-            .formatted(Instant.ofEpochMilli(takenAt));
+        "Restored from a backup of %s. Release it only if the old cluster had stopped before this one started. Any write that the old cluster may have made then waits, in doubt.%s"
+            .formatted(Instant.ofEpochMilli(takenAt), earlierHold());
     var hold =
         new Command(
             topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
@@ -59,5 +59,17 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
         "a restored cluster holds every write",
         topology.clusterId());
     return Metadata.founding(topology, catalog);
+  }
+
+  /** A level has one hold, so whoever lifts the restore's must learn that this goes with it. */
+  private String earlierHold() {
+    return metadata.catalog().holds().stream()
+        .filter(held -> held.level().equals(Level.CLUSTER))
+        .map(
+            held ->
+                " Releasing also lifts the hold that %s had set: %s"
+                    .formatted(held.by(), held.reason()))
+        .findAny()
+        .orElse("");
   }
 }
