@@ -147,8 +147,12 @@ class OnCallTest {
     assertThat(slack.callsOf("lost").getLast().json().path("text").asText())
         .isEqualTo("lost: check whether step wake happened");
     record("lost");
-    site.forkline("resolve", "lost", "--applied").exits(0);
-    assertStatus(site.ended("lost"), "completed");
+    // With no output, the runbook would say that nobody was paged.
+    site.forkline("resolve", "lost", "--applied").exits(1);
+    site.forkline("resolve", "lost", "--applied", "--output", "{\"key\": \"k\"}").exits(0);
+    JsonNode state = site.ended("lost");
+    assertStatus(state, "completed");
+    assertThat(state.at("/output/paged").asBoolean()).isTrue();
     assertThat(pagerDuty.callsOf("lost")).hasSize(1);
   }
 
