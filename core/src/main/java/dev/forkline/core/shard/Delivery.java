@@ -360,6 +360,7 @@ final class Delivery {
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
     boolean resend = third && machine().isResend();
+    Long forgottenAt = third ? machine().forgottenAt() : null;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     change(machine -> machine.release(attempt, third, now));
     ticket = null;
@@ -380,7 +381,10 @@ final class Delivery {
         order().sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall aged = dated ? plain.wantingAge() : plain;
     ToolCall timed = third ? aged.wantingTimes() : aged;
-    ToolCall call = resend ? timed.asResend() : timed;
+    ToolCall marked = resend ? timed.asResend() : timed;
+    // The deadline only bounds its first byte, and a connection can stall.
+    ToolCall call =
+        forgottenAt == null ? marked : marked.cuttingAt(deadline - within + forgottenAt - now);
     context.journal.then(
         namespace(),
         () -> blamed(() -> dispatch(worker, new ToWorker.Release(call, id, deadline))));

@@ -154,6 +154,13 @@ final class WriteMachine {
     return window - Math.min(window / 4, tool.timeoutMillis() + WINDOW_SLACK_MILLIS);
   }
 
+  /**
+   * When the tool may forget an earlier attempt that it has applied, or null if it can have none.
+   */
+  @Nullable Long forgottenAt() {
+    return isUnsure() ? firstAt + tool.deduplicatesMillis() - skewMillis : null;
+  }
+
   private static long patienceMillis(int lateAttempts) {
     return SEND_WITHIN_MILLIS << Math.min(lateAttempts, 4);
   }
