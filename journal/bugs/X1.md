@@ -1,0 +1,9 @@
+# X1. Waiting steps filled the heap with their arguments
+
+Found by a stress test.
+
+- **Showed.** 600 wide reads, or 450 large writes that were retried, ended coordinators, and again after a restart.
+- **Cause.** A step kept all its evaluated calls from its turn on, and no room counted them.
+- **Fix.** `KeptCalls` takes [K1](K1.md)'s room for them. A step that finds none drops them, and is evaluated again in its turn. A loop of writes that waits, and the planner, keep theirs only on spare room.
+- **Test.** `ArgsRoomTest`, which failed before. The simulator runs with almost no such room. Both original cases hold. They were not run at ten times their load.
+- **Cost.** Under that pressure a step is evaluated twice, a loop of writes once for each item, and early reads are dropped.
