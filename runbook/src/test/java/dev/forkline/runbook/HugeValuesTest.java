@@ -46,7 +46,7 @@ class HugeValuesTest {
         .contains("more work than one step may do");
 
     // The result would take over 600 MB.
-    assertThat(allocatedBytes() - start - 2 * forOperand).isLessThan(300L << 20);
+    assertThat(allocatedBytes() - start - 2 * forOperand).isLessThan(200L << 20);
   }
 
   @Test
