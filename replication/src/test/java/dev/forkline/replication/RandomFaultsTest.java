@@ -63,7 +63,7 @@ class RandomFaultsTest extends ClusterStory {
   @ParameterizedTest
   @MethodSource("seeds")
   void membersChangeWhileDisksAndNetworkFail(long seed) throws Exception {
-    found(seed);
+    found(seed, seed % 4 >= 2);
     try (var moves = new Moves(cluster, members)) {
       strike(60, () -> anyFaultOrMove(moves));
       cluster.wires.heal();
@@ -86,7 +86,7 @@ class RandomFaultsTest extends ClusterStory {
   }
 
   private void run(long seed, int faults, Fault fault) throws Exception {
-    found(seed);
+    found(seed, false);
     strike(faults, fault);
     cluster.wires.heal();
     startAll(members);
@@ -95,7 +95,10 @@ class RandomFaultsTest extends ClusterStory {
     System.out.printf("seed %d: %d entries acknowledged%n", seed, cluster.acknowledged.size());
   }
 
-  private void found(long seed) throws Exception {
+  /**
+   * A group that {@code grows} from one node, as a real one does, has entries that omit the others.
+   */
+  private void found(long seed, boolean grows) throws Exception {
     random.setSeed(seed);
     manner.setSeed(~seed);
     members = NODES.subList(0, seed % 2 == 0 ? 5 : 3);
@@ -107,8 +110,15 @@ class RandomFaultsTest extends ClusterStory {
             cluster.history.sentEntries(call.from(), append.raft().getLeaderTerm());
           }
         };
-    cluster.found(members.toArray(String[]::new));
-    running.addAll(members);
+    String[] all = members.toArray(String[]::new);
+    String[] founders = grows ? new String[] {all[0]} : all;
+    cluster.found(founders);
+    running.addAll(List.of(founders));
+    if (grows) {
+      startAll(members);
+      cluster.changeMembers(all);
+      cluster.awaitReady(all);
+    }
   }
 
   private void strike(int faults, Fault fault) throws Exception {
