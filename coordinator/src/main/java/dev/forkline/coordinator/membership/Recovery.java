@@ -1,7 +1,10 @@
 package dev.forkline.coordinator.membership;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Futures;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
@@ -26,6 +29,8 @@ public final class Recovery {
   private static final Question<GoOn, Outcomes> GO_ON =
       new Question<>("go-on", GoOn.class, Outcomes.class);
   private static final long TIMEOUT_MILLIS = 15_000;
+  private static final long JOIN_MILLIS = 8_000;
+  private static final long PAUSE_MILLIS = 1_000;
   private static final String RESUMED = "resumed";
 
   private final Peers peers;
@@ -44,7 +49,24 @@ public final class Recovery {
    * another, so that each group is forced only once.
    */
   public CompletableFuture<Map<Integer, String>> resume() {
-    CompletableFuture<Map<Integer, String>> all = completedFuture(new TreeMap<>());
+    return resume(new TreeMap<>(), ClusterClock.monotonicMillis() + JOIN_MILLIS);
+  }
+
+  /** An empty node makes its replicas only once it has this word, so one round may be too few. */
+  private CompletableFuture<Map<Integer, String>> resume(Map<Integer, String> soFar, long until) {
+    return askAll(soFar)
+        .thenCompose(
+            all ->
+                (all.values().stream().allMatch(RESUMED::equals)
+                        || ClusterClock.monotonicMillis() > until)
+                    ? completedFuture(all)
+                    : completedFuture(all)
+                        .thenComposeAsync(
+                            _ -> resume(all, until), delayedExecutor(PAUSE_MILLIS, MILLISECONDS)));
+  }
+
+  private CompletableFuture<Map<Integer, String>> askAll(Map<Integer, String> soFar) {
+    CompletableFuture<Map<Integer, String>> all = completedFuture(soFar);
     for (String node : peers.live()) {
       all = all.thenCompose(outcomes -> resumeAt(node, outcomes));
     }
