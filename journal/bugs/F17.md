@@ -6,5 +6,5 @@ Found by the second tester of the operator's tools, a model.
 - **Cause.** The placement grew the group whatever the format. The first release never shrinks one, and takes the largest for the size of all.
 - **Fix.** It grows past the shards' size only from format 2.
 - **Test.** `PlacementTest.theMetadataGroupStaysAtThreeWhileTheFirstReleaseMayComeBack`, which failed with the fix taken out.
-- **Case.** `rollback-keeps-five-metadata-replicas.mjs` was not run.
+- **Case.** `rollback-keeps-five-metadata-replicas.mjs` held.
 - **Cost.** During an upgrade from the first release, the metadata group survives one failure, as it did before.

@@ -8,4 +8,4 @@ Found by a review of that code, by a model.
 - **Test.** Two stories of `MoveElectionTest`, which failed without the fix, and two variants of `model/members.pml`.
 - **Case.** The third story of `election-after-a-move.patch` passed.
 - **Cost.** A change whose commit needs the leaving member may take one heartbeat longer.
-- **On the way.** The model first missed the second variant, because its leader could not lose an entry that it had sent. A leader that was elected in mid-change also went on sending to the member that had left, and could not take it back. `Engine.tend` now stops that, and a third story shows it.
+- **On the way.** The model first missed the second variant, because its leader could not lose an entry that it had sent. A leader that was elected in mid-change also went on sending to the member that had left, and could not take it back. `Engine.tend` now stops that, and a third story shows it. The rule for a member that leaves brought two faults of its own. Such a member seldom heard of its removal, which failed `aReplicaThatMovesAwayLogsNoError` in CI, so it is now told afterwards. The other is [F34](F34.md).
