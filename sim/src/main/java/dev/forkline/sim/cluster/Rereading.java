@@ -10,6 +10,7 @@ import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
+import dev.forkline.sim.oracle.Oracle;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
@@ -26,12 +27,13 @@ final class Rereading {
   private final Map<WorkflowKey, Submission> submissions = new HashMap<>();
   private final Map<String, Program> programs = new HashMap<>();
 
-  Rereading(World world, Store store) {
+  Rereading(World world, Store store, Oracle oracle) {
     this.world = world;
     this.store = store;
     for (WorkflowKey key : store.live()) {
       Progress progress = requireNonNull(store.progress(key));
       if (hasBegun(key, progress) && world.strikes(Fault.REREADING)) {
+        oracle.reread(key);
         reread(requireNonNull(store.submission(key)), progress.committed());
       }
     }

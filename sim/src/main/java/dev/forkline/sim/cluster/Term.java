@@ -73,7 +73,7 @@ final class Term {
   /** One that throws as it loads has told nobody of itself, so the next can have its seat. */
   private Leader load() {
     Admission admission = (_, _) -> world.strikes(Fault.SUBMISSION_REFUSED) ? "busy" : null;
-    var rereading = new Rereading(world, store);
+    var rereading = new Rereading(world, store, cluster.oracle);
     while (true) {
       int attempt = ++loads;
       Consumer<Event> post = event -> node.after(0, () -> handleIf(attempt == loads, event));

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What clients and tools have seen of one workflow id, whether or not the log knows of it. */
 final class Dossier {
+  /** Whether some leader was made to evaluate its begun step differently. */
+  boolean reread;
+
   final List<Exchange> reads = new ArrayList<>();
   final List<Deed> writes = new ArrayList<>();
   final List<Request> requests = new ArrayList<>();

@@ -44,6 +44,10 @@ final class WriteRules {
     Deed deed = history.deeds.computeIfAbsent(write.order().id(), _ -> begin(write.order()));
     Json tool = write.order().tool();
     require(
+        Tool.of(tool).name().equals(Tool.of(deed.order.tool()).name()),
+        "a write keeps its tool",
+        deed);
+    require(
         deed.order.withTool(tool).equals(write.order()), "every attempt has the same bytes", deed);
     for (Write.Attempt intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
@@ -218,7 +222,9 @@ final class WriteRules {
             || !passed
             || deed.shown
             || !deed.tookEffect()
-            || course.wasCancelledWhileParked(),
+            || (course.wasCancelledWhileParked()
+                && world.mix().has(Fault.WORKFLOW_BUG)
+                && ScriptStep.indexOf(deed.order.id().step()) == course.steps.size()),
         "rule 5: a write that took effect is shown as applied or in doubt",
         deed);
   }
