@@ -1,0 +1,59 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.testkit.KnownBug;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A write leaves with all that it was given, or not at all, and as often as its tool allows. */
+class WriteAsGivenTest {
+  private static final String WHOLE_INPUT = "steps: [{id: act, tool: page, args: '${{ input }}'}]";
+
+  @Test
+  @KnownBug("F24")
+  void anInputThatIsGivenAsNullIsSent() {
+    var story = new Story("steps: [{id: act, tool: page, args: {to: '${{ input.?assignee }}'}}]");
+
+    story.ask(Story.submission("a", "{'assignee':null}"));
+
+    assertThat(story.writtenArgs()).containsExactly("{'to':null}");
+  }
+
+  @Test
+  @KnownBug("F25")
+  void aWriteWhoseSecretHasNotChangedIsResentToAToolThatDeduplicates() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
+    story.submit("a");
+
+    story.endWrite(new Outcome.Unknown("502", 0));
+    story.pass(1000);
+
+    assertThat(story.writes.size()).as("attempts").isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug("F26")
+  void anArgumentThatOnlyTheOutputReadsCountsAsDropped() {
+    var story = new Story(WHOLE_INPUT);
+    story.stage.redefine("page", "body", Map.of("labels", "${{ args.?selector }}"));
+    story.stage.redefine("page", "output", Map.of("asked", "${{ args }}"));
+
+    story.ask(Story.submission("a", "{'selecter':'cart'}"));
+
+    assertThat(story.writtenArgs()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("F26")
+  void aMisspeltNameInsideAnArgumentCountsAsDropped() {
+    var story = new Story(WHOLE_INPUT);
+    story.stage.redefine("page", "body", Map.of("labels", "${{ args.filter.?selector }}"));
+
+    story.ask(Story.submission("a", "{'filter':{'selecter':'cart'}}"));
+
+    assertThat(story.writtenArgs()).isEmpty();
+  }
+}
