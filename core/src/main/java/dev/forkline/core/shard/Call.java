@@ -220,7 +220,10 @@ final class Call implements Outlook.Call {
       long endsAt = pause.endsAt(refused.sentAt + refused.tookMillis);
       // Serial mode may never have met a refusal of a guess, or one that guesses caused.
       boolean excused = refused.guessed || refused.wasCrowdedOut();
-      if (endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > time.until(now + retryMillisLeft())) {
+      long allowed = time.until(now + retryMillisLeft());
+      // A poll's time runs on, so any wait for a guess would cost it rounds.
+      if ((refused.guessed && step.poll() != null)
+          || endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > allowed) {
         if (refused.guessed) {
           time.dropPause();
           forgetRefusal();

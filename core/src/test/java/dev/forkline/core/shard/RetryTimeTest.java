@@ -107,6 +107,27 @@ class RetryTimeTest {
   }
 
   @Test
+  void aShedGuessUsesNoneOfAPollsTime() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: slow, tool: owners}
+              - {id: look, tool: logs, until: output.ok, every: 1s, for: 10s}
+            """);
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.readsOf("look").getLast(), refusal(20_000));
+    story.reply("slow", "1");
+    while (story.readsOf("look").size() == 1) {
+      story.pass(1_000);
+    }
+    story.reply("look", "{'ok': false}");
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aGuessesPauseDoesNotEndTheRetriesOfTheAttemptBesideIt() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
