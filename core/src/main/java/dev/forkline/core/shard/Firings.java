@@ -49,10 +49,7 @@ final class Firings {
             known.alert(),
             known.startsAt(),
             another ? startsAt : known.latestStartsAt(),
-            // A repeat that follows the resolved notice is late, and proves nothing.
-            known.lastedUntil() == RESOLVED
-                ? RESOLVED
-                : Math.max(known.lastedUntil(), lastedUntil(known, notice, now)),
+            Math.max(known.lastedUntil(), lastedUntil(known, notice, now)),
             known.firstHeardAt(),
             now,
             known.response(),
@@ -65,6 +62,10 @@ final class Firings {
     // A time that is far ahead is a mistake, which would swallow every later firing.
     if (seenAt != null && seenAt <= now + MAX_AHEAD_MILLIS) {
       return seenAt;
+    }
+    // Without that time, a repeat that follows the resolved notice may be late, and proves nothing.
+    if (known.lastedUntil() == RESOLVED) {
+      return RESOLVED;
     }
     // Only a duration is taken from our clock, so it does not matter how wrong the sender's is.
     return known.startsAt() + (now - known.firstHeardAt()) - notice.maxAgeMillis();

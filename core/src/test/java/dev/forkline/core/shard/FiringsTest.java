@@ -122,6 +122,18 @@ class FiringsTest {
   }
 
   @Test
+  void oneThatIsSeenFiringAfterItsResolvedNoticeOutlastsARestart() {
+    page(START);
+    story.ask(new Request.AlertResolved(ALERT, START));
+    story.pass(2 * MINUTE);
+
+    fires(START, START + 2 * MINUTE);
+
+    assertThat(fires(START + MINUTE).response()).as("a restart").isEqualTo(PAGED);
+    assertThat(fires(START + 3 * MINUTE).response()).as("a relapse").isNull();
+  }
+
+  @Test
   @KnownBug("N5")
   void oneThatWasFirstHeardOfLateOutlastsARestartWithoutThatClockToo() {
     long began = START - 10 * MINUTE;
