@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.Usage;
@@ -122,9 +123,19 @@ public record Endpoint(
                           || string.written().equals('"' + key + '"'));
     }
 
-    /** Whether it counts the pages itself, and so may find their end only by asking past it. */
-    public boolean areCounted() {
-      return next != null && next.args() != null;
+    /**
+     * Whether the step from one page's arguments to the next is a count, which may find the end
+     * only by asking past it: only numbers change, and {@code next} reads one of them.
+     */
+    public boolean counts(JsonNode before, JsonNode after) {
+      Usage read = next == null ? null : next.args();
+      var changed =
+          after.properties().stream()
+              .filter(arg -> !arg.getValue().equals(before.get(arg.getKey())))
+              .toList();
+      return read != null
+          && changed.stream().allMatch(arg -> arg.getValue().asText().matches("\\d+(\\.0)?"))
+          && changed.stream().anyMatch(arg -> read.part(arg.getKey()) != null);
     }
   }
 

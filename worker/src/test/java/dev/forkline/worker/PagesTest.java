@@ -71,6 +71,35 @@ class PagesTest extends Rig {
     assertThat(server.seen.getLast().body()).isEqualTo(third);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+  {from: '${{ body.?from }}', page: '${{ has(body.from) ? args.page : null }}'} | 7
+  {from: '${{ body.?from }}', page: '${{ has(body.from) ? args.page + 1 : null }}'} | "c2"
+  "has(body.from) ? '?from=' + string(body.from + args.page) : ''" | 7
+  """)
+  void aCursorThatHasExpiredFailsTheReadThoughNextReadsTheArguments(String next, String from)
+      throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() == 1 ? 200 : 404,
+                server.seen.size() == 1 ? "{\"from\":" + from + "}" : "{}");
+    Json listing =
+        tool(
+            "read",
+            "pages: {max: 5, next: " + next + "}",
+            "outcome: \"status == 404 ? 'applied' : null\"",
+            "output: []");
+
+    assertThat(leader.read(listing, "{\"page\":1}"))
+        .isInstanceOfSatisfying(
+            Outcome.Rejected.class, it -> assertThat(it.reason()).contains("HTTP 404"));
+  }
+
   @Test
   void pagesThatAreCountedMayEndWithA404() throws Exception {
     server.script = request -> request.reply(server.seen.size() < 3 ? 200 : 404, "[1]");

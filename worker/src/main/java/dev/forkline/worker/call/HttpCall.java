@@ -52,6 +52,10 @@ final class HttpCall {
   private final PagedList list = new PagedList();
   private Verdicts verdicts;
   private int redirects;
+
+  /** Whether the page before has said that the one which is asked for exists. */
+  private boolean announced;
+
   private boolean timedOut;
 
   HttpCall(
@@ -158,7 +162,7 @@ final class HttpCall {
     Endpoint.Pages pages = verdicts.tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
       // An outcome that takes a 404 for "there are none" is wrong about a page that was announced.
-      return list.pages() > 0 && !reply.isSuccess() && !pages.areCounted()
+      return announced && !reply.isSuccess()
           ? failure("after page " + list.pages() + ": " + verdicts.describe(reply))
           : turnPage(request, reply, page.output(), pages);
     }
@@ -208,9 +212,13 @@ final class HttpCall {
       }
       Request following;
       if (next instanceof ObjectNode changes) {
+        Json before = verdicts.replies().argsSent();
         verdicts = verdicts.forPage(verdicts.replies().cursorAfter(pages, changes));
-        following = maker.requestFor(verdicts.replies().argsSent());
+        Json after = verdicts.replies().argsSent();
+        announced = !pages.counts(before.tree(), after.tree());
+        following = maker.requestFor(after);
       } else {
+        announced = true;
         following = Links.follow(request, next.textValue(), home());
       }
       send(following, Long.MAX_VALUE, INLINE);
