@@ -5,6 +5,7 @@ import dev.forkline.coordinator.admission.Gauges;
 import dev.forkline.coordinator.admission.Load;
 import dev.forkline.coordinator.admission.QuotaKeeper;
 import dev.forkline.coordinator.backup.Checkpoints;
+import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.IdleVolumes;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.NamespaceQuota;
@@ -107,6 +108,7 @@ final class Parts {
   final Mesh mesh;
   final MetadataCopy metadata;
   final Door door;
+  private final QuotaKeeper quotas;
   final Speculator speculator;
   final Limiter limiter;
   private final Hearing hearing;
@@ -157,10 +159,8 @@ final class Parts {
     var allegiance =
         new Allegiance(
             data.allegiance(), seeds, founding == null ? null : founding.topology().clusterId());
-    door =
-        new Door(
-            ClusterClock::monotonicMillis,
-            QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf));
+    quotas = QuotaKeeper.among(mesh, this::shardsThatCount, this::quotaOf);
+    door = new Door(ClusterClock::monotonicMillis, quotas);
     metadata = own(new MetadataCopy(mesh, shelf, founding, format::get, this::take));
     stores.waiveBudgetWhile(this::isSpreading);
     upgrade = new Upgrade(mesh, metadata, network::peers);
@@ -338,7 +338,11 @@ final class Parts {
   }
 
   private @Nullable NamespaceQuota quotaOf(String namespace) {
-    Namespace in = metadata.catalog().state().namespaces().get(namespace);
+    return quotaIn(metadata.catalog().state(), namespace);
+  }
+
+  private static @Nullable NamespaceQuota quotaIn(CatalogState catalog, String namespace) {
+    Namespace in = catalog.namespaces().get(namespace);
     return in == null ? null : in.quota();
   }
 
@@ -372,6 +376,7 @@ final class Parts {
 
   private void take(Metadata copy) {
     format.reached(copy.format());
+    quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
     door.closeFor(
         copy.catalog().awaitsRestoreDate()
             ? "The restored cluster is still forming: its coordinators have yet to agree on the time."

@@ -28,7 +28,7 @@ public final class LiveCounts {
   record Census(@Nullable String only, List<ShardCount> shards) {}
 
   private final Consumer<Census> broadcast;
-  private final Predicate<String> hasQuota;
+  private Predicate<String> hasQuota;
   private final Map<Integer, ShardCount> newest = new HashMap<>();
   private final Map<Integer, ShardCount> led = new TreeMap<>();
 
@@ -85,6 +85,15 @@ public final class LiveCounts {
   synchronized void tell(@Nullable String only) {
     if (!led.isEmpty()) {
       broadcast.accept(new Census(only, led.values().stream().map(it -> part(it, only)).toList()));
+    }
+  }
+
+  /** Tells of all at once, if one that has live workflows here gets a quota. */
+  synchronized void expect(Predicate<String> willHaveQuota) {
+    Predicate<String> getsOne = willHaveQuota.and(hasQuota.negate());
+    hasQuota = willHaveQuota;
+    if (led.values().stream().flatMap(it -> it.live().keySet().stream()).anyMatch(getsOne)) {
+      tell(null);
     }
   }
 

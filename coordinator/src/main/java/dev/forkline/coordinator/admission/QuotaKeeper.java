@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,11 @@ public final class QuotaKeeper {
     if (book != null) {
       book.hear(from, count, now);
     }
+  }
+
+  /** Call it before a new catalog takes effect, so that a new quota is kept from its start. */
+  public void expect(Predicate<String> willHaveQuota) {
+    counts.expect(willHaveQuota);
   }
 
   /** Counts a new workflow in, or says which part of the quota it would pass. */

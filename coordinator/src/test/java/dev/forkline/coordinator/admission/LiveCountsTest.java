@@ -6,16 +6,17 @@ import dev.forkline.coordinator.catalog.NamespaceQuota;
 import dev.forkline.core.state.Priority;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Two nodes, two shards, and a quota of ten live workflows. */
 class LiveCountsTest {
   private final List<Node> nodes = new ArrayList<>();
   private long now;
+  private @Nullable NamespaceQuota quota = new NamespaceQuota(10, null);
 
   private final class Node {
-    final QuotaKeeper keeper =
-        new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> 2, _ -> new NamespaceQuota(10, null));
+    final QuotaKeeper keeper = new QuotaKeeper(_ -> {}, this::tell, () -> 2, () -> 2, _ -> quota);
     final Door door = new Door(() -> now, keeper);
 
     Node() {
@@ -88,6 +89,19 @@ class LiveCountsTest {
 
     new Node().lead(1, 2, 5);
     assertThat(first.fill(seat)).isOne();
+  }
+
+  @Test
+  void aNewQuotaCountsWhatIsLiveOnOtherNodesAtOnce() {
+    quota = null;
+    var node = new Node();
+    LiveCounts.Seat seat = node.lead(0, 1, 0);
+    new Node().lead(1, 1, 8);
+
+    nodes.forEach(each -> each.keeper.expect(_ -> true));
+    quota = new NamespaceQuota(10, null);
+
+    assertThat(node.fill(seat)).isEqualTo(2);
   }
 
   @Test

@@ -1,0 +1,9 @@
+# F39. A new quota was passed
+
+Found by a tester of the fixes.
+
+- **Showed.** Just after `max_live` was set, a namespace that was already at it started more workflows.
+- **Cause.** Nodes count only for namespaces with a quota, and the next census was up to 0.5 s away.
+- **Fix.** A node sends its counts as the new catalog reaches it.
+- **Test.** `LiveCountsTest.aNewQuotaCountsWhatIsLiveOnOtherNodesAtOnce`.
+- **Cost.** Each change of the catalog looks through the namespaces that are live on a node.
