@@ -67,8 +67,17 @@ public interface Gate {
     return null;
   }
 
-  /** The call that is asked for. */
-  record Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
+  /**
+   * The call that is asked for.
+   *
+   * @param hurried whether it is a write that can no longer wait for guesses to leave its server
+   */
+  record Target(
+      String namespace, String runbook, Tool tool, Json args, Priority priority, boolean hurried) {
+    public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
+      this(namespace, runbook, tool, args, priority, false);
+    }
+
     public Target(String namespace, String runbook, Tool tool, Json args) {
       this(namespace, runbook, tool, args, Priority.NORMAL);
     }

@@ -52,6 +52,11 @@ final class Delivery {
   /** Null for a notice, and until its step's turn has taken it up. */
   private @Nullable Step step;
 
+  /** From then on it waits for no guess, or guesses could make its workflow miss the deadline. */
+  private long hurryAt = Alarms.NEVER;
+
+  private boolean hurried;
+
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private int lateAttempts;
   private long reportAt;
@@ -124,7 +129,9 @@ final class Delivery {
   }
 
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
-  void attach(Step waiting, Supplier<Tool> definition, Runnable listener) {
+  void attach(Step waiting, long deadline, Supplier<Tool> definition, Runnable listener) {
+    long now = context.now();
+    hurryAt = deadline == Alarms.NEVER ? deadline : now + (deadline - now) / 2;
     step = waiting;
     currentTool = definition;
     onChange = listener;
@@ -306,12 +313,21 @@ final class Delivery {
       rebind();
       kept.putDown();
     }
+    if (!hurried && context.now() >= hurryAt) {
+      hurried = true;
+      if (ticket != null && !ticket.isGranted()) {
+        leaveQueue();
+      }
+    }
     if (ticket == null) {
       ticket = context.queue(target(), order().workflowStartedAt(), this::wake);
     }
     // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
       kept.putDown();
+      if (!hurried && hurryAt != Alarms.NEVER) {
+        alarm.ringBy(hurryAt);
+      }
       return;
     }
     if (!kept.takeUp(this::wake)) {
@@ -512,6 +528,7 @@ final class Delivery {
         order().runbook(),
         tool(),
         ArgsPortions.bucketOf(tool(), this::args),
-        Priority.of(order().priority()));
+        Priority.of(order().priority()),
+        hurried);
   }
 }

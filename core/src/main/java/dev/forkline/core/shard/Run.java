@@ -458,11 +458,16 @@ final class Run implements ReadsOwner {
     }
   }
 
-  private void checkDeadline() {
+  /** {@link Alarms#NEVER} if it has none. */
+  long deadline() {
     long allowed = prefix.runbook().deadlineMillis();
-    if (allowed > 0 && progress().stop() == null && !prefix.isWhole()) {
-      long startedAt = prefix.submission().startedAt();
-      long deadline = context.endOf(startedAt, startedAt + allowed);
+    long startedAt = prefix.submission().startedAt();
+    return allowed > 0 ? context.endOf(startedAt, startedAt + allowed) : Alarms.NEVER;
+  }
+
+  private void checkDeadline() {
+    long deadline = deadline();
+    if (deadline != Alarms.NEVER && progress().stop() == null && !prefix.isWhole()) {
       if (context.now() >= deadline) {
         stop(null);
       } else {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import org.junit.jupiter.api.Test;
@@ -34,9 +35,13 @@ class CrowdedServerTest {
   }
 
   private Gate.Permit ask(int shard, String fields) {
+    return ask(shard, fields, false);
+  }
+
+  private Gate.Permit ask(int shard, String fields, boolean hurried) {
     String source = "{'kind':'tool','name':'other','url':'http://127.0.0.1/other'," + fields + "}";
     Tool tool = Tool.of(Json.parse(source.replace('\'', '"')));
-    var target = new Gate.Target("default", "triage", tool, Json.NULL);
+    var target = new Gate.Target("default", "triage", tool, Json.NULL, Priority.NORMAL, hurried);
     return site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
   }
 
@@ -51,6 +56,13 @@ class CrowdedServerTest {
     assertThat(write.isGranted()).isFalse();
     site.run(1_000);
     assertThat(write.isGranted()).isTrue();
+  }
+
+  @Test
+  void butNotOneThatIsHurried() {
+    fillWithGuesses(4);
+
+    assertThat(ask(0, "'effect':'write'", true).isGranted()).isTrue();
   }
 
   @Test

@@ -9,6 +9,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
+  @Test
+  void guessesHoldAWriteForHalfOfTheTimeThatIsLeftAtMost() {
+    var story = new Story("deadline: 10s\nsteps: [{id: look, tool: logs}, {id: wake, tool: page}]");
+    story.submit("a");
+    story.pass(2_000);
+    story.permits.filledByGuesses = true;
+    story.reply("look", "1");
+
+    story.pass(3_900);
+    assertThat(story.writes).isEmpty();
+    story.pass(1_000);
+    assertThat(story.writes).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -16,6 +16,9 @@ final class Permits implements Gate {
   /** While true, confirmed calls queue. */
   boolean full;
 
+  /** While true, writes queue unless they are hurried. */
+  boolean filledByGuesses;
+
   boolean refusingGuesses;
   boolean crowded;
   boolean takingRetries = true;
@@ -38,8 +41,9 @@ final class Permits implements Gate {
 
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
-    var permit = new Counted(!full);
-    if (full) {
+    boolean waits = full || (filledByGuesses && !target.hurried());
+    var permit = new Counted(!waits);
+    if (waits) {
       queue.add(() -> permit.granted = true);
       queue.add(onGrant);
     }

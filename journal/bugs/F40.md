@@ -1,0 +1,9 @@
+# F40. Wrong guesses held a page past its deadline
+
+Found by a tester of the fixes.
+
+- **Showed.** Four slow guesses were open at the pager's server. The page waited for them, and the workflow failed at its deadline of 10 s. The serial run paged.
+- **Cause.** The fix of [X4](X4.md) put no bound on that wait.
+- **Fix.** A write waits for half of the time to its workflow's deadline at most.
+- **Test.** `DeadlineTest.guessesHoldAWriteForHalfOfTheTimeThatIsLeftAtMost`, `CrowdedServerTest.butNotOneThatIsHurried`.
+- **Cost.** If that server is really full, the hurried write can end in doubt. With no deadline it still waits for as long as the guesses take.
