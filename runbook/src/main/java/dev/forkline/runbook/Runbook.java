@@ -27,7 +27,15 @@ public final class Runbook extends Definition {
 
   private final Inputs inputs;
   private final long deadlineMillis;
+
+  /**
+   * Off by default, because the first reads may then be a minute old. Turn it on where an alert is
+   * pending before it fires, and replies of that age will do. Prepared 30 s ahead, with 90% firing,
+   * the median wait on {@code incident} was 7.5 to 8.8 times shorter than the serial run's. See
+   * journal/preparations.md.
+   */
   private final boolean prepares;
+
   private final boolean readsWorkflow;
   private final Outline outline;
   private final List<Step> steps;
