@@ -3,6 +3,7 @@ package dev.forkline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -40,6 +41,17 @@ class LateCopiesTest {
 
     assertThat(team.get("/tools/page").expect(200).at("/document/url").asText())
         .endsWith("/mended");
+  }
+
+  @Test
+  @KnownBug("F41")
+  void aDeletionThatWasRefusedDoesNotUndoALaterDefinition() {
+    team.send("DELETE", "/tools/new", "", SECOND).expect(404);
+    team.put("/tools/new", "effect: write\nurl: " + RIG.tools.url("/page")).expect(201);
+
+    team.send("DELETE", "/tools/new", "", FIRST);
+
+    team.get("/tools/new").expect(200);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -154,6 +155,17 @@ class ClusterClockTest {
 
       List.of(wrongAndWiped, right).forEach(this::assertRight);
     }
+  }
+
+  @Test
+  @KnownBug("D6")
+  void ofTwoThatDisagreeOneThatIsSlowByLessThanTheOutageLosesToo() {
+    List<ClusterClock> two = List.of(start(-DAY), start(0));
+    two.forEach(clock -> clock.recall(NOON - 2 * DAY));
+
+    run(30_000, two);
+
+    two.forEach(this::assertRight);
   }
 
   @Test
