@@ -1,8 +1,9 @@
 # F18. After a change of leader, a late resolve makes a sharer page again
 
-Found by a tester of the fixes. It came with [G4](G4.md). **It is open.**
+Found by a tester of the fixes. It came with [G4](G4.md).
 
-- **Showed.** Four workflows shared a page in doubt. After its window had passed, the coordinators were restarted and the doubt was resolved as applied. A sharer sent a second page. The finder's script still shows it.
+- **Showed.** Four workflows shared a page in doubt. After its window had passed, the coordinators were restarted and the doubt was resolved as applied. A sharer sent a second page.
 - **Cause.** The receipt is dated back to its write, and `KeyGuard` shares it only with those who waited before its window ended. That time is only in memory, so a new leader takes it to be now.
-- **Test.** `LateResolveTest` is marked as failing. Its story without the change of leader passes.
-- **Why it is open.** No fix has been tried. A claim could carry a logged time from which its step has waited.
+- **Fix.** A claim says since when its step has waited. A new leader of a step that shows the doubt gives the time of its turn.
+- **Test.** `LateResolveTest`, which failed before.
+- **Cost.** It needs format 3. After a change of leader, a late item of a `for_each`, or a step that was held, may count as waiting from its step's turn, and so share a write whose window had passed.

@@ -39,15 +39,24 @@ public sealed interface KeyMessage {
   @Since(Formats.SECOND)
   record Withdrawn(KeyId key, WriteId claimant) implements KeyMessage {}
 
-  /** To the key's shard: a step of this runbook wants the key. */
+  /**
+   * To the key's shard: a step of this runbook wants the key.
+   *
+   * @param since when it began to wait, under whichever leader
+   */
   record Claim(
       KeyId key,
       WriteId claimant,
       long windowMillis,
-      @Since(Formats.THIRD) @Nullable String runbook)
+      @Since(Formats.THIRD) @Nullable String runbook,
+      @Since(Formats.THIRD) @Nullable Long since)
       implements KeyMessage {
     public Claim(KeyId key, WriteId claimant, long windowMillis) {
-      this(key, claimant, windowMillis, null);
+      this(key, claimant, windowMillis, null, null);
+    }
+
+    public Claim waitingSince(long time) {
+      return new Claim(key, claimant, windowMillis, runbook, time);
     }
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class KeyClaim {
   private final Context context;
   private final Run run;
-  private final KeyMessage.Claim claim;
+  private KeyMessage.Claim claim;
   private long askAt;
   private boolean asked;
   private boolean granted;
@@ -27,7 +27,7 @@ final class KeyClaim {
     this.context = context;
     this.run = run;
     String runbook = context.hasFormat(Formats.THIRD) ? run.prefix().submission().runbook() : null;
-    claim = new KeyMessage.Claim(key, write, windowMillis, runbook);
+    claim = new KeyMessage.Claim(key, write, windowMillis, runbook, null);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
   }
@@ -36,6 +36,10 @@ final class KeyClaim {
   void ask() {
     if (context.now() >= askAt) {
       askAt = context.keyLinks.repeatAt();
+      if (!asked && claim.runbook() != null) {
+        // If it shows a doubt, it has waited before. The log has only its turn's time.
+        claim = claim.waitingSince(doubt == null ? context.now() : run.prefix().confirmedAt());
+      }
       asked = true;
       context.tellKeyShard(claim.key(), claim);
     }

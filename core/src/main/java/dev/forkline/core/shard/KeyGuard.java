@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
@@ -177,7 +178,8 @@ final class KeyGuard {
         tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (!key.holder().equals(claimant)) {
         Waiter known = waiters.get(claimant);
-        long since = known == null ? context.now() : known.since();
+        long since =
+            known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
         waiters.put(claimant, new Waiter(claim, since, context.now()));
         tellTaken(claimant);
       }

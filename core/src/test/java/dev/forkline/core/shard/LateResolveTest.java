@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** One resolve settles a doubt for all who shared it within its window, however late it comes. */
@@ -21,7 +20,6 @@ class LateResolveTest {
   }
 
   @Test
-  @KnownBug("F18")
   void aSharerTakesItUnderANewLeaderToo() {
     shareADoubtPastItsWindow();
     story.failOver();
