@@ -6,12 +6,10 @@ import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Verdict;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class RepeatedDeletionTest {
   @Test
-  @KnownBug("T3")
   void aNodeThatHasNotHeardOfADeletionMayBeginItAgain() {
     Client team = Rig.shared().namespace();
     String name = team.base().substring(team.base().lastIndexOf('/') + 1);

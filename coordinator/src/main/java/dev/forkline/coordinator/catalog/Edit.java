@@ -114,7 +114,7 @@ final class Edit {
     if (namespaces.containsKey(name)) {
       return;
     }
-    if (before.removalsSoFar().deleted().contains(name)) {
+    if (isDeleted(name)) {
       throw Refusal.conflict(
           "Namespace %s was deleted, and its name is never used again. Choose another."
               .formatted(name));
@@ -128,7 +128,15 @@ final class Edit {
     log(name, "created the namespace");
   }
 
+  private boolean isDeleted(String namespace) {
+    return before.removalsSoFar().deleted().contains(namespace);
+  }
+
+  /** A node whose catalog is behind may begin a deletion again. */
   private void closeNamespace(String name) {
+    if (isDeleted(name)) {
+      return;
+    }
     requireExists(Level.namespace(name));
     if (name.equals(Namespace.DEFAULT)) {
       throw Refusal.conflict("The namespace default always exists.");
@@ -151,6 +159,9 @@ final class Edit {
   }
 
   private void deleteNamespace(String name, String closedBy) {
+    if (isDeleted(name)) {
+      return;
+    }
     requireExists(Level.namespace(name));
     if (!before.removalsSoFar().isClosedBy(name, closedBy)) {
       throw new Refusal(Verdict.Cause.STALE, "The namespace may have taken a workflow meanwhile.");
