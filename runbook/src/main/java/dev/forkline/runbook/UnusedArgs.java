@@ -37,9 +37,33 @@ public final class UnusedArgs {
     return mistakes;
   }
 
-  /** Why a write with these arguments must fail before its first attempt, or null. */
-  public static @Nullable String ofWrite(Tool tool, Json args) {
-    return firstDropped(tool, args, _ -> true);
+  /**
+   * Why a step's write must fail before its first attempt, or null. It must not lose an argument
+   * that the definition used with which its workflow began, nor one that its step names. Of a whole
+   * object it may leave out what is plainly spare.
+   */
+  public static @Nullable String ofWrite(
+      Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
+    boolean strict =
+        dialect == Dialect.REVISED && (isNamed(step, current) || mayBeMisnamed(current, args));
+    return firstDropped(current, args, name -> strict || uses(pinned, name));
+  }
+
+  /** The same for a notice, which is better sent with a spare argument than lost. */
+  public static @Nullable String ofNotice(Tool tool, Json args) {
+    return mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
+  }
+
+  /** Whether the tool reads a name that is not given, or can do too much harm to risk it. */
+  private static boolean mayBeMisnamed(Tool tool, Json args) {
+    return tool.endpoint().method().equals("DELETE")
+        || (!tool.argsUsed().isWhole()
+            && !JsonScan.keysWithValues(args.bytes())
+                .containsAll(tool.argsUsed().parts().keySet()));
+  }
+
+  private static boolean isNamed(Step step, Tool tool) {
+    return !(requireNonNull(step.call()).args() instanceof Template.Value) || usesNone(tool);
   }
 
   /**
@@ -52,8 +76,7 @@ public final class UnusedArgs {
     if (pinned.equals(current) && dialect == Dialect.ORIGINAL) {
       return null;
     }
-    Template written = requireNonNull(step.call()).args();
-    boolean named = !(written instanceof Template.Value) || usesNone(current);
+    boolean named = isNamed(step, current);
     return firstDropped(
         current, args, name -> uses(pinned, name) || (named && dialect == Dialect.REVISED));
   }

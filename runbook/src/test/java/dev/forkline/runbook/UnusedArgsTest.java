@@ -35,12 +35,20 @@ class UnusedArgsTest {
   }
 
   @Test
-  void aWriteMustUseEachArgumentThatHasAValue() {
+  void aNoticeIsLostOnlyIfItsSpareArgumentMayBeMisnamed() {
+    Tool page = tool("effect: write\nbody: {to: '${{ args.?team }}'}\n" + URL);
+
+    assertThat(UnusedArgs.ofNotice(page, json("{'team':'a','severity':1}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(page, json("{'taem':'a'}"))).contains("\"taem\"");
+  }
+
+  @Test
+  void aDeletionMustUseEachArgumentThatHasAValue() {
     Tool purge = tool("effect: write\nmethod: DELETE\nquery: {s: '${{ args.?selector }}'}\n" + URL);
 
-    assertThat(UnusedArgs.ofWrite(purge, json("{'selecter':'a'}"))).contains("\"selecter\"");
-    assertThat(UnusedArgs.ofWrite(purge, json("{'other':null,'selector':{'a':1}}"))).isNull();
-    assertThat(UnusedArgs.ofWrite(tool("effect: write\n" + URL), json("{'any':1}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(purge, json("{'selecter':'a'}"))).contains("\"selecter\"");
+    assertThat(UnusedArgs.ofNotice(purge, json("{'other':null,'selector':{'a':1}}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(tool("effect: write\n" + URL), json("{'any':1}"))).isNull();
   }
 
   @Test

@@ -25,6 +25,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ final class Delivery {
 
   /** Null for a notice, and until its step's turn has taken it up. */
   private @Nullable Step step;
+
+  /** The definition with which that step's workflow began. */
+  private @Nullable Tool pinnedTool;
 
   /** From then on it waits for no guess, or guesses could make its workflow miss the deadline. */
   private long hurryAt = Alarms.NEVER;
@@ -129,10 +133,12 @@ final class Delivery {
   }
 
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
-  void attach(Step waiting, long deadline, Supplier<Tool> definition, Runnable listener) {
+  void attach(
+      Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
     long now = context.now();
     hurryAt = deadline == Alarms.NEVER ? deadline : now + (deadline - now) / 2;
     step = waiting;
+    pinnedTool = pinned;
     currentTool = definition;
     onChange = listener;
     wake();
@@ -333,7 +339,7 @@ final class Delivery {
     if (!kept.takeUp(this::wake)) {
       return;
     }
-    String dropped = machine().mayFail() ? UnusedArgs.ofWrite(tool(), order().args()) : null;
+    String dropped = machine().mayFail() ? droppedArgument() : null;
     if (dropped != null) {
       change(machine -> machine.refuse(dropped));
       return;
@@ -348,6 +354,14 @@ final class Delivery {
       return;
     }
     release(worker, ticket);
+  }
+
+  private @Nullable String droppedArgument() {
+    Json args = order().args();
+    return step == null
+        ? UnusedArgs.ofNotice(tool(), args)
+        : UnusedArgs.ofWrite(
+            step, requireNonNull(pinnedTool), tool(), args, Dialect.of(order().rules()));
   }
 
   /** A notice has no step to say which definition it would use. */

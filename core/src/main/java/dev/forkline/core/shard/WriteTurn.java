@@ -229,7 +229,8 @@ final class WriteTurn implements Turn {
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
       }
-      delivery.attach(step, run.deadline(), this::currentTool, run::wake);
+      delivery.attach(
+          step, run.prefix().pinnedTool(step), run.deadline(), this::currentTool, run::wake);
     }
     return pollDelivery(delivery);
   }

@@ -48,7 +48,6 @@ class AcrossTheThirdFormatTest {
   }
 
   @Test
-  @KnownBug("F21")
   void aRunningWorkflowSendsAWriteWithAnArgumentThatItsToolNeverUsed() {
     Story story = heldAcrossTheUpgrade("{'name':'cart','ready':false}");
 
