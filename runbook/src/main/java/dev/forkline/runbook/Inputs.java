@@ -100,6 +100,11 @@ final class Inputs {
     return Collections.unmodifiableSet(inputs.keySet());
   }
 
+  boolean isNullByDefault(String name) {
+    Input input = inputs.get(name);
+    return input != null && input.fallback().isNull();
+  }
+
   /** A workflow that has {@code begun} is refused nothing that either dialect accepts. */
   Json apply(Json given, Dialect dialect, boolean begun) {
     if (given.size() > Limits.MAX_INPUT_BYTES) {

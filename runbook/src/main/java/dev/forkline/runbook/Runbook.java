@@ -109,6 +109,10 @@ public final class Runbook extends Definition {
     return outline.toolsUsed();
   }
 
+  Inputs inputs() {
+    return inputs;
+  }
+
   /** The inputs that it declares. If there are none, it takes any input. */
   public Set<String> inputNames() {
     return inputs.names();

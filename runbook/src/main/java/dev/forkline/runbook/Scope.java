@@ -12,13 +12,20 @@ import org.jspecify.annotations.Nullable;
 /** What a workflow's expressions can see: its input and the outputs known so far. Immutable. */
 public final class Scope {
   private final JsonNode input;
+  private final Inputs inputs;
   private final JsonNode workflow;
   private final @Nullable JsonNode[] views;
 
   private final Dialect dialect;
 
-  private Scope(JsonNode input, JsonNode workflow, @Nullable JsonNode[] views, Dialect dialect) {
+  private Scope(
+      Inputs inputs,
+      JsonNode input,
+      JsonNode workflow,
+      @Nullable JsonNode[] views,
+      Dialect dialect) {
     this.dialect = dialect;
+    this.inputs = inputs;
     this.input = input;
     this.workflow = workflow;
     this.views = views;
@@ -38,12 +45,16 @@ public final class Scope {
             .put("id", workflowId)
             .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
     return new Scope(
-        input, workflow, new @Nullable JsonNode[runbook.steps().size()], Dialect.ORIGINAL);
+        runbook.inputs(),
+        input,
+        workflow,
+        new @Nullable JsonNode[runbook.steps().size()],
+        Dialect.ORIGINAL);
   }
 
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
-    return new Scope(input, workflow, views, other);
+    return new Scope(inputs, input, workflow, views, other);
   }
 
   public Dialect dialect() {
@@ -54,7 +65,7 @@ public final class Scope {
   public Scope with(int step, JsonNode view) {
     @Nullable JsonNode[] extended = views.clone();
     extended[step] = view;
-    return new Scope(input, workflow, extended, dialect);
+    return new Scope(inputs, input, workflow, extended, dialect);
   }
 
   /** Adds the views of the first steps. */
@@ -63,7 +74,7 @@ public final class Scope {
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(input, workflow, extended, dialect);
+    return new Scope(inputs, input, workflow, extended, dialect);
   }
 
   /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */
@@ -74,6 +85,10 @@ public final class Scope {
   /** The input, which may be a {@link LazyView}. */
   public JsonNode input() {
     return input;
+  }
+
+  Inputs inputs() {
+    return inputs;
   }
 
   JsonNode workflow() {

@@ -71,6 +71,11 @@ record ScopeBindings(
   }
 
   @Override
+  public boolean isNullByDefault(String input) {
+    return scope.inputs().isNullByDefault(input);
+  }
+
+  @Override
   public Dialect dialect() {
     return scope.dialect();
   }

@@ -6,13 +6,39 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A write leaves with all that it was given, or not at all, and as often as its tool allows. */
 class WriteAsGivenTest {
   private static final String WHOLE_INPUT = "steps: [{id: act, tool: page, args: '${{ input }}'}]";
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {"{'name':'cart','ready':false} | 1", "{'nmae':'cart'} | 0"})
+  void aWholeObjectMayHaveSpareFieldsIfItHasAllThatTheToolReads(String input, int writes) {
+    var story = new Story(WHOLE_INPUT);
+    story.stage.redefine("page", "body", Map.of("pod", "${{ args.?name }}"));
+
+    story.ask(Story.submission("a", input));
+
+    assertThat(story.writes).hasSize(writes);
+  }
+
   @Test
   @KnownBug("F24")
+  void anInputThatIsGivenAsNullIsSentUnderAComputedNameToo() {
+    var story =
+        new Story("steps: [{id: act, tool: page, args: {to: '${{ input[?input.field] }}'}}]");
+
+    story.ask(Story.submission("a", "{'assignee':null,'field':'assignee'}"));
+
+    assertThat(story.writtenArgs()).containsExactly("{'to':null}");
+  }
+
+  @Test
   void anInputThatIsGivenAsNullIsSent() {
     var story = new Story("steps: [{id: act, tool: page, args: {to: '${{ input.?assignee }}'}}]");
 

@@ -102,7 +102,8 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
         variable == Variable.INPUT
             && hops.size() == 1
             && node.isNull()
-            && bindings.dialect() == Dialect.REVISED;
+            && bindings.dialect() == Dialect.REVISED
+            && bindings.isNullByDefault(hops.getFirst().key());
     return ungiven && (optional || purpose == Purpose.PRESENCE) ? MissingNode.getInstance() : node;
   }
 

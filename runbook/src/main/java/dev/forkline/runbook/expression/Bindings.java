@@ -20,6 +20,11 @@ public interface Bindings {
     return Dialect.ORIGINAL;
   }
 
+  /** Whether this input is declared with the default {@code null}. */
+  default boolean isNullByDefault(String input) {
+    return false;
+  }
+
   /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */
   default boolean quotesMask(Access access) {
     return false;
