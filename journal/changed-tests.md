@@ -43,4 +43,4 @@ Eight were weaker, and [most were then tightened](#what-followed). No test's tim
 - The five rules of the simulator were narrowed, and the planted bug plants one bug again. `OpenWriteRules` still has the wide excuse for a workflow that is set aside.
 - `HugeValuesTest` has its bound of 200 MB again.
 - `MembershipTest` is still as the review found it.
-- One test changed after the review, and has had no second reader: in the integration tests, `OnCallTest` now resolves its page in doubt with an output, since one without is refused.
+- After the review, with no second reader: `UnusedArgsTest` checks its DELETE through the rule for notices ([F21](bugs/F21.md)). In the integration tests, `OnCallTest` now resolves its page in doubt with an output, since one without is refused.
