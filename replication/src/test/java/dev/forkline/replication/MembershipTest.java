@@ -127,9 +127,14 @@ class MembershipTest extends ClusterStory {
   @Test
   void aRemovalThatOnlyACutOffLeaderLoggedOverwritesNothing() throws Exception {
     cluster.found("a", "b", "c", "d");
+    cluster.awaitNoLag("a");
     var cut = cluster.wires.drop(call -> call.touches("a") && !call.isProbe());
-    assertThat(succeeds(cluster.ledger("a").log.changeMembers(cluster.members("a", "b", "c"))))
-        .isFalse();
+    var removal =
+        cluster.beginChange(
+            "a",
+            cluster.members("a", "b", "c"),
+            () -> cluster.status("a").lag().getOrDefault("b", 0L) > 0);
+    assertThat(succeeds(removal)).isFalse();
     cluster.commit("without a");
     cluster.wires.drop(call -> !call.between("a", "c"));
     cluster.wires.remove(cut);
