@@ -5,5 +5,6 @@ Found by a tester of the fixes.
 - **Showed.** Just after `max_live` was set, a namespace that was already at it started more workflows.
 - **Cause.** Nodes count only for namespaces with a quota, and the next census was up to 0.5 s away.
 - **Fix.** A node sends its counts as the new catalog reaches it.
-- **Test.** `LiveCountsTest.aNewQuotaCountsWhatIsLiveOnOtherNodesAtOnce`.
+- **Test.** `LiveCountsTest.aNewQuotaCountsWhatIsLiveOnOtherNodesAtOnce`. The finder's script holds, 1 run of 1.
 - **Cost.** Each change of the catalog looks through the namespaces that are live on a node.
+- **Lead, from reading only.** `LiveCounts` ignores lower terms, so its counts may freeze if a shard's terms start lower again.
