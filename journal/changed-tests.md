@@ -41,6 +41,7 @@ Eight were weaker, and [were then tightened](#what-followed). No test's time-out
 ## What followed
 
 - The five rules of the simulator were narrowed, and the planted bug plants one bug again. `OpenWriteRules` still has the wide excuse for a workflow that is set aside.
+- The planted `share-one-reply-between-rounds` was no longer caught, because a round's freshness now keeps that rule too. It removes both checks.
 - `HugeValuesTest` has its bound of 200 MB again.
 - `MembershipTest` waits until the removal is logged.
 - After the review, with no second reader: `UnusedArgsTest` checks its DELETE through the rule for notices ([F21](bugs/F21.md)). In the integration tests, `OnCallTest` now resolves its page in doubt with an output, since one without is refused.
