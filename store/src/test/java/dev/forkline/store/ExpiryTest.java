@@ -150,7 +150,8 @@ class ExpiryTest extends StoreFixture {
         new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null);
     var doubt = new Write.Stage.InDoubt("restored");
     var state =
-        new Write.State(doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null);
+        new Write.State(
+            doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null);
     noticing.run(store, Json.NULL, HOUR);
     store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
     later.run(store, Json.NULL, 2 * HOUR);

@@ -147,6 +147,7 @@ class ShardStoreTest extends StoreFixture {
                 null,
                 1,
                 null,
+                null,
                 null));
 
     store.apply(new Batch(List.of(new Fact.ProgramLogged(program), new Fact.WriteChanged(write))));

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param resend if it is set, a 409 means that an earlier attempt is still running
  * @param cutAt on the worker's clock: when the tool may have forgotten an earlier attempt, so that
  *     no byte of this one may leave any more
+ * @param original for a write with a secret in its bytes: the attempt whose bytes it must have. A
+ *     worker remembers them if that is this one, and otherwise sends the same or nothing.
  */
 public record ToolCall(
     CallId id,
@@ -38,7 +40,8 @@ public record ToolCall(
     @Since(Formats.THIRD) @Nullable Boolean wantsTimes,
     @Since(Formats.THIRD) @Nullable Integer rules,
     @Since(Formats.THIRD) @Nullable Boolean resend,
-    @Since(Formats.THIRD) @Nullable Long cutAt) {
+    @Since(Formats.THIRD) @Nullable Long cutAt,
+    @Since(Formats.THIRD) @Nullable CallId original) {
   public ToolCall(
       CallId id,
       WorkflowKey workflow,
@@ -67,6 +70,7 @@ public record ToolCall(
         wantsAge,
         wantsTimes,
         rules,
+        null,
         null,
         null);
   }
@@ -117,7 +121,8 @@ public record ToolCall(
         wantsTimes,
         rules,
         resend,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall refused(String why) {
@@ -136,7 +141,8 @@ public record ToolCall(
         wantsTimes,
         rules,
         resend,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall wantingAge() {
@@ -155,7 +161,8 @@ public record ToolCall(
         wantsTimes,
         rules,
         resend,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall wantingTimes() {
@@ -174,7 +181,8 @@ public record ToolCall(
         true,
         rules,
         resend,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall withRules(@Nullable Integer meaning) {
@@ -193,7 +201,8 @@ public record ToolCall(
         wantsTimes,
         meaning,
         resend,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall asResend() {
@@ -212,7 +221,8 @@ public record ToolCall(
         wantsTimes,
         rules,
         true,
-        cutAt);
+        cutAt,
+        original);
   }
 
   public ToolCall cuttingAt(long workerMillis) {
@@ -231,7 +241,28 @@ public record ToolCall(
         wantsTimes,
         rules,
         resend,
-        workerMillis);
+        workerMillis,
+        original);
+  }
+
+  public ToolCall like(@Nullable CallId attempt) {
+    return new ToolCall(
+        id,
+        workflow,
+        step,
+        tool,
+        args,
+        speculative,
+        idempotencyKey,
+        traceParent,
+        overdueMillis,
+        refusal,
+        wantsAge,
+        wantsTimes,
+        rules,
+        resend,
+        cutAt,
+        attempt);
   }
 
   @Override

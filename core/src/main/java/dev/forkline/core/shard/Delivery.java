@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
+  /** Long enough for a link to be dialled again. */
+  private static final long BOUND_WORKER_MILLIS = 10_000;
+
   private final Context context;
   private final KeptOrder kept;
   private final Runnable onForgotten;
@@ -63,6 +66,7 @@ final class Delivery {
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private int lateAttempts;
+  private long boundWorkerDueBy = Alarms.NEVER;
   private long reportAt;
   private boolean held;
   private boolean recorded;
@@ -203,7 +207,7 @@ final class Delivery {
   private boolean mayResend() {
     // A worker reads a secret anew for each attempt, and old rules allow a worker of any release.
     return tool().deduplicatesMillis() > 0
-        && !tool().hasSecretInBytes()
+        && (!tool().hasSecretInBytes() || state.original() != null)
         && !(order().rules() == null && tool().isSentDifferentlyByOlderWorkers());
   }
 
@@ -319,6 +323,12 @@ final class Delivery {
       rebind();
       kept.putDown();
     }
+    WorkerId bound = machine().boundWorker();
+    if (bound != null && !context.node.workers().takesCalls(bound)) {
+      awaitBoundWorker(bound);
+      return;
+    }
+    boundWorkerDueBy = Alarms.NEVER;
     if (!hurried && context.now() >= hurryAt) {
       hurried = true;
       if (ticket != null && !ticket.isGranted()) {
@@ -346,14 +356,29 @@ final class Delivery {
     }
     Workers workers = context.node.workers();
     boolean first = state.attempts() == 0;
-    WorkerId worker =
-        first && preferred != null && workers.takesCalls(preferred) ? preferred : workers.pick();
+    WorkerId chosen =
+        first && preferred != null && workers.takesCalls(preferred) ? preferred : bound;
+    WorkerId worker = chosen != null ? chosen : workers.pick();
     if (worker == null) {
       leaveQueue();
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       return;
     }
     release(worker, ticket);
+  }
+
+  private void awaitBoundWorker(WorkerId bound) {
+    leaveQueue();
+    kept.putDown();
+    Workers workers = context.node.workers();
+    if (boundWorkerDueBy == Alarms.NEVER || workers.isCutOff()) {
+      boundWorkerDueBy = context.now() + BOUND_WORKER_MILLIS;
+    }
+    if (context.now() >= boundWorkerDueBy || workers.hasStopped(bound)) {
+      change(WriteMachine::onBoundWorkerGone);
+    } else {
+      alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+    }
   }
 
   private @Nullable String droppedArgument() {
@@ -396,6 +421,7 @@ final class Delivery {
     ticket = null;
     senders.expect(attempt, within, granted.use());
     WriteId id = order().id();
+    Write.Attempt original = state.original();
     var plain =
         new ToolCall(
                 attempt.call(),
@@ -406,7 +432,8 @@ final class Delivery {
                 false,
                 order().idempotencyKey(),
                 order().traceParent())
-            .withRules(order().rules());
+            .withRules(order().rules())
+            .like(original == null ? null : original.call());
     boolean dated =
         order().sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
     ToolCall aged = dated ? plain.wantingAge() : plain;

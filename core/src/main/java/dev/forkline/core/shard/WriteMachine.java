@@ -5,6 +5,7 @@ import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.Json;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Due       -> Released   an attempt is logged
  *           -> Withdrawn  halted, and certainly not applied
- *           -> InDoubt    maybe applied, and halted or past the tool's deduplication window
+ *           -> InDoubt    maybe applied, and halted, past the tool's deduplication window, or
+ *                         bound to a worker that is gone
  * Released  -> Due        certainly not applied, or the tool deduplicates
  *           -> Failed     refused or out of time, and never doubted
  *           -> Withdrawn, InDoubt  as from Due
@@ -57,6 +59,7 @@ final class WriteMachine {
   private @Nullable Resolution resolved;
   private @Nullable String clearedFor;
   private @Nullable Long lastSentAt;
+  private Write.@Nullable Attempt original;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
@@ -77,12 +80,13 @@ final class WriteMachine {
     resolved = state.resolved();
     clearedFor = state.clearedFor();
     lastSentAt = state.lastSentAt();
+    original = state.original();
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
     var due = new Write.Stage.Due(0, "");
     return new Write.State(
-        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor, null);
+        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor, null, null);
   }
 
   Write.State state(int revision) {
@@ -99,7 +103,8 @@ final class WriteMachine {
         resolved,
         revision,
         clearedFor,
-        lastSentAt);
+        lastSentAt,
+        original);
   }
 
   static boolean isSettled(Write.Stage stage) {
@@ -218,10 +223,24 @@ final class WriteMachine {
     if (retryUntil == 0) {
       retryUntil = now + tool.retryForMillis();
     }
+    if (!isUnsure()) {
+      original = dated && tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
+    }
     lastSentAt = dated ? Long.valueOf(now) : null;
     attempts++;
     senders.add(attempt);
     stage = new Write.Stage.Released(attempt, now);
+  }
+
+  /** The one worker that can tell whether the next attempt has the same bytes, or null for any. */
+  @Nullable WorkerId boundWorker() {
+    return original != null && isUnsure() ? original.worker() : null;
+  }
+
+  void onBoundWorkerGone() {
+    if (stage instanceof Write.Stage.Due(_, String reason)) {
+      giveUp(reason + "; its request holds a secret, so no other worker may send it again");
+    }
   }
 
   /** Only the tool's own time uses up its retry time, and not an attempt's way there or back. */

@@ -90,6 +90,8 @@ public record Write(Order order, State state) {
    * @param revision grows with each change
    * @param clearedFor the id of the {@link Restore} after which it needs no person's word
    * @param lastSentAt when its latest attempt was released
+   * @param original if a secret is part of its bytes, the attempt that a resend must equal. Only
+   *     that attempt's worker can tell whether it does.
    */
   public record State(
       Stage stage,
@@ -104,7 +106,8 @@ public record Write(Order order, State state) {
       @Nullable Resolution resolved,
       int revision,
       @Since(Formats.SECOND) @Nullable String clearedFor,
-      @Since(Formats.THIRD) @Nullable Long lastSentAt) {}
+      @Since(Formats.THIRD) @Nullable Long lastSentAt,
+      @Since(Formats.THIRD) @Nullable Attempt original) {}
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}

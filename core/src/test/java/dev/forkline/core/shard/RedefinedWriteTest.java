@@ -136,8 +136,9 @@ class RedefinedWriteTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"body", "query", "headers"})
-  void aWriteIsResentOnlyIfNoSecretCanChangeItsBytes(String field) {
+  void duringAnUpgradeAWriteIsResentOnlyIfNoSecretCanChangeItsBytes(String field) {
     var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.format = Formats.SECOND;
     story.stage.redefine("ticket", field, Map.of("key", "${{ secrets.ROUTING }}"));
     story.submit("a");
 

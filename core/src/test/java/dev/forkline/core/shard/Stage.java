@@ -24,8 +24,10 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.file.Document;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,12 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+
+  /** Who gets the next call that any worker may have. */
+  WorkerId picked = Story.WORKER;
+
+  /** Workers that take no calls. */
+  final Set<WorkerId> away = new HashSet<>();
 
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
@@ -165,7 +173,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public @Nullable WorkerId pick() {
-    return connected ? Story.WORKER : null;
+    return connected ? picked : null;
   }
 
   @Override
@@ -175,7 +183,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   @Override
   public boolean takesCalls(WorkerId worker) {
-    return true;
+    return !away.contains(worker);
   }
 
   @Override

@@ -78,6 +78,7 @@ final class Story {
 
   final List<ToWorker.Read> reads = new ArrayList<>();
   final List<ToWorker.Release> writes = new ArrayList<>();
+  final List<WorkerId> writers = new ArrayList<>();
   final List<ToWorker> otherOrders = new ArrayList<>();
   final List<Effect> forOperators = new ArrayList<>();
   final List<Batch> batches = new ArrayList<>();
@@ -380,7 +381,7 @@ final class Story {
             assertThat(answers.put(id, wire(reply, Reply.class))).isNull();
         case Effect.Show(long id, var plan) ->
             assertThat(answers.put(id, wire(plan.readWhole(store), Reply.class))).isNull();
-        case Effect.Send(_, var message) -> take(wire(message, ToWorker.class));
+        case Effect.Send(var worker, var message) -> take(worker, wire(message, ToWorker.class));
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
         case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
       }
@@ -405,11 +406,12 @@ final class Story {
         packs ? wire(BatchPacker.pack(batch, BatchPacker.INLINE_BYTES), Batch.class) : batch);
   }
 
-  private void take(ToWorker message) {
+  private void take(WorkerId worker, ToWorker message) {
     switch (message) {
       case ToWorker.Read read -> reads.add(read);
       case ToWorker.Release write -> {
         writes.add(write);
+        writers.add(worker);
         releasedAt.put(write.call().id(), now);
       }
       default -> otherOrders.add(message);

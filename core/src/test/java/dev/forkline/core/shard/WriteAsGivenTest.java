@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.protocol.Outcome;
 import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -45,19 +44,6 @@ class WriteAsGivenTest {
     story.ask(Story.submission("a", "{'assignee':null}"));
 
     assertThat(story.writtenArgs()).containsExactly("{'to':null}");
-  }
-
-  @Test
-  @KnownBug("F25")
-  void aWriteWhoseSecretHasNotChangedIsResentToAToolThatDeduplicates() {
-    var story = new Story("steps: [{id: act, tool: ticket}]");
-    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
-    story.submit("a");
-
-    story.endWrite(new Outcome.Unknown("502", 0));
-    story.pass(1000);
-
-    assertThat(story.writes.size()).as("attempts").isEqualTo(2);
   }
 
   @Test
