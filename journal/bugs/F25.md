@@ -1,8 +1,10 @@
-# F25. A write with a secret in its body is never resent
+# F25. A write with a secret in its body was never resent
 
-Found by a tester of the fixes. It came with [W4](W4.md). **It is open.**
+Found by a tester of the fixes. It came with [W4](W4.md). **A part is open.**
 
-- **Showed.** A page to a tool that deduplicates was in doubt after one 502, though its secret had never changed. The finder's script still shows it.
-- **Cause.** A write whose `path`, `query`, `body` or `form` reads a secret is not resent, since a rotation would change its bytes. [Tools](../../docs/tools.md) says so.
-- **Test.** `WriteAsGivenTest.aWriteWhoseSecretHasNotChangedIsResentToAToolThatDeduplicates` is marked as failing. `RedefinedWriteTest` asserts today's rule, and would change with a fix.
-- **Why it is open.** It is the price of W4's fix: a person is asked, and no write is repeated. A leader does not know whether the secret has changed.
+- **Showed.** A page to a tool that deduplicates was in doubt after one 502, though its secret had never changed.
+- **Cause.** No leader knows whether a secret has changed, so W4's fix resent no write whose `path`, `query`, `body` or `form` reads one.
+- **Fix.** The log names the attempt that a resend must equal, and the resend goes to that attempt's worker. It kept a digest of the bytes, which never leaves it, and sends the same or nothing.
+- **Test.** `SecretInBytesTest`, whose first story was the one marked as failing, and `RotatedSecretTest`.
+- **Cost.** A stored and a sent field of format 3. Until an upgrade has ended, there is no such resend.
+- **Open.** If that worker dies or drains, the write is in doubt. Another worker would need evidence that passes through a coordinator. Workers share no key that coordinators lack, so a coordinator could run the same check on a guessed secret. A file's age is no evidence either, since two workers' files may differ.

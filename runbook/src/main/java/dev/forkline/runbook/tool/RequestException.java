@@ -6,7 +6,7 @@ public final class RequestException extends Exception {
 
   private final boolean secretMissing;
 
-  RequestException(String message, boolean secretMissing) {
+  public RequestException(String message, boolean secretMissing) {
     super(message, null, false, false);
     this.secretMissing = secretMissing;
   }

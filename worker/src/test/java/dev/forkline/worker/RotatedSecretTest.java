@@ -1,0 +1,53 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.CallId;
+import dev.forkline.runbook.Json;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resend has the bytes of its original, or does not leave. */
+class RotatedSecretTest extends Rig {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "path: /${{ secrets.KEY }}",
+        "query: {key: '${{ secrets.KEY }}'}",
+        "body: {key: '${{ secrets.KEY }}'}",
+        "form: {key: '${{ secrets.KEY }}'}"
+      })
+  void itLeavesUntilItsOwnSecretChanges(String field) throws Exception {
+    Json tool =
+        tool("write", "deduplicates: 1h", "headers: {Login: '${{ secrets.LOGIN }}'}", field);
+    server.script = request -> request.reply(502, "");
+    putSecret("KEY", "first-key");
+    putSecret("LOGIN", "first-login");
+    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
+    assertThat(leader.outcomeOf(original)).isInstanceOf(Outcome.Unknown.class);
+
+    putSecret("LOGIN", "second-login");
+    assertThat(resend(tool, original)).isInstanceOf(Outcome.Unknown.class);
+    putSecret("KEY", "second-key");
+
+    assertThat(resend(tool, original)).asString().contains("Rejected", "has changed");
+    assertThat(server.seen)
+        .hasSize(2)
+        .allMatch(seen -> (seen.line() + seen.body()).contains("first-key"));
+  }
+
+  @Test
+  void itDoesNotLeaveAWorkerThatDoesNotKnowTheOriginal() throws Exception {
+    putSecret("KEY", "first-key");
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+
+    assertThat(resend(tool, new CallId(0, 1, 99))).isInstanceOf(Outcome.Rejected.class);
+    assertThat(server.seen).isEmpty();
+  }
+
+  private Outcome resend(Json tool, CallId original) throws Exception {
+    return leader.outcomeOf(leader.release(tool, "{}", call -> call.asResend().like(original)));
+  }
+}
