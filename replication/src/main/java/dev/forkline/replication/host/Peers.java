@@ -1,23 +1,49 @@
 package dev.forkline.replication.host;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.forkline.replication.Member;
 import dev.forkline.replication.wire.Message;
 import dev.forkline.replication.wire.Network;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One group's calls to other nodes. */
-record Peers(Network network, int group, long electionMillis) {
+final class Peers {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final long QUICK_MILLIS = 2_000;
   private static final long BULK_MILLIS = 10_000;
   private static final long SLOW_MILLIS = 60_000;
   private static final int BULK_BYTES = 64 << 10;
+
+  private final Network network;
+  private final int group;
+  private final long electionMillis;
+  private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+
+  Peers(Network network, int group, long electionMillis) {
+    this.network = network;
+    this.group = group;
+    this.electionMillis = electionMillis;
+  }
+
+  int group() {
+    return group;
+  }
 
   Message.Reply call(Member to, Message.Request request) throws IOException {
     Message.Reply reply = network.call(to, group, request, timeoutMillis(request));
@@ -30,13 +56,51 @@ record Peers(Network network, int group, long electionMillis) {
   /** The replies that come within an election time-out. */
   List<Message.Reply> callAll(Collection<Member> members, Message.Request request)
       throws InterruptedException {
-    List<Callable<Message.Reply>> calls =
-        members.stream().<Callable<Message.Reply>>map(to -> () -> call(to, request)).toList();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      return threads.invokeAll(calls, electionMillis, MILLISECONDS).stream()
-          .filter(call -> call.state() == Future.State.SUCCESS)
-          .map(Future::resultNow)
-          .toList();
+    long due = System.nanoTime() + MILLISECONDS.toNanos(electionMillis);
+    var replies = new ArrayList<Message.Reply>();
+    var calls = members.stream().map(to -> begin(to, () -> call(to, request))).toList();
+    for (Future<Message.Reply> call : calls) {
+      try {
+        replies.add(call.get(due - System.nanoTime(), NANOSECONDS));
+      } catch (ExecutionException | TimeoutException e) {
+        LOG.trace("A member of group {} is silent", group, e);
+      }
+    }
+    return replies;
+  }
+
+  /** An interrupt ends the wait, and not the call. */
+  <T> T await(Member to, Callable<T> call) throws IOException {
+    try {
+      return begin(to, call).get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /**
+   * Asks what will be asked again soon. The call runs on when nobody waits for it, and its member
+   * gets no other meanwhile. Ending it would close its connection, and a busy node that is dialed
+   * anew for each question falls ever further behind.
+   */
+  private <T> Future<T> begin(Member to, Callable<T> call) {
+    var task = new FutureTask<>(() -> inTurn(to, call));
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  private <T> T inTurn(Member to, Callable<T> call) throws Exception {
+    Semaphore turn = turns.computeIfAbsent(to.id(), _ -> new Semaphore(1, true));
+    if (!turn.tryAcquire(electionMillis, MILLISECONDS)) {
+      throw new IOException(to.id() + " has not answered the last question");
+    }
+    try {
+      return call.call();
+    } finally {
+      turn.release();
     }
   }
 

@@ -23,6 +23,7 @@ public final class Dialer implements Network, AutoCloseable {
   private final Credentials credentials;
   private final Deadlines deadlines = new Deadlines();
   private final Map<Member, Deque<Connection>> idle = new ConcurrentHashMap<>();
+  private volatile boolean closed;
 
   public Dialer(HostConfig config) throws IOException {
     credentials = new Credentials(config);
@@ -31,6 +32,9 @@ public final class Dialer implements Network, AutoCloseable {
   @Override
   public Message.Reply call(Member to, int group, Message.Request request, long timeoutMillis)
       throws IOException {
+    if (closed) {
+      throw new IOException("this node has stopped");
+    }
     Deque<Connection> pool = idle.computeIfAbsent(to, _ -> new ConcurrentLinkedDeque<>());
     Connection used = pool.poll();
     if (used != null) {
@@ -109,6 +113,7 @@ public final class Dialer implements Network, AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     idle.values().forEach(this::drain);
     deadlines.close();
   }
