@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.testkit.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ReroutedFiringTest {
   private static final Rig RIG = Rig.shared();
+  private static final String PAGES = "steps: [{id: wake, tool: page}]";
+  private static final String FAILS = "steps: [{id: stop, end: failed, reason: x}]";
   private static final String DELIVERY =
       "{'version': '4', 'alerts': [{'status': 'firing', 'fingerprint': 'a1',"
           + " 'startsAt': '2024-01-01T09:00:00Z', 'labels': {}, 'annotations': {}}]}";
@@ -22,22 +24,99 @@ class ReroutedFiringTest {
   }
 
   @Test
-  @KnownBug("F1")
   void aFiringRunsOnceThoughItsRouteChangesBeforeItsWorkflowIsNoted() {
-    // The second delivery reads the firing before the first one's workflow is noted.
-    RIG.leader = request -> request instanceof Request.AlertAnswered ? new Reply.Heard(null) : null;
-    deliverTo("old");
-    RIG.leader = _ -> null;
+    deliverUnnoted("old", PAGES);
 
-    deliverTo("new");
+    deliverTo("new", PAGES);
 
-    assertThat(team.get("/workflows").expect(200).get("workflows").size()).as("workflows").isOne();
+    assertThat(runbooksRun()).containsExactly("old");
   }
 
-  private void deliverTo(String runbook) {
-    team.put("/runbooks/" + runbook, "steps: [{id: wake, tool: page}]").expect(201);
+  @Test
+  void soDoesOneWhoseFirstWorkflowFailed() {
+    deliverTo("broken", FAILS);
+    deliverUnnoted("old", PAGES);
+
+    deliverTo("new", PAGES);
+
+    assertThat(runbooksRun()).containsExactlyInAnyOrder("broken", "old");
+  }
+
+  @Test
+  void aSubmissionThatIsOvertakenByTheNewRoutesStartsNothing() {
+    routeTo("old", PAGES);
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.Submit submit && submit.runbook().equals("old")) {
+            deliverTo("new", FAILS);
+          }
+          return null;
+        };
+
+    assertThat(team.post("/alertmanager", DELIVERY).expect(200).at("/alerts/0/result").asText())
+        .isEqualTo("repeat");
+    RIG.leader = _ -> null;
+    team.post("/alertmanager", DELIVERY).expect(200);
+
+    assertThat(runbooksRun()).as("the one that failed is not run again").containsExactly("new");
+    deliverTo("old", PAGES);
+    assertThat(runbooksRun()).containsExactlyInAnyOrder("new", "old");
+  }
+
+  @Test
+  void aFiringWhoseChosenRunbookNeverStartedAndIsDeletedStillRuns() {
+    routeTo("old", PAGES);
+    RIG.leader =
+        request ->
+            request instanceof Request.Submit
+                ? new Reply.Refused(Reply.Cause.OVERLOADED, "")
+                : null;
+    team.post("/alertmanager", DELIVERY).expect(503);
+    RIG.leader = _ -> null;
+    routeTo("new", PAGES);
+    team.delete("/runbooks/old").expect(204);
+
+    team.post("/alertmanager", DELIVERY).expect(200);
+
+    assertThat(runbooksRun()).containsExactly("new");
+  }
+
+  @Test
+  void aRunbookThatTheAlertDoesNotFitLeavesNoTraceInTheId() {
+    routeTo("old", "inputs: {service: {type: string}}\n" + PAGES);
+    team.post("/alertmanager", DELIVERY).expect(400);
+
+    assertThat(deliverTo("new", PAGES)).startsWith("new.");
+  }
+
+  @Test
+  void aRouteThatReturnsPastAFailureThatWasNeverNotedRunsAgain() {
+    deliverTo("usual", FAILS);
+    deliverUnnoted("spare", FAILS);
+
+    assertThat(deliverTo("usual", PAGES)).startsWith("usual.").endsWith(".2");
+  }
+
+  /** The next delivery reads the firing before this one's workflow is noted. */
+  private void deliverUnnoted(String runbook, String text) {
+    RIG.leader = request -> request instanceof Request.AlertAnswered ? new Reply.Heard(null) : null;
+    deliverTo(runbook, text);
+    RIG.leader = _ -> null;
+  }
+
+  private String deliverTo(String runbook, String text) {
+    routeTo(runbook, text);
+    String id = team.post("/alertmanager", DELIVERY).expect(200).at("/alerts/0/workflow").asText();
+    team.settled(id);
+    return id;
+  }
+
+  private void routeTo(String runbook, String text) {
+    assertThat(team.put("/runbooks/" + runbook, text).status()).isIn(200, 201);
     team.put("/alert-routes", "{'routes': [{'runbook': '%s'}]}".formatted(runbook)).expect(200);
-    team.settled(
-        team.post("/alertmanager", DELIVERY).expect(200).at("/alerts/0/workflow").asText());
+  }
+
+  private List<String> runbooksRun() {
+    return team.get("/workflows").expect(200).findValuesAsText("runbook");
   }
 }

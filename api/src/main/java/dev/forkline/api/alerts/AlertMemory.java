@@ -1,5 +1,7 @@
 package dev.forkline.api.alerts;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
@@ -22,9 +24,14 @@ final class AlertMemory {
    * @param response its workflow, with the status that that has now
    * @param answeredAt when that workflow started
    * @param possibleRepeat whether the cluster of a backup may have answered it, unknown to this one
+   * @param noted the last workflow that the firing names, even if a restore has lost it
    */
   record Known(
-      long startsAt, Firing.@Nullable Response response, long answeredAt, boolean possibleRepeat) {}
+      long startsAt,
+      Firing.@Nullable Response response,
+      long answeredAt,
+      boolean possibleRepeat,
+      @Nullable String noted) {}
 
   private final Coordinator coordinator;
   private final CatalogAlerts catalogAlerts;
@@ -48,6 +55,13 @@ final class AlertMemory {
                 alert.startsAt(),
                 Alert.MAX_AGE_MILLIS,
                 inThirdFormat() ? alert.seenAt() : null));
+    if (firing != null && firing.chosen() != null) {
+      // The delivery that chose it may never say that it has started.
+      Fate begun = fate(firing.chosen());
+      if (begun != null) {
+        firing = answered(firing.startsAt(), begun.asResponse(firing.chosen()));
+      }
+    }
     long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
     Firing.Response stored = firing == null ? null : firing.response();
     Firing.Response response =
@@ -55,6 +69,7 @@ final class AlertMemory {
             ? stored
             : catalogAlerts.responseTo(
                 key.namespace(), alert, coordinator.catalog().state().alerts());
+    String noted = response == null ? null : response.workflow();
     Restore restore = coordinator.catalog().restore();
     boolean beforeRestore =
         restore != null
@@ -62,28 +77,50 @@ final class AlertMemory {
                 || (firing != null && firing.firstHeardAt() < restore.at()));
     // A failure is not final, since the workflow can be resumed.
     if (response == null || (response.status().isEnded() && response.status() != Status.FAILED)) {
-      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore);
+      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore, noted);
     }
-    Fate fate = Fate.of(coordinator, new WorkflowKey(key.namespace(), response.workflow()));
+    Fate fate = fate(response.workflow());
     if (fate == null && beforeRestore) {
       // A backup copies its shards in turn, so it can hold the response without the workflow.
-      return new Known(startsAt, null, Fate.LONG_AGO, true);
+      return new Known(startsAt, null, Fate.LONG_AGO, true, noted);
     }
     // If its id has gone before any repeat saw how it ended, it may have paged nobody.
-    Fate last = fate == null ? new Fate(Status.FAILED, Fate.LONG_AGO) : fate;
+    Fate last = fate == null ? new Fate(null, Status.FAILED, Fate.LONG_AGO) : fate;
     response = new Firing.Response(response.runbook(), response.workflow(), last.status());
     if (!response.equals(stored)) {
       answered(startsAt, response);
     }
-    return new Known(startsAt, response, last.startedAt(), beforeRestore);
+    return new Known(startsAt, response, last.startedAt(), beforeRestore, noted);
   }
 
   void resolved() {
     tell(new Request.AlertResolved(key, inThirdFormat() ? Long.valueOf(alert.startsAt()) : null));
   }
 
-  void answered(long startsAt, Firing.Response response) {
-    tell(new Request.AlertAnswered(key, startsAt, response));
+  /**
+   * The id under which to start the firing's next workflow. Deliveries whose routes differ get the
+   * same one, so that its shard lets only one of them start anything.
+   */
+  String choose(Known known, String wanted) {
+    Firing firing =
+        inThirdFormat()
+            ? tell(new Request.AlertChooses(key, known.startsAt(), known.noted(), wanted))
+            : null;
+    if (firing == null || firing.startsAt() != known.startsAt()) {
+      return wanted;
+    }
+    Firing.Response last = firing.response();
+    return last != null && !last.workflow().equals(known.noted())
+        ? last.workflow()
+        : requireNonNull(firing.chosen());
+  }
+
+  @Nullable Firing answered(long startsAt, Firing.Response response) {
+    return tell(new Request.AlertAnswered(key, startsAt, response));
+  }
+
+  @Nullable Fate fate(String workflow) {
+    return Fate.of(coordinator, new WorkflowKey(key.namespace(), workflow));
   }
 
   private boolean inThirdFormat() {

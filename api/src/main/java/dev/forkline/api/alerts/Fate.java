@@ -1,9 +1,12 @@
 package dev.forkline.api.alerts;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What has become of an alert's workflow.
  *
+ * @param runbook null if its history has gone
  * @param status that of its last resume, if it has any
  */
-record Fate(Status status, long startedAt) {
+record Fate(@Nullable String runbook, Status status, long startedAt) {
   /** Stands for the start of a workflow whose history has gone. */
   static final long LONG_AGO = Long.MIN_VALUE;
 
@@ -26,16 +30,26 @@ record Fate(Status status, long startedAt) {
       if (resumed == null) {
         break;
       }
-      fate = new Fate(resumed.status, fate.startedAt);
+      fate = new Fate(fate.runbook, resumed.status, fate.startedAt);
     }
     return fate;
+  }
+
+  /** An id begins with its runbook's name, unless a delivery on another route had chosen it. */
+  Firing.Response asResponse(String id) {
+    return new Firing.Response(
+        requireNonNullElse(runbook, id.substring(0, id.indexOf('.'))), id, status);
   }
 
   private static @Nullable Fate alone(Coordinator coordinator, WorkflowKey workflow) {
     var withoutSteps = new Request.Get(workflow, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
     return switch (ask(coordinator, withoutSteps)) {
-      case Reply.Found found -> new Fate(found.progress().status(), found.submission().startedAt());
-      case Reply.Expired(var status) -> new Fate(status, LONG_AGO);
+      case Reply.Found found ->
+          new Fate(
+              found.submission().runbook(),
+              found.progress().status(),
+              found.submission().startedAt());
+      case Reply.Expired(var status) -> new Fate(null, status, LONG_AGO);
       default -> null;
     };
   }

@@ -10,6 +10,7 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.AlertRoute;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
@@ -17,7 +18,10 @@ import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.runbook.InvalidInputException;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -90,26 +94,31 @@ public final class Webhook {
         && (response.runbook().equals(route.runbook()) || response.status() != Status.FAILED)) {
       return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
     }
-    String id = idFor(exchange, alert.workflowId(route.runbook(), known.startsAt()), known);
-    boolean started =
-        start(
-            exchange,
-            new WorkflowKey(exchange.namespace(), id),
-            route,
-            alert,
-            known.possibleRepeat());
-    memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
-    return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, id);
+    // An alert that cannot start must not choose an id, which the next route's workflow would get.
+    Json input = input(exchange, route, alert);
+    String wanted = idFor(memory, alert.workflowId(route.runbook(), known.startsAt()), known);
+    String id = memory.choose(known, wanted);
+    var key = new WorkflowKey(exchange.namespace(), id);
+    if (start(exchange, key, route, alert, input, known.possibleRepeat())) {
+      memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
+      return new Taken(alert.fingerprint(), Result.STARTED, id);
+    }
+    // Another delivery came first, perhaps with another runbook.
+    Fate fate = memory.fate(id);
+    if (fate != null) {
+      memory.answered(known.startsAt(), fate.asResponse(id));
+    }
+    return new Taken(alert.fingerprint(), Result.REPEAT, id);
   }
 
   /**
    * A route may return to a runbook that has failed for this firing, whose id is then numbered. A
    * workflow that began after the firing's last is the work of another delivery, however it ended.
    */
-  private static String idFor(Exchange exchange, String first, AlertMemory.Known known) {
+  private static String idFor(AlertMemory memory, String first, AlertMemory.Known known) {
     String id = first;
     for (int number = 2; known.response() != null; id = first + "." + number++) {
-      Fate earlier = Fate.of(exchange.coordinator(), new WorkflowKey(exchange.namespace(), id));
+      Fate earlier = memory.fate(id);
       if (earlier == null
           || earlier.status() != Status.FAILED
           || earlier.startedAt() > known.answeredAt()) {
@@ -127,18 +136,39 @@ public final class Webhook {
         .orElse(null);
   }
 
-  /** Returns whether the workflow is new. */
-  private boolean start(
-      Exchange exchange, WorkflowKey key, AlertRoute route, Alert alert, boolean possibleRepeat) {
-    Program program = exchange.coordinator().catalog().program(key.namespace(), route.runbook());
+  private static Json input(Exchange exchange, AlertRoute route, Alert alert) {
+    var catalog = exchange.coordinator().catalog();
+    Program program = catalog.program(exchange.namespace(), route.runbook());
     if (program == null) {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
     }
+    Runbook runbook = Runbook.of(program.runbook());
+    Json input = alert.input(route, runbook.inputNames());
+    try {
+      runbook.admit(input, catalog.format() >= Formats.THIRD ? Dialect.REVISED : Dialect.ORIGINAL);
+    } catch (InvalidInputException unfit) {
+      throw unfit(route, String.valueOf(unfit.getMessage()));
+    }
+    return input;
+  }
+
+  private static IllegalArgumentException unfit(AlertRoute route, String reason) {
+    return new IllegalArgumentException("runbook " + route.runbook() + ": " + reason);
+  }
+
+  /** Returns whether the workflow is new. */
+  private boolean start(
+      Exchange exchange,
+      WorkflowKey key,
+      AlertRoute route,
+      Alert alert,
+      Json input,
+      boolean possibleRepeat) {
     var submit =
         new Request.Submit(
                 key,
                 route.runbook(),
-                alert.input(route, Runbook.of(program.runbook()).inputNames()),
+                input,
                 route.mode(),
                 false,
                 exchange.token().name(),
@@ -154,7 +184,7 @@ public final class Webhook {
       // The same firing with other annotations is a different request under the same id.
       case Reply.Refused(var cause, _) when cause == Reply.Cause.CONFLICT -> false;
       case Reply.Refused(var cause, var message) when cause == Reply.Cause.INVALID ->
-          throw new IllegalArgumentException("runbook " + route.runbook() + ": " + message);
+          throw unfit(route, message);
       case Reply.Refused(_, var message) -> throw new ProblemException(503, message);
       default -> false;
     };

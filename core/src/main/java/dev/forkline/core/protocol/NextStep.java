@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param write null until its write has been begun by this workflow
  * @param neededOutput for a write in doubt, the JSON pointers into its output that anything later
  *     reads. The empty pointer is the output itself.
+ * @param itemsOver how many of the items come before the one whose turn it is. Without it, neither
+ *     {@code items} nor the workflow's progress counts those that have no call.
  */
 @Since(Formats.SECOND)
 public record NextStep(
@@ -20,7 +22,8 @@ public record NextStep(
     @Nullable Obstacle obstacle,
     @Nullable Integer items,
     @Nullable Sending write,
-    List<String> neededOutput) {
+    List<String> neededOutput,
+    @Since(Formats.THIRD) @Nullable Integer itemsOver) {
 
   /** What keeps its call from being sent. */
   public enum Obstacle {

@@ -215,6 +215,15 @@ public sealed interface Request {
     }
   }
 
+  /**
+   * Proposes the id of a firing's next workflow. The first proposal wins.
+   *
+   * @param after the workflow that the firing was seen to have had last, if any
+   */
+  @Since(Formats.THIRD)
+  record AlertChooses(WorkflowKey key, long startsAt, @Nullable String after, String workflow)
+      implements Request {}
+
   /** The firing that began at {@code startsAt} has this workflow. */
   @Since(Formats.SECOND)
   record AlertAnswered(WorkflowKey key, long startsAt, Firing.Response response)

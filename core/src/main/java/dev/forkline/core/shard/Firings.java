@@ -25,6 +25,7 @@ final class Firings {
   private static final long RESOLVED = Long.MIN_VALUE;
   private static final long MAX_AHEAD_MILLIS = 60_000;
   private static final int KEPT_STARTS = 8;
+  private static final int KEPT_EARLIER_STARTS = 16;
 
   /** Keeps an alert's subject in the journal apart from a workflow with the same name. */
   private record Subject(WorkflowKey alert) {}
@@ -41,19 +42,17 @@ final class Firings {
     long startsAt = notice.startsAt();
     Firing known = latest(notice.key());
     if (known == null || !continues(known, startsAt, now)) {
-      known = new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null);
+      known =
+          new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null)
+              .withStarts(startsAt, null, known == null ? null : answeredStarts(known));
     }
-    boolean another = startsAt != known.startsAt() && startsAt != known.latestStartsAt();
-    return keep(
-        new Firing(
-            known.alert(),
-            known.startsAt(),
-            another ? startsAt : known.latestStartsAt(),
-            Math.max(known.lastedUntil(), lastedUntil(known, notice, now)),
-            known.firstHeardAt(),
-            now,
-            known.response(),
-            another ? otherStarts(known, startsAt) : known.otherStarts()));
+    if (startsAt != known.startsAt()
+        && startsAt != known.latestStartsAt()
+        && !isAnEarlierStart(known, startsAt)) {
+      known = known.withStarts(startsAt, otherStarts(known, startsAt), known.earlierStarts());
+    }
+    long until = Math.max(known.lastedUntil(), lastedUntil(known, notice, now));
+    return keep(known.withSpan(until, now, until == RESOLVED ? revivedAt(known, now) : null));
   }
 
   /** Until when this notice shows the firing to have lasted, on the sender's clock. */
@@ -63,12 +62,33 @@ final class Firings {
     if (seenAt != null && seenAt <= now + MAX_AHEAD_MILLIS) {
       return seenAt;
     }
-    // Without that time, a repeat that follows the resolved notice may be late, and proves nothing.
-    if (known.lastedUntil() == RESOLVED) {
+    // Without that time, repeats that follow the resolved notice may be late. They prove nothing
+    // until they have kept coming for longer than any is held up.
+    if (known.lastedUntil() == RESOLVED
+        && now - requireNonNullElse(known.revivedAt(), now) <= notice.maxAgeMillis()) {
       return RESOLVED;
     }
     // Only a duration is taken from our clock, so it does not matter how wrong the sender's is.
     return known.startsAt() + (now - known.firstHeardAt()) - notice.maxAgeMillis();
+  }
+
+  private @Nullable Long revivedAt(Firing known, long now) {
+    return context.hasFormat(Formats.THIRD) ? requireNonNullElse(known.revivedAt(), now) : null;
+  }
+
+  /** The start times that can start nothing more, once a new firing has replaced this one. */
+  private @Nullable List<Long> answeredStarts(Firing over) {
+    if (!context.hasFormat(Formats.THIRD) || over.response() == null) {
+      return over.earlierStarts();
+    }
+    var starts = new ArrayList<>(List.of(over.startsAt(), over.latestStartsAt()));
+    starts.addAll(requireNonNullElse(over.otherStarts(), List.of()));
+    starts.addAll(requireNonNullElse(over.earlierStarts(), List.of()));
+    return starts.stream().distinct().limit(KEPT_EARLIER_STARTS).toList();
+  }
+
+  private static boolean isAnEarlierStart(Firing known, long startsAt) {
+    return known.earlierStarts() != null && known.earlierStarts().contains(startsAt);
   }
 
   /** Those to keep once {@code next} has become the latest. */
@@ -85,6 +105,7 @@ final class Firings {
   private static boolean continues(Firing known, long startsAt, long now) {
     // What began earlier and still fires covers the known firing, unless that lies in the future.
     return isAStartOf(known, startsAt)
+        || isAnEarlierStart(known, startsAt)
         || (startsAt < known.lastedUntil() && known.startsAt() <= now);
   }
 
@@ -103,23 +124,36 @@ final class Firings {
         || (startsAt != null && startsAt < known.startsAt() && !isAStartOf(known, startsAt))) {
       return new Reply.Heard(known);
     }
-    return keep(
-        new Firing(
-            known.alert(),
-            known.startsAt(),
-            known.latestStartsAt(),
-            RESOLVED,
-            known.firstHeardAt(),
-            known.lastHeardAt(),
-            known.response(),
-            known.otherStarts()));
+    return keep(known.withSpan(RESOLVED, known.lastHeardAt(), null));
+  }
+
+  Reply on(Request.AlertChooses proposal) {
+    Firing known = latest(proposal.key());
+    return known == null
+            || known.startsAt() != proposal.startsAt()
+            || known.chosen() != null
+            || (known.response() != null && !known.response().workflow().equals(proposal.after()))
+        ? new Reply.Heard(known)
+        : keep(known.withWorkflows(known.response(), proposal.workflow()));
   }
 
   Reply on(Request.AlertAnswered news) {
     Firing known = latest(news.key());
-    return known == null || known.startsAt() != news.startsAt()
+    if (known == null || known.startsAt() != news.startsAt()) {
+      return new Reply.Heard(known);
+    }
+    String workflow = news.response().workflow();
+    if (workflow.equals(known.chosen())) {
+      return keep(known.withWorkflows(news.response(), null));
+    }
+    // Late word of a workflow that failed must not hide the one that has followed it.
+    boolean replaced =
+        context.hasFormat(Formats.THIRD)
+            && known.response() != null
+            && !known.response().workflow().equals(workflow);
+    return replaced
         ? new Reply.Heard(known)
-        : keep(known.with(news.response()));
+        : keep(known.withWorkflows(news.response(), known.chosen()));
   }
 
   private @Nullable Firing latest(WorkflowKey alert) {

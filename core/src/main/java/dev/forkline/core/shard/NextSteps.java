@@ -42,7 +42,8 @@ final class NextSteps {
             write == null || restored ? null : write.sending(),
             committed.status() == Status.IN_DOUBT
                 ? neededOutput(step, write == null ? committed.items().size() : write.row())
-                : List.of());
+                : List.of(),
+            null);
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {

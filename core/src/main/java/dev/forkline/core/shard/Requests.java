@@ -92,6 +92,7 @@ final class Requests {
       case Request.Inherit inherit -> submit(inherit.submit(), inherit, progress);
       case Request.AlertFires notice -> firings.on(notice);
       case Request.AlertResolved notice -> firings.on(notice);
+      case Request.AlertChooses proposal -> firings.on(proposal);
       case Request.AlertAnswered news -> firings.on(news);
       case Request.Prepare prepare -> preparations.on(prepare, progress != null);
       case Request.ClaimPreparation claim -> preparations.on(claim);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param lastHeardAt on the cluster's clock
  * @param response null until a workflow is known to have started for it
  * @param otherStarts further start times that senders have given it
+ * @param earlierStarts those of the alert's firings before this one, which had their workflows
+ * @param chosen the id of its next workflow, from before that starts until it is the response
+ * @param revivedAt when it was first heard firing after its resolved notice, on the cluster's clock
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -27,7 +30,10 @@ public record Firing(
     long firstHeardAt,
     long lastHeardAt,
     @Nullable Response response,
-    @Since(Formats.THIRD) @Nullable List<Long> otherStarts) {
+    @Since(Formats.THIRD) @Nullable List<Long> otherStarts,
+    @Since(Formats.THIRD) @Nullable List<Long> earlierStarts,
+    @Since(Formats.THIRD) @Nullable String chosen,
+    @Since(Formats.THIRD) @Nullable Long revivedAt) {
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
   private static final int KEPT_DAYS = 30;
@@ -40,7 +46,18 @@ public record Firing(
       long firstHeardAt,
       long lastHeardAt,
       @Nullable Response response) {
-    this(alert, startsAt, latestStartsAt, lastedUntil, firstHeardAt, lastHeardAt, response, null);
+    this(
+        alert,
+        startsAt,
+        latestStartsAt,
+        lastedUntil,
+        firstHeardAt,
+        lastHeardAt,
+        response,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** The firing's workflow, with its status when that was last looked at. */
@@ -52,7 +69,7 @@ public record Firing(
     return (lastHeardAt / DAY_MILLIS + 1 + KEPT_DAYS) * DAY_MILLIS;
   }
 
-  public Firing with(Response latest) {
+  public Firing withWorkflows(@Nullable Response last, @Nullable String next) {
     return new Firing(
         alert,
         startsAt,
@@ -60,7 +77,40 @@ public record Firing(
         lastedUntil,
         firstHeardAt,
         lastHeardAt,
+        last,
+        otherStarts,
+        earlierStarts,
+        next,
+        revivedAt);
+  }
+
+  public Firing withStarts(long latest, @Nullable List<Long> others, @Nullable List<Long> earlier) {
+    return new Firing(
+        alert,
+        startsAt,
         latest,
-        otherStarts);
+        lastedUntil,
+        firstHeardAt,
+        lastHeardAt,
+        response,
+        others,
+        earlier,
+        chosen,
+        revivedAt);
+  }
+
+  public Firing withSpan(long until, long heardAt, @Nullable Long revived) {
+    return new Firing(
+        alert,
+        startsAt,
+        latestStartsAt,
+        until,
+        firstHeardAt,
+        heardAt,
+        response,
+        otherStarts,
+        earlierStarts,
+        chosen,
+        revived);
   }
 }

@@ -9,6 +9,7 @@ import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.testkit.KnownBug;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,6 +174,86 @@ class FiringsTest {
     fires(START);
 
     assertThat(fires(START + MINUTE).response()).isEqualTo(PAGED);
+  }
+
+  @Test
+  void oneThatGoesOnAfterItsResolvedNoticeOutlastsARestartWithoutThatClockToo() {
+    page(START);
+    story.ask(new Request.AlertResolved(ALERT, START));
+    story.pass(MINUTE);
+    fires(START);
+    story.failOver();
+    story.pass(2 * MINUTE);
+
+    fires(START);
+
+    assertThat(fires(START + 2 * MINUTE).response()).as("a restart").isEqualTo(PAGED);
+    assertThat(fires(START + 4 * MINUTE).response()).as("a relapse").isNull();
+  }
+
+  @Test
+  void lateRepeatsThatComeTogetherAfterTheResolvedNoticeSwallowNoRelapse() {
+    page(START);
+    story.ask(new Request.AlertResolved(ALERT, START));
+    story.pass(10 * MINUTE);
+
+    fires(START);
+    story.pass(1000);
+    fires(START);
+
+    assertThat(fires(START + MINUTE).response()).isNull();
+  }
+
+  @Test
+  void aLateRepeatOfAnEarlierFiringIsNoNewOne() {
+    page(START);
+    story.pass(MINUTE);
+    page(START + MINUTE);
+    story.ask(new Request.AlertResolved(ALERT, START + MINUTE));
+
+    assertThat(fires(START).response()).isEqualTo(PAGED);
+    assertThat(fires(START + MINUTE).response()).isEqualTo(PAGED);
+    assertThat(fires(START + 2 * MINUTE).response()).as("a relapse").isNull();
+  }
+
+  @Test
+  void anEarlierFiringThatGotNoWorkflowIsStillOwedOne() {
+    fires(START);
+    story.pass(MINUTE);
+    page(START + MINUTE);
+    story.ask(new Request.AlertResolved(ALERT, START + MINUTE));
+
+    assertThat(fires(START).response()).isNull();
+  }
+
+  @Test
+  void theFirstIdThatIsProposedHoldsUntilItsWorkflowIsNoted() {
+    fires(START);
+    chooses(null, PAGED.workflow());
+    story.failOver();
+
+    assertThat(chooses(null, "other").chosen()).isEqualTo(PAGED.workflow());
+    story.ask(new Request.AlertAnswered(ALERT, START, PAGED));
+    assertThat(chooses(null, "late").chosen()).isNull();
+    assertThat(chooses(PAGED.workflow(), "next").chosen()).isEqualTo("next");
+  }
+
+  @Test
+  void lateWordOfAFailureDoesNotHideTheWorkflowThatFollowed() {
+    var next = new Firing.Response("s", "s.c6.1", Status.RUNNING);
+    page(START);
+    chooses(PAGED.workflow(), next.workflow());
+    story.ask(new Request.AlertAnswered(ALERT, START, next));
+
+    var failed = new Firing.Response(PAGED.runbook(), PAGED.workflow(), Status.FAILED);
+    story.ask(new Request.AlertAnswered(ALERT, START, failed));
+
+    assertThat(fires(START).response()).isEqualTo(next);
+  }
+
+  private Firing chooses(@Nullable String after, String id) {
+    var heard = (Reply.Heard) story.ask(new Request.AlertChooses(ALERT, START, after, id));
+    return requireNonNull(heard.firing());
   }
 
   private void page(long startsAt) {
