@@ -43,20 +43,23 @@ public sealed interface KeyMessage {
    * To the key's shard: a step of this runbook wants the key.
    *
    * @param since when it began to wait, under whichever leader
+   * @param former set if this is only how an earlier format spelt the step's key. It is then never
+   *     granted, and is {@link Vacant} unless it was granted under such a format
    */
   record Claim(
       KeyId key,
       WriteId claimant,
       long windowMillis,
       @Since(Formats.THIRD) @Nullable String runbook,
-      @Since(Formats.THIRD) @Nullable Long since)
+      @Since(Formats.THIRD) @Nullable Long since,
+      @Since(Formats.THIRD) @Nullable Boolean former)
       implements KeyMessage {
     public Claim(KeyId key, WriteId claimant, long windowMillis) {
-      this(key, claimant, windowMillis, null, null);
+      this(key, claimant, windowMillis, null, null, null);
     }
 
     public Claim waitingSince(long time) {
-      return new Claim(key, claimant, windowMillis, runbook, time);
+      return new Claim(key, claimant, windowMillis, runbook, time, former);
     }
   }
 
@@ -76,6 +79,10 @@ public sealed interface KeyMessage {
 
   /** To a claimant: another write holds the key, and may be in doubt. */
   record Taken(KeyId key, WriteId claimant, @Nullable Doubt doubt) implements KeyMessage {}
+
+  /** To a claimant: nobody holds this former spelling of its key, and nobody will. */
+  @Since(Formats.THIRD)
+  record Vacant(KeyId key, WriteId claimant) implements KeyMessage {}
 
   /** To a claimant: another write was applied under this key. */
   record Shared(KeyId key, WriteId claimant, WriteId holder, SharedKey.Receipt receipt)

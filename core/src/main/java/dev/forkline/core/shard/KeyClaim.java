@@ -27,7 +27,7 @@ final class KeyClaim {
     this.context = context;
     this.run = run;
     String runbook = context.hasFormat(Formats.THIRD) ? run.prefix().submission().runbook() : null;
-    claim = new KeyMessage.Claim(key, write, windowMillis, runbook, null);
+    claim = new KeyMessage.Claim(key, write, windowMillis, runbook, null, null);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
   }

@@ -165,6 +165,7 @@ public final class Leader {
       case KeyMessage.Recorded recorded -> writes.onRecorded(recorded.holder());
       case KeyMessage.Taken taken ->
           runs.claimOf(taken.claimant(), taken.key()).ifPresent(c -> c.on(taken));
+      case KeyMessage.Vacant _ -> {}
       case KeyMessage.Shared shared ->
           runs.claimOf(shared.claimant(), shared.key()).ifPresent(c -> c.on(shared));
     }
