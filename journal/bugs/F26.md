@@ -1,8 +1,10 @@
-# F26. A write still leaves without a misspelt argument
+# F26. A write still left without a misspelt argument
 
-Found by a tester of the fixes. It is what remains of [K5](K5.md) and [U7](U7.md). **It is open.**
+Found by a tester of the fixes. It is what remained of [K5](K5.md) and [U7](U7.md).
 
-- **Showed.** A DELETE left with no filter, and its step showed the argument as sent. The slip was inside an argument, or the tool's `output` read all of `args`, or its `output` or `max_rate_per` named the wrong argument. The finder's script still shows all four.
-- **Cause.** `Endpoint.argsUsed` counts what `output` and `outcome` read as used. `UnusedArgs` counts `max_rate_per` too, and looks only at top-level names.
-- **Test.** Two stories in `WriteAsGivenTest` are marked as failing, for the first two. In the other two the tool does use the argument, which may be meant.
-- **Why it is open.** No fix has been tried. A stricter check would stop more stored runbooks, as in [F21](F21.md).
+- **Showed.** A DELETE left with no filter, and its step showed the argument as sent. The slip was inside an argument, or the tool's `output` read all of `args`, or its `output` or `max_rate_per` named the wrong argument.
+- **Cause.** What a tool used counted as sent, and only top-level names were looked at.
+- **Fix.** `UnsentArg` finds every field, at any depth, that no request holds. One stops a call only if the workflow's first definition of the tool sent it, or if it looks meant for a name that is missing beside it. A new runbook is refused for the same, and for a written field that nothing reads.
+- **Not taken.** To refuse all that is unsent would stop right runbooks, as in [F21](F21.md): a whole pod passed for its name, or a `team` that only picks a bucket.
+- **Test.** Two stories in `WriteAsGivenTest`, which were marked as failing, and `UnsentArgsTest`, which also has the runbooks that must go on working.
+- **Cost.** A DELETE with an unsent field fails if an optional one beside it is absent, until the step names that. A field that a tool reads in a loop cannot be checked, since the whole list then counts as sent.

@@ -1,8 +1,12 @@
 package dev.forkline.runbook;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
 import java.util.List;
@@ -49,22 +53,24 @@ public record Endpoint(
         : List.of(Destination.of(url));
   }
 
-  /** What the tool sends of the arguments, or any of its expressions reads. */
-  Usage argsUsed() {
-    if (body instanceof Body.Args) {
-      return Usage.whole();
-    }
-    Usage own =
+  /** What its requests hold of the arguments. */
+  Usage argsSent() {
+    Usage own = body instanceof Body.Args ? Usage.whole() : requireNonNullElse(args, Usage.kind());
+    return job == null ? own : job.requests().map(Endpoint::argsSent).reduce(own, Usage::and);
+  }
+
+  /** How the expressions over its replies read the arguments. */
+  Stream<Access> argsReadWithReplies() {
+    Stream<Access> own =
         Stream.concat(
-                Stream.of(args),
-                Stream.concat(
-                        Stream.of(output, outcome, pages == null ? null : pages.next()),
-                        job == null ? Stream.empty() : job.expressions())
-                    .filter(Objects::nonNull)
-                    .map(OnReply::args))
+                Stream.of(output, outcome, pages == null ? null : pages.next()),
+                job == null ? Stream.empty() : job.expressions())
             .filter(Objects::nonNull)
-            .reduce(Usage.kind(), Usage::and);
-    return job == null ? own : job.requests().map(Endpoint::argsUsed).reduce(own, Usage::and);
+            .flatMap(expression -> expression.value().accesses())
+            .filter(access -> access.variable() == Variable.ARGS);
+    return job == null
+        ? own
+        : Stream.concat(own, job.requests().flatMap(Endpoint::argsReadWithReplies));
   }
 
   /** The same request as the submit of a job, whose pages are those of its fetch. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,17 +47,19 @@ public final class UnusedArgs {
       Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
     boolean strict =
         dialect == Dialect.REVISED && (isNamed(step, current) || mayBeMisnamed(current, args));
-    return firstDropped(current, args, name -> strict || uses(pinned, name));
+    String unused = firstDropped(current, args, name -> strict || uses(pinned, name));
+    return unused != null ? unused : firstUnsent(step, pinned, current, args, dialect);
   }
 
   /** The same for a notice, which is better sent with a spare argument than lost. */
   public static @Nullable String ofNotice(Tool tool, Json args) {
-    return mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
+    String unused = mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
+    return unused != null ? unused : firstUnsent(tool, args, null, arg -> arg.looksMisnamed(tool));
   }
 
   /** Whether the tool reads a name that is not given, or can do too much harm to risk it. */
   private static boolean mayBeMisnamed(Tool tool, Json args) {
-    return tool.endpoint().method().equals("DELETE")
+    return tool.deletes()
         || (!tool.argsUsed().isWhole()
             && !JsonScan.keysWithValues(args.bytes())
                 .containsAll(tool.argsUsed().parts().keySet()));
@@ -77,8 +80,35 @@ public final class UnusedArgs {
       return null;
     }
     boolean named = isNamed(step, current);
-    return firstDropped(
-        current, args, name -> uses(pinned, name) || (named && dialect == Dialect.REVISED));
+    String unused =
+        firstDropped(
+            current, args, name -> uses(pinned, name) || (named && dialect == Dialect.REVISED));
+    return unused != null ? unused : firstUnsent(step, pinned, current, args, dialect);
+  }
+
+  /** Looks inside the arguments too, and at those that are used but not sent. */
+  private static @Nullable String firstUnsent(
+      Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
+    boolean write = current.effect() == ToolEffect.WRITE;
+    return firstUnsent(
+        current,
+        args,
+        requireNonNull(step.call()).args(),
+        arg ->
+            (arg.isIn(pinned.argsSent()) && (write || !current.names(arg.path())))
+                || (dialect == Dialect.REVISED && arg.looksMisnamed(current)));
+  }
+
+  private static @Nullable String firstUnsent(
+      Tool tool, Json args, @Nullable Template template, Predicate<UnsentArg> matters) {
+    if (tool.argsSent().isWhole()) {
+      return null;
+    }
+    return UnsentArg.in(args.tree(), template, tool).stream()
+        .filter(matters)
+        .findFirst()
+        .map(arg -> neverSends(tool, arg) + ", so the call was not made. " + fix(arg))
+        .orElse(null);
   }
 
   private static @Nullable String firstDropped(Tool tool, Json args, Predicate<String> matters) {
@@ -109,11 +139,36 @@ public final class UnusedArgs {
                       fix(tool, name));
                 }
               });
+      checkUnsent(args, tool);
     } else if (args.node().asText().contains(Placeholders.OPEN) && usesNone(tool)) {
       args.reject(
           never(tool) + "its arguments, so they would not be sent.",
           "Remove them, or give the tool query: ${{ args }}.");
     }
+  }
+
+  private static void checkUnsent(Field args, Tool tool) {
+    for (UnsentArg arg : UnsentArg.in(args.node(), new Template.Literal(args.node()), tool)) {
+      boolean unread = arg.path().size() > 1 && !arg.isIn(tool.argsUsed());
+      if (uses(tool, arg.path().getFirst()) && (unread || arg.looksMisnamed(tool))) {
+        Field field = args;
+        for (String key : arg.path()) {
+          field = field.get(key);
+        }
+        field.reject(neverSends(tool, arg) + ".", fix(arg));
+      }
+    }
+  }
+
+  private static String neverSends(Tool tool, UnsentArg arg) {
+    return "the " + tool.endpoint().method() + " " + tool + " never sends the argument " + arg;
+  }
+
+  private static String fix(UnsentArg arg) {
+    String use = "Remove it, or use it in the tool's path, query, headers or body.";
+    String ask = arg.missing().stream().map(Wording::quote).collect(Collectors.joining(", "));
+    return Wording.fix(
+        arg.name(), arg.missing(), ask.isEmpty() ? use : use + " The tool asks for " + ask + ".");
   }
 
   private static boolean uses(Tool tool, String name) {

@@ -34,7 +34,7 @@ class JobTest {
     Json source = read(TOOL).documents().getFirst().source();
 
     assertThat(NewerSyntax.in(source)).contains("job");
-    assertThat(Tool.of(source).endpoint().argsUsed().part("index")).isNotNull();
+    assertThat(Tool.of(source).argsUsed().part("index")).isNotNull();
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +26,6 @@ class WriteAsGivenTest {
   }
 
   @Test
-  @KnownBug("F24")
   void anInputThatIsGivenAsNullIsSentUnderAComputedNameToo() {
     var story =
         new Story("steps: [{id: act, tool: page, args: {to: '${{ input[?input.field] }}'}}]");
@@ -47,7 +45,6 @@ class WriteAsGivenTest {
   }
 
   @Test
-  @KnownBug("F26")
   void anArgumentThatOnlyTheOutputReadsCountsAsDropped() {
     var story = new Story(WHOLE_INPUT);
     story.stage.redefine("page", "body", Map.of("labels", "${{ args.?selector }}"));
@@ -59,7 +56,6 @@ class WriteAsGivenTest {
   }
 
   @Test
-  @KnownBug("F26")
   void aMisspeltNameInsideAnArgumentCountsAsDropped() {
     var story = new Story(WHOLE_INPUT);
     story.stage.redefine("page", "body", Map.of("labels", "${{ args.filter.?selector }}"));

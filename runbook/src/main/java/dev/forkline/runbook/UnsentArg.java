@@ -1,0 +1,100 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.json.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An argument, or a field inside one, that has a value and is in none of its tool's requests.
+ *
+ * @param written whether its step spells out its name, which else comes with a computed object
+ * @param missing the names beside it that a request reads, and that the step neither gives nor
+ *     spells out. It may have been meant for one of them.
+ */
+record UnsentArg(List<String> path, boolean written, Set<String> missing) {
+  /** {@code template} is what gave the arguments, if that is known. */
+  static List<UnsentArg> in(JsonNode args, @Nullable Template template, Tool tool) {
+    var found = new ArrayList<UnsentArg>();
+    collect(List.of(), args, template, tool.argsSent(), found);
+    return found;
+  }
+
+  private static void collect(
+      List<String> path,
+      JsonNode value,
+      @Nullable Template template,
+      Usage sent,
+      List<UnsentArg> found) {
+    if (sent.isWhole() || (sent.parts().isEmpty() && !path.isEmpty())) {
+      return;
+    }
+    var missing = new TreeSet<>(sent.parts().keySet());
+    missing.removeIf(name -> value.hasNonNull(name) || part(template, name) != null);
+    value.forEachEntry(
+        (name, member) -> {
+          if (sent.part(name) == null && !member.isNull()) {
+            found.add(new UnsentArg(extend(path, name), part(template, name) != null, missing));
+          }
+        });
+    sent.parts()
+        .forEach(
+            (key, usage) ->
+                collect(extend(path, key), part(value, key), part(template, key), usage, found));
+  }
+
+  private static JsonNode part(JsonNode value, String key) {
+    return value.at(JsonPointer.empty().appendProperty(key));
+  }
+
+  private static @Nullable Template part(@Nullable Template template, String key) {
+    int index = JsonPointer.empty().appendProperty(key).getMatchingIndex();
+    return switch (template) {
+      case Template.Members(var members) -> members.get(key);
+      case Template.Items(var items) when index >= 0 && index < items.size() -> items.get(index);
+      case Template.Literal(var value) when !part(value, key).isMissingNode() ->
+          new Template.Literal(part(value, key));
+      case null, default -> null;
+    };
+  }
+
+  private static List<String> extend(List<String> path, String key) {
+    var longer = new ArrayList<>(path);
+    longer.add(key);
+    return longer;
+  }
+
+  String name() {
+    return path.getLast();
+  }
+
+  boolean isIn(Usage usage) {
+    Usage rest = usage;
+    for (String key : path) {
+      rest = rest == null ? null : rest.part(key);
+    }
+    return rest != null;
+  }
+
+  /**
+   * Whether it looks meant for a name that is missing. A runbook that is right passes whole objects
+   * with many more fields than a tool needs, and arguments that only its tool's reply is read with.
+   */
+  boolean looksMisnamed(Tool tool) {
+    boolean slip = missing.stream().anyMatch(name -> Wording.isSlip(name(), name));
+    if (tool.effect() != ToolEffect.WRITE) {
+      return slip && written && !tool.names(path);
+    }
+    return slip || (!missing.isEmpty() && (tool.deletes() || (written && !tool.names(path))));
+  }
+
+  @Override
+  public String toString() {
+    return Wording.quote(String.join(".", path));
+  }
+}
