@@ -1,9 +1,10 @@
-# F24. An input that is given as `null` counts as missing
+# F24. An input that was given as `null` counted as missing
 
-Found by a tester of the fixes. It came with [U4](U4.md). **A part is open.**
+Found by a tester of the fixes. It came with [U4](U4.md).
 
 - **Showed.** With `{"assignee": null}`, a PATCH left without `assignee`, and a write under `has(input.assignee)` was skipped.
-- **Cause.** The [revised dialect](../dialects.md) takes every input that is `null` for absent, whether the caller gave it or a default did.
-- **Fix.** Only an input that is declared with `default: null` counts as absent.
-- **Test.** `WriteAsGivenTest.anInputThatIsGivenAsNullIsSent`, which failed before. The finder's script holds, 1 run of 1.
-- **Open.** `input[?name]` with a computed name still drops every `null`, since that function cannot see the declarations. Its story is marked as failing. Nor can a caller give `null` on purpose to an input whose default it is.
+- **Cause.** A default of `null` was filled into the input, where nothing could tell it from a `null` that was given. The [revised dialect](../dialects.md) took both for absent.
+- **First fix.** Only inputs declared with `default: null` counted as absent. That left `input[?name]` with a computed name wrong, and no way to give such an input a `null`.
+- **Fix.** The checked input leaves out what was not given. An expression that asks whether a member is there sees that, and any other sees the nulls filled in.
+- **Test.** Two stories in `WriteAsGivenTest`, each of which failed before its fix, and `OptionalInputsTest`.
+- **Cost.** A caller that sends `null` for "not given" has it passed on, as in the earlier releases.

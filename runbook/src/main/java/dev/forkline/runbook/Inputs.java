@@ -100,9 +100,15 @@ final class Inputs {
     return Collections.unmodifiableSet(inputs.keySet());
   }
 
-  boolean isNullByDefault(String name) {
-    Input input = inputs.get(name);
-    return input != null && input.fallback().isNull();
+  /** A checked input, with a null for each optional one that was not given. */
+  JsonNode withNullsForAbsent(JsonNode input) {
+    if (input.size() >= inputs.size()) {
+      return input;
+    }
+    ObjectNode all = JsonNodeFactory.instance.objectNode();
+    input.forEachEntry(all::set);
+    inputs.keySet().forEach(name -> all.putIfAbsent(name, all.nullNode()));
+    return all;
   }
 
   /** A workflow that has {@code begun} is refused nothing that either dialect accepts. */
@@ -141,7 +147,9 @@ final class Inputs {
                     + Wording.show(value)
                     + ".");
           }
-          object.set(name, value);
+          if (!value.isNull()) {
+            object.set(name, value);
+          }
         });
     // A misspelt name must not quietly leave the default in force.
     object

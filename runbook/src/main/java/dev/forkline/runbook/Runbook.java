@@ -134,7 +134,8 @@ public final class Runbook extends Definition {
   }
 
   /**
-   * The input with its defaults filled in.
+   * The input with its defaults filled in, except null: an optional one that is not given stays
+   * absent.
    *
    * @throws InvalidInputException if it does not fit the declared inputs, or is too large
    */

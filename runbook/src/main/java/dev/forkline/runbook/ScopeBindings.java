@@ -51,7 +51,7 @@ record ScopeBindings(
   @Override
   public JsonNode get(Variable variable) {
     return switch (variable) {
-      case INPUT -> open(scope.input());
+      case INPUT -> scope.inputs().withNullsForAbsent(inputWithoutAbsent());
       case WORKFLOW -> scope.workflow();
       case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
@@ -71,8 +71,8 @@ record ScopeBindings(
   }
 
   @Override
-  public boolean isNullByDefault(String input) {
-    return scope.inputs().isNullByDefault(input);
+  public JsonNode inputWithoutAbsent() {
+    return open(scope.input());
   }
 
   @Override

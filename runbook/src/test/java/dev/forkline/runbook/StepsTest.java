@@ -241,7 +241,7 @@ class StepsTest {
         steps: [{id: a, tool: logs}]
         """);
     assertThat(runbook.checkInput(json(INPUT)))
-        .isEqualTo(json("{'replicas':3,'service':'checkout','zone':null}"));
+        .isEqualTo(json("{'replicas':3,'service':'checkout'}"));
     assertThatThrownBy(
             () -> runbook.checkInput(json("{'replicas':'3','zone':'mars','servce':'x'}")))
         .isInstanceOf(InvalidInputException.class)

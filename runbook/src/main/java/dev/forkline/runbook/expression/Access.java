@@ -45,7 +45,9 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
     /** Whether it is null. */
     NULLNESS,
     /** Whether it is there. */
-    PRESENCE
+    PRESENCE,
+    /** Whether the input has a member of a computed name, and what that is. */
+    LOOKUP
   }
 
   Access then(Hop hop) {
@@ -65,7 +67,7 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
   public Usage usage() {
     Usage usage =
         switch (purpose) {
-          case VALUE -> Usage.whole();
+          case VALUE, LOOKUP -> Usage.whole();
           case SIZE -> Usage.size();
           case NULLNESS, PRESENCE -> Usage.kind();
         };
@@ -82,7 +84,7 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
   /** The value at the end, or a missing node where a miss is allowed. */
   JsonNode follow(Bindings bindings) {
     JsonNode member = hops.isEmpty() ? null : bindings.member(variable, hops.getFirst().key());
-    JsonNode node = member == null ? bindings.get(variable) : member;
+    JsonNode node = member == null ? root(bindings) : member;
     boolean optional = member != null && hops.getFirst().optional();
     for (int i = member == null ? 0 : 1; i < hops.size(); i++) {
       optional |= hops.get(i).optional();
@@ -97,14 +99,18 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
       }
       node = next;
     }
-    // An optional input that was not given is kept as null.
-    boolean ungiven =
-        variable == Variable.INPUT
-            && hops.size() == 1
-            && node.isNull()
-            && bindings.dialect() == Dialect.REVISED
-            && bindings.isNullByDefault(hops.getFirst().key());
-    return ungiven && (optional || purpose == Purpose.PRESENCE) ? MissingNode.getInstance() : node;
+    return node;
+  }
+
+  /** An optional input that was not given reads as null, but whoever asks finds it absent. */
+  private JsonNode root(Bindings bindings) {
+    boolean asks =
+        hops.isEmpty()
+            ? purpose == Purpose.LOOKUP
+            : hops.getFirst().optional() || (purpose == Purpose.PRESENCE && hops.size() == 1);
+    return variable == Variable.INPUT && asks && bindings.dialect() == Dialect.REVISED
+        ? bindings.inputWithoutAbsent()
+        : bindings.get(variable);
   }
 
   /** Says nothing of the node but its kind, since a view and a whole output agree on no more. */

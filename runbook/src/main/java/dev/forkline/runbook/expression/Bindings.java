@@ -20,9 +20,9 @@ public interface Bindings {
     return Dialect.ORIGINAL;
   }
 
-  /** Whether this input is declared with the default {@code null}. */
-  default boolean isNullByDefault(String input) {
-    return false;
+  /** The input, less the nulls that stand for optional ones which were not given. */
+  default JsonNode inputWithoutAbsent() {
+    return get(Variable.INPUT);
   }
 
   /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */

@@ -14,7 +14,6 @@ import static dev.cel.common.types.SimpleType.TIMESTAMP;
 import dev.cel.common.CelFunctionDecl;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
-import dev.cel.common.values.NullValue;
 import dev.cel.runtime.CelFunctionBinding;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -40,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class Functions {
   static final String PREFIX = "forkline:";
   static final String HAS = "has";
-
-  /** {@code input[?name]}. */
-  static final String GIVEN = "given";
 
   /** {@code json.decodeLines(body)}. */
   static final String BODY_LINES = "bodyLines";
@@ -72,10 +68,6 @@ final class Functions {
     binary("_?._", Selections::find);
     binary(HAS, (container, key) -> Selections.find(container, key).isPresent());
 
-    binary(
-        GIVEN,
-        (input, name) ->
-            Selections.find(input, name).filter(value -> !(value instanceof NullValue)));
     unary(REVISED + "join", items -> Texts.join(list("join", items), ""));
     binary(REVISED + "join", (items, glue) -> Texts.join(list("join", items), glue));
     for (int operands = 2; operands <= 3; operands++) {

@@ -77,20 +77,17 @@ final class Linker {
   }
 
   private String functionOf(CelMutableCall call) {
-    return switch (call.function()) {
-      case "_[?_]" -> isGiven(call, Variable.INPUT) ? Functions.GIVEN : call.function();
-      case "json.decodeLines" ->
-          isGiven(call, Variable.BODY) ? Functions.BODY_LINES : call.function();
-      default -> call.function();
-    };
+    return call.function().equals("json.decodeLines") && isOfBody(call)
+        ? Functions.BODY_LINES
+        : call.function();
   }
 
-  /** Whether its first operand is this variable itself, which only the revised dialect heeds. */
-  private boolean isGiven(CelMutableCall call, Variable variable) {
+  /** Whether its first operand is the reply's body itself, which only the revised dialect heeds. */
+  private boolean isOfBody(CelMutableCall call) {
     Access operand = hoisting.at(call.args().getFirst().id());
     return dialect == Dialect.REVISED
         && operand != null
-        && operand.variable() == variable
+        && operand.variable() == Variable.BODY
         && operand.hops().isEmpty();
   }
 }
