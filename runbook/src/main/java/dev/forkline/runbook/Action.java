@@ -1,12 +1,12 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Ration;
 import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,13 +33,33 @@ sealed interface Action {
           .flatMap(it -> it.expressions().stream());
     }
 
+    /**
+     * The same call, with blanks where its arguments read {@code workflow}. If its list reads that
+     * too, a place in the list does not tell the item, so what reads the item must stay.
+     */
+    Call ofAnyRun() {
+      boolean listVaries =
+          forEach != null
+              && forEach.expressions().stream().anyMatch(it -> reads(it, Variable.WORKFLOW));
+      Template blanked =
+          ArgsPattern.of(
+              args,
+              it -> reads(it, Variable.WORKFLOW) && !(listVaries && reads(it, Variable.ITEM)));
+      return new Call(tool, forEach, blanked, sharedKey, continuesPerItem, flaw);
+    }
+
+    private static boolean reads(Expression expression, Variable variable) {
+      return expression.accesses().stream().anyMatch(access -> access.variable() == variable);
+    }
+
     @Override
     public Demand demand(ScopeBindings bindings) {
       if (flaw != null && bindings.dialect() == Dialect.REVISED) {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        return new Demand.Calls(List.of(invocation(bindings)), false);
+        return new Demand.Calls(
+            List.of(invocation(bindings, speller(List.of(bindings.local()), bindings))), false);
       }
       JsonNode items = forEach.render(bindings);
       if (!items.isArray()) {
@@ -60,11 +80,12 @@ sealed interface Action {
       Ration.spendHere(items.size() * Ration.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
       var roster = new ArrayList<Roster.Item>();
+      KeySpeller speller = speller(items.valueStream().toList(), bindings);
       long bytes = 0;
       for (int index = 0; index < items.size(); index++) {
         String error = null;
         try {
-          invocations.add(invocation(bindings.with(items.get(index), index)));
+          invocations.add(invocation(bindings.with(items.get(index), index), speller));
           bytes += invocations.getLast().args().size();
         } catch (ExpressionException e) {
           if (!continuesPerItem || bindings.budget().isSpent()) {
@@ -89,13 +110,13 @@ sealed interface Action {
           continuesPerItem ? new Roster(List.copyOf(roster)) : null);
     }
 
-    private Invocation invocation(Bindings bindings) {
-      return new Invocation(
-          Rendering.args(args, bindings),
-          sharedKey == null
-              ? null
-              : Rendering.text(
-                  "idempotency_key", sharedKey.render(bindings), Limits.MAX_SHARED_KEY_CHARS));
+    private @Nullable KeySpeller speller(List<JsonNode> items, ScopeBindings bindings) {
+      return sharedKey == null ? null : new KeySpeller(sharedKey, forEach, items, bindings);
+    }
+
+    private Invocation invocation(ScopeBindings bindings, @Nullable KeySpeller speller) {
+      Json rendered = Rendering.args(args, bindings);
+      return speller == null ? new Invocation(rendered, null) : speller.keyed(rendered, bindings);
     }
   }
 

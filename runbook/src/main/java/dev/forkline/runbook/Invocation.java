@@ -1,5 +1,7 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.Dialect;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param args canonical, so that equal arguments name the same version
  * @param sharedKey the value of the step's {@code idempotency_key}, if it has one
+ * @param respelt that value in each other dialect that gives another
  */
-public record Invocation(Json args, @Nullable String sharedKey) {}
+public record Invocation(Json args, @Nullable String sharedKey, Map<Dialect, String> respelt) {
+  public Invocation(Json args, @Nullable String sharedKey) {
+    this(args, sharedKey, Map.of());
+  }
+
+  /** Its shared key as a workflow of that dialect would spell it. */
+  public @Nullable String sharedKeyIn(Dialect dialect) {
+    return respelt.getOrDefault(dialect, sharedKey);
+  }
+}

@@ -130,6 +130,24 @@ public final class Step {
     }
   }
 
+  /**
+   * For each call of a resume, an {@link ArgsPattern} of the arguments in any of its runs. It is
+   * empty if they cannot be evaluated.
+   */
+  public List<Json> argsOfAnyRun(Scope scope) {
+    try {
+      return action instanceof Action.Call call
+              && call.ofAnyRun().demand(new ScopeBindings(scope, outline, index))
+                  instanceof Demand.Calls calls
+          ? calls.items().stream()
+              .map(it -> ArgsPattern.without(it.args(), scope.workflow()))
+              .toList()
+          : List.of();
+    } catch (ExpressionException e) {
+      return List.of();
+    }
+  }
+
   /** Whether its condition is false, or null if that cannot be evaluated. */
   public @Nullable Boolean skipped(Scope scope) {
     try {

@@ -36,18 +36,27 @@ public final class Expression {
       Tariff tariff,
       MaskWatch masks,
       CelRuntime.Program revised,
-      Supplier<CelRuntime.Program> original) {
+      Supplier<CelRuntime.Program> original,
+      Supplier<CelRuntime.Program> first) {
     static Program of(Hoisting hoisting) {
       return new Program(
           new Tariff(hoisting.rewritten()),
           new MaskWatch(hoisting.rewritten()),
-          Language.plan(Linker.link(hoisting, Dialect.REVISED), Dialect.REVISED),
-          Suppliers.memoize(
-              () -> Language.plan(Linker.link(hoisting, Dialect.ORIGINAL), Dialect.ORIGINAL)));
+          plan(hoisting, Dialect.REVISED),
+          Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)),
+          Suppliers.memoize(() -> plan(hoisting, Dialect.FIRST)));
+    }
+
+    private static CelRuntime.Program plan(Hoisting hoisting, Dialect dialect) {
+      return Language.plan(Linker.link(hoisting, dialect), dialect);
     }
 
     CelRuntime.Program in(Dialect dialect) {
-      return dialect == Dialect.REVISED ? revised : original.get();
+      return switch (dialect) {
+        case REVISED -> revised;
+        case ORIGINAL -> original.get();
+        case FIRST -> first.get();
+      };
     }
   }
 
