@@ -1,7 +1,9 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
@@ -32,11 +34,25 @@ public final class ArgsPattern {
 
   /** The same pattern, with a blank for each value of that object, wherever it stands in a text. */
   static Json without(Json pattern, JsonNode values) {
-    String text = pattern.toString();
-    for (JsonNode value : values) {
-      text = text.replace(value.asText(), BLANK);
+    return Json.of(without(pattern.tree(), values));
+  }
+
+  private static JsonNode without(JsonNode part, JsonNode values) {
+    switch (part) {
+      case ObjectNode object ->
+          object.properties().forEach(it -> it.setValue(without(it.getValue(), values)));
+      case ArrayNode list ->
+          IntStream.range(0, list.size()).forEach(i -> list.set(i, without(list.get(i), values)));
+      case TextNode _ -> {
+        String text = part.textValue();
+        for (JsonNode value : values) {
+          text = text.replace(value.asText(), BLANK);
+        }
+        return TextNode.valueOf(text);
+      }
+      default -> {}
     }
-    return Json.parse(text);
+    return part;
   }
 
   private static Template blanking(Template template, Predicate<Expression> unknown) {
