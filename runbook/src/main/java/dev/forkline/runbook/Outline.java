@@ -3,6 +3,7 @@ package dev.forkline.runbook;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.runbook.expression.Access;
+import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ final class Outline {
   private final Catalog catalog;
   private final Set<String> toolsUsed = new TreeSet<>();
   private final @Nullable Usage[] usages;
+  private final NeededParts needed = new NeededParts();
   private boolean readsWorkflow;
 
   Outline(List<Field> steps, Inputs inputs, Catalog catalog) {
@@ -74,6 +76,10 @@ final class Outline {
     return usages[step];
   }
 
+  NeededParts needed() {
+    return needed;
+  }
+
   /** Reads a tool's name, and checks that there is such a tool. */
   String tool(Field field) {
     String name = field.matching(Names.NAME);
@@ -99,6 +105,19 @@ final class Outline {
    * read to {@code reads}.
    */
   TemplateReader reader(int position, BitSet reads, Variable... extra) {
+    TemplateReader reader = newReader(position, reads, extra);
+    needed.watch(reader, null);
+    return reader;
+  }
+
+  /** The same, for those that are evaluated for each item of {@code list}. */
+  TemplateReader itemReader(int position, BitSet reads, Template list) {
+    TemplateReader reader = newReader(position, reads, Variable.ITEM, Variable.INDEX);
+    needed.watch(reader, list);
+    return reader;
+  }
+
+  private TemplateReader newReader(int position, BitSet reads, Variable... extra) {
     List<Variable> allowed =
         Stream.concat(
                 Stream.of(Variable.INPUT, Variable.STEPS, Variable.WORKFLOW), Stream.of(extra))

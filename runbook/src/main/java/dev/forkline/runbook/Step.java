@@ -173,6 +173,16 @@ public final class Step {
     return outline.usage(index);
   }
 
+  /**
+   * JSON pointers to what anything later selects of one of its replies. The empty one is the reply
+   * itself, and the key {@code *} stands for each item or member.
+   *
+   * @param row the reply's place in the output of a {@code for_each}, or null for any place
+   */
+  public List<String> neededOutput(@Nullable Integer row) {
+    return outline.needed().of(this, row);
+  }
+
   /** What its condition, list and arguments ask of earlier steps. */
   public List<Use> uses() {
     List<Use> known = uses;

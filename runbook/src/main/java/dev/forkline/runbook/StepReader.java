@@ -131,9 +131,7 @@ final class StepReader {
     list.expect(
         !list.node().isObject(), "a list, or an expression that gives one", "Put it in [ ].");
     TemplateReader reader =
-        list.present()
-            ? outline.reader(index, reads, Variable.ITEM, Variable.INDEX)
-            : outline.reader(index, reads);
+        forEach != null ? outline.itemReader(index, reads, forEach) : outline.reader(index, reads);
     if (!list.present()) {
       step.forbid("means nothing without \"for_each\"", "on_item_error");
     }

@@ -30,6 +30,7 @@ final class TemplateReader {
   private final List<Variable> allowed;
   private final BiConsumer<Access, Field> onAccess;
   private final List<Access> accesses = new ArrayList<>();
+  private final List<Expression> expressions = new ArrayList<>();
 
   /** {@code onAccess} sees each access to an allowed variable, and may reject its field. */
   TemplateReader(List<Variable> allowed, BiConsumer<Access, Field> onAccess) {
@@ -44,6 +45,11 @@ final class TemplateReader {
         .map(Access::usage)
         .reduce(Usage::and)
         .orElse(null);
+  }
+
+  /** Those of the fields read so far. */
+  List<Expression> expressions() {
+    return expressions;
   }
 
   /** Any value, with placeholders in its strings. An absent field reads as null. */
@@ -128,17 +134,17 @@ final class TemplateReader {
     if (parts == null) {
       return NOTHING;
     }
-    List<Expression> expressions =
+    List<Expression> compiled =
         parts.sources().stream()
             .map(source -> compile(source, false, field))
             .filter(Objects::nonNull)
             .toList();
-    if (expressions.size() < parts.sources().size()) {
+    if (compiled.size() < parts.sources().size()) {
       return NOTHING;
     }
     return parts.isOneValue()
-        ? new Template.Value(expressions.getFirst())
-        : new Template.Text(parts.pieces(), expressions);
+        ? new Template.Value(compiled.getFirst())
+        : new Template.Text(parts.pieces(), compiled);
   }
 
   private static @Nullable Placeholders split(String text, Field field) {
@@ -154,6 +160,7 @@ final class TemplateReader {
   private @Nullable Expression compile(String source, boolean bare, Field field) {
     try {
       Expression expression = Expression.compile(source);
+      expressions.add(expression);
       for (Access access : expression.accesses()) {
         if (allowed.contains(access.variable())) {
           accesses.add(access);

@@ -71,9 +71,9 @@ class StepsTest {
     assertThat(steps.get(1).conditionDependencies()).containsExactly(0);
     assertThat(steps.get(2).conditionDependencies()).isEmpty();
     assertThat(steps.get(2).dependencies()).containsExactly(0, 1);
-    assertThat(Objects.requireNonNull(steps.get(0).usage()).leaves())
-        .map(Object::toString)
-        .containsExactly("/culprit", "/hits", "/signature");
+    assertThat(Objects.requireNonNull(steps.get(0).usage()).parts().keySet())
+        .containsExactly("culprit", "hits", "signature");
+    assertThat(steps.get(0).neededOutput(null)).containsExactly("/culprit", "/hits", "/signature");
     assertThat(Json.of(steps.get(0).view(json(FEW_ERRORS))))
         .isEqualTo(json("{'culprit':'cart','hits':12,'signature':'timeout'}"));
   }

@@ -33,6 +33,7 @@ public final class Expression {
 
   /** The tariff is made first, because it refuses what would be too costly to plan. */
   private record Program(
+      CelExpr tree,
       Tariff tariff,
       MaskWatch masks,
       CelRuntime.Program revised,
@@ -40,6 +41,7 @@ public final class Expression {
       Supplier<CelRuntime.Program> first) {
     static Program of(Hoisting hoisting) {
       return new Program(
+          hoisting.rewritten().getExpr(),
           new Tariff(hoisting.rewritten()),
           new MaskWatch(hoisting.rewritten()),
           plan(hoisting, Dialect.REVISED),
@@ -113,6 +115,11 @@ public final class Expression {
 
   boolean isPath() {
     return program == null;
+  }
+
+  /** With a slot for each of its accesses. Null for a bare path. */
+  @Nullable CelExpr tree() {
+    return program == null ? null : program.tree();
   }
 
   /** Everything that it can read. */
