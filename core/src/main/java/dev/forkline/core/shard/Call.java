@@ -153,8 +153,7 @@ final class Call implements Outlook.Call {
       return null;
     }
     long since = ticket != null && isQueueingExcused() ? queuedAt : room.waitingSince();
-    return time.toLog(
-        item, version.tool(), since, abandoned == null ? null : abandoned.id, context.now());
+    return time.toLog(item, version.tool(), since, abandoned == null ? null : abandoned.id);
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */
@@ -221,8 +220,8 @@ final class Call implements Outlook.Call {
       // Serial mode may never have met a refusal of a guess, or one that guesses caused.
       boolean excused = refused.guessed || refused.wasCrowdedOut();
       long allowed = time.until(now + retryMillisLeft());
-      // A poll's time runs on, so any wait for a guess would cost it rounds.
-      if ((refused.guessed && step.poll() != null)
+      // The time of a poll or to a deadline runs on, so a wait for a guess could change the result.
+      if ((refused.guessed && (step.poll() != null || reads.hasDeadline()))
           || endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > allowed) {
         if (refused.guessed) {
           time.dropPause();

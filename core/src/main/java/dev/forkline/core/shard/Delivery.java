@@ -65,6 +65,7 @@ final class Delivery {
   private boolean hurried;
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
+  private long queuedAt;
   private int lateAttempts;
   private long boundWorkerDueBy = Alarms.NEVER;
   private long reportAt;
@@ -200,7 +201,11 @@ final class Delivery {
 
   private WriteMachine machine() {
     return new WriteMachine(
-        tool(), mayResend(), state, context.skewAt(state.firstAt()), context.restoreId());
+        tool(),
+        mayResend(),
+        state,
+        context.skewAt(state.firstAt()),
+        context.node.catalog().restore());
   }
 
   /** Only the same bytes may follow an attempt that may have been applied. */
@@ -272,7 +277,11 @@ final class Delivery {
         case STOPPED -> {
           String reason = "worker " + sender.worker().name() + " died with the write in hand";
           var unknown = new Outcome.Unknown(reason, 0);
-          change(machine -> machine.onOutcome(sender.call(), unknown, context.now()));
+          change(
+              machine -> {
+                machine.excuseDelay(sender.call(), 0, context.now());
+                machine.onOutcome(sender.call(), unknown, context.now());
+              });
         }
         case SILENT -> {
           if (state.stage() instanceof Write.Stage.Released r && r.attempt().equals(sender)) {
@@ -310,7 +319,7 @@ final class Delivery {
       return;
     }
     if (!isCleared()) {
-      change(machine -> machine.askPerson(context.now()));
+      change(WriteMachine::askPerson);
       return;
     }
     if (step == null && !order().id().isNotice()) {
@@ -337,6 +346,7 @@ final class Delivery {
     }
     if (ticket == null) {
       ticket = context.queue(target(), order().workflowStartedAt(), this::wake);
+      queuedAt = context.now();
     }
     // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
@@ -417,7 +427,8 @@ final class Delivery {
     boolean resend = third && machine().isResend();
     Long forgottenAt = third ? machine().forgottenAt() : null;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
-    change(machine -> machine.release(attempt, third, now));
+    boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
+    change(machine -> machine.release(attempt, third, limited ? now - queuedAt : 0, now));
     ticket = null;
     senders.expect(attempt, within, granted.use());
     WriteId id = order().id();

@@ -363,6 +363,10 @@ final class Reads {
     return prefix.dialect();
   }
 
+  boolean hasDeadline() {
+    return prefix.runbook().deadlineMillis() > 0;
+  }
+
   long startedAt() {
     return prefix.submission().startedAt();
   }

@@ -37,6 +37,9 @@ final class RetryTime {
   /** Since when only the cluster has kept the next attempt from leaving. */
   private long dueAt = NOT_DUE;
 
+  /** Since when a next leader cannot know what the tool did, and must count none of the time. */
+  private long unknownFrom;
+
   boolean hasStarted() {
     return until != Alarms.NEVER;
   }
@@ -87,6 +90,7 @@ final class RetryTime {
     if (now >= retryAt && dueAt != NOT_DUE) {
       extend(now - dueAt);
       dueAt = NOT_DUE;
+      unknownFrom = now;
     }
     return now >= retryAt;
   }
@@ -116,6 +120,7 @@ final class RetryTime {
       until = logged.until() + skew;
       skewMillis = skew;
       extend(logged.waitingSince() == 0 ? 0 : now - logged.waitingSince());
+      unknownFrom = Math.max(now, logged.waitingSince());
     }
     if (logged.notBefore() > 0) {
       allowFrom(logged.notBefore() + skew);
@@ -127,13 +132,16 @@ final class RetryTime {
    * began a wait that does not count, or the end of time.
    */
   Progress.@Nullable Retry toLog(
-      int item, String tool, long waitingSince, @Nullable CallId abandoned, long now) {
+      int item, String tool, long waitingSince, @Nullable CallId abandoned) {
     if (!hasStarted()) {
       return allowedAt == 0 ? null : new Progress.Retry(item, tool, until, allowedAt, 0, null);
     }
     long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
-    long since = Math.min(waitingSince, dueAt);
-    return new Progress.Retry(item, tool, rounded, allowedAt, since <= now ? since : 0, abandoned);
+    // The time of an attempt that it has given up on is the tool's, with or without a leader.
+    boolean unknown = dueAt == NOT_DUE && unknownFrom > 0 && abandoned == null;
+    long since = Math.min(waitingSince, unknown ? unknownFrom : dueAt);
+    since = since == NOT_DUE ? 0 : Math.floorDiv(since, LOGGED_MILLIS) * LOGGED_MILLIS;
+    return new Progress.Retry(item, tool, rounded, allowedAt, since, abandoned);
   }
 
   void dropPause() {

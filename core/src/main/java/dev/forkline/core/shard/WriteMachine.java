@@ -5,6 +5,7 @@ import static dev.forkline.core.Invariants.invariant;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Resolution;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Desk;
@@ -46,7 +47,7 @@ final class WriteMachine {
   private final Tool tool;
   private final boolean mayResend;
   private final long skewMillis;
-  private final @Nullable String restore;
+  private final @Nullable Restore restore;
   private final List<Write.Attempt> senders;
   private Write.Stage stage;
   private int attempts;
@@ -63,7 +64,7 @@ final class WriteMachine {
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
-      Tool tool, boolean mayResend, Write.State state, long skewMillis, @Nullable String restore) {
+      Tool tool, boolean mayResend, Write.State state, long skewMillis, @Nullable Restore restore) {
     this.restore = restore;
     this.tool = tool;
     this.mayResend = mayResend;
@@ -125,7 +126,11 @@ final class WriteMachine {
   }
 
   private boolean isCleared() {
-    return Objects.equals(clearedFor, restore);
+    return Objects.equals(clearedFor, restoreId());
+  }
+
+  private @Nullable String restoreId() {
+    return restore == null ? null : restore.id();
   }
 
   /** The senders were the old cluster's workers, which are gone, with whatever they knew. */
@@ -140,9 +145,8 @@ final class WriteMachine {
   }
 
   /** The old cluster's attempt, if it made one, gets a number for the person's word to name. */
-  void askPerson(long now) {
+  void askPerson() {
     attempts++;
-    firstAt = firstAt == 0 ? now : firstAt;
     stage = new Write.Stage.InDoubt(Write.RESTORED);
   }
 
@@ -189,11 +193,11 @@ final class WriteMachine {
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
-  /** Whether no byte of it can have left: it has had no attempt, or one that was not sent. */
+  /** Whether no byte of it can have left: none was released, or one that was not sent. */
   boolean hasNeverLeft() {
     return isCleared()
         && stage instanceof Write.Stage.Due(_, String reason)
-        && (attempts == 0 || (attempts == 1 && reason.equals(NOT_SENT)));
+        && (firstAt == 0 || (attempts == 1 && reason.equals(NOT_SENT)));
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */
@@ -212,8 +216,11 @@ final class WriteMachine {
     stage = new Write.Stage.Failed(reason);
   }
 
-  /** {@code dated} says whether the cluster's format can store the time. */
-  void release(Write.Attempt attempt, boolean dated, long now) {
+  /**
+   * {@code dated} says whether the cluster's format can store the time. Of the time since it was
+   * due, only {@code limitedMillis} at its tool's own limits use up its retry time.
+   */
+  void release(Write.Attempt attempt, boolean dated, long limitedMillis, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
@@ -222,6 +229,8 @@ final class WriteMachine {
     }
     if (retryUntil == 0) {
       retryUntil = now + tool.retryForMillis();
+    } else if (stage instanceof Write.Stage.Due due) {
+      retryUntil += Math.max(0, now - due.at() - limitedMillis);
     }
     if (!isUnsure()) {
       original = dated && tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
@@ -317,6 +326,7 @@ final class WriteMachine {
   /** The worker of the released attempt does not answer. It may yet, so it stays a sender. */
   void onSilence(long now) {
     if (stage instanceof Write.Stage.Released released) {
+      excuseDelay(released.attempt().call(), 0, now);
       doubted = true;
       sendAt(now, "worker " + released.attempt().worker().name() + " cannot be reached");
     }
@@ -358,7 +368,7 @@ final class WriteMachine {
    */
   void review(long now) {
     if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
-      askPerson(now); // To withdraw it would say that it was not applied, and free its key.
+      askPerson(); // To withdraw it would say that it was not applied, and free its key.
     } else if (stage instanceof Write.Stage.Due(long at, String reason)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
@@ -372,7 +382,7 @@ final class WriteMachine {
    * that, unless others share its key: they must not be told that it was not applied.
    */
   void halt(boolean byPerson, boolean keyed, long now) {
-    clearedFor = byPerson && (!keyed || isUnsure()) ? restore : clearedFor;
+    clearedFor = byPerson && (!keyed || isUnsure()) ? restoreId() : clearedFor;
     halted = true;
     review(now);
   }
@@ -388,9 +398,13 @@ final class WriteMachine {
    * then, and not from a person's word, which may come days later.
    */
   private long appliedBy() {
-    return lastSentAt == null
+    long sentBy = lastSentAt != null ? lastSentAt : Alarms.NEVER;
+    if (lastSentAt == null && restore != null && firstAt <= restore.at()) {
+      sentBy = restore.at();
+    }
+    return sentBy == Alarms.NEVER
         ? Alarms.NEVER
-        : lastSentAt + longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+        : sentBy + longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
   }
 
   void resolve(@Nullable Json output, boolean force, String by, long now) {
@@ -398,9 +412,10 @@ final class WriteMachine {
     boolean forced = output == null && !senders.isEmpty();
     invariant(force || !forced, "a sender that may still send needs force", by);
     resolved = new Resolution(by, now, output != null, forced);
-    clearedFor = restore;
+    clearedFor = restoreId();
     if (output != null) {
-      stage = new Write.Stage.Applied(output, null, firstAt, Math.min(now, appliedBy()));
+      long at = Math.min(now, appliedBy());
+      stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at);
       return;
     }
     senders.clear();

@@ -41,7 +41,7 @@ public record Progress(
    * One item's read may be tried again from {@code notBefore}, and fails at {@code until}.
    *
    * @param tool the digest of the definition that was called
-   * @param waitingSince when a wait began that does not count and is still going on, or 0
+   * @param waitingSince from when on a next leader counts none of the time, or 0
    * @param abandoned an attempt whose outcome no longer counts
    */
   @Since(Formats.THIRD)

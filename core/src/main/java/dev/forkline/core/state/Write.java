@@ -50,12 +50,12 @@ public record Write(Order order, State state) {
       long workflowStartedAt,
       @Since(Formats.SECOND) @Nullable Priority priority,
       @Since(Formats.THIRD) @Nullable Integer rules) {
-    public Order withTool(Json other) {
-      return with(other, args);
+    public Order withTool(Json other, String key) {
+      return with(other, args, key);
     }
 
     public Order withArgs(Json other) {
-      return with(tool, other);
+      return with(tool, other, idempotencyKey);
     }
 
     /** With only the size of its arguments, which {@link Store#order} can give again. */
@@ -63,13 +63,13 @@ public record Write(Order order, State state) {
       return withArgs(Json.of(new Json.StandIn(0, args.size())));
     }
 
-    private Order with(Json definition, Json arguments) {
+    private Order with(Json definition, Json arguments, String key) {
       return new Order(
           id,
           runbook,
           definition,
           arguments,
-          idempotencyKey,
+          key,
           sharedKey,
           traceParent,
           workflowStartedAt,

@@ -7,10 +7,13 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Tool;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The old cluster goes on after its backup, and the restored one cannot know how far. */
@@ -206,6 +209,62 @@ class RestoreTest {
     story.resolve("a", "act", story.doubt("a").attempt(), null, false);
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
     assertThat(story.writes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteThatWaitedForAPersonGoesToItsMendedTool(boolean inTheBackup) {
+    var story = new Story("steps: [{id: nap, wait: 5s}, {id: act, tool: page}]");
+    story.stage.holding = true;
+    story.submit("a");
+    story.pass(inTheBackup ? 6000 : 0);
+    story.restore(story.batches.size());
+    story.stage.holding = false;
+    story.pass(10_000);
+
+    story.stage.redefine("page", "url", "http://127.0.0.1/mended");
+    story.resolve("a", "act", 1, null, false);
+
+    assertThat(story.writes).hasSize(1);
+    assertThat(Tool.of(story.writes.getFirst().call().tool()).url()).hasPath("/mended");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"url, http://127.0.0.1/a, http://127.0.0.1/b, 2", "timeout, 5s, 6s, 1"})
+  void aHeldWriteKeepsItsKeyOnlyWithItsRequest(String field, String old, String now, int keys) {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.holding = true;
+    story.submit("a");
+    int backup = story.batches.size();
+    story.stage.redefine("ticket", field, old);
+    story.stage.holding = false;
+    story.pass(1000);
+
+    story.restore(backup);
+    story.stage.redefine("ticket", field, now);
+    story.resolve("a", "act", 1, null, false);
+
+    assertThat(keys(story)).hasSize(2);
+    assertThat(Set.copyOf(keys(story))).hasSize(keys);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 59, 1", "true, 65, 2", "false, 59, 1", "false, 65, 2"})
+  void aKeysWindowRunsFromTheRestoreAndNotFromAResolve(boolean sent, int minutes, int writes) {
+    var story =
+        new Story("steps: [{id: act, tool: page, idempotency_key: k, idempotency_window: 1h}]");
+    story.stage.holding = !sent;
+    story.submit("a");
+    int backup = story.batches.size();
+    story.stage.holding = false;
+    story.pass(30 * 60_000);
+    story.restore(backup);
+
+    story.pass(minutes * 60_000L);
+    story.resolve("a", "act", story.doubt("a").attempt(), "{}", false);
+    story.submit("b");
+
+    assertThat(story.writes).hasSize(writes);
   }
 
   private static Story restoredBeforeItsWrites() {

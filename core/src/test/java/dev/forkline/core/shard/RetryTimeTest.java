@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A read's {@code retry_for} counts the tool's time and the pauses, and no delay of the cluster.
@@ -104,6 +105,38 @@ class RetryTimeTest {
 
     assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
     assertThat(story.now() - turnAt).isEqualTo(waitMillis);
+  }
+
+  @Test
+  void aShedGuessUsesNoneOfTheTimeToADeadline() {
+    var story =
+        new Story("deadline: 15s\nsteps: [{id: slow, tool: owners}, {id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.end(story.readsOf("look").getLast(), refusal(30_000));
+
+    story.reply("slow", "1");
+
+    assertThat(story.readsOf("look")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTimeWithNoLeaderUsesNoneOfIt(boolean inFlight) {
+    var story = started("{id: look, tool: logs, retry_for: 22s}");
+    story.end(story.reads.getLast(), refusal(6_000));
+    story.pass(inFlight ? 6_000 : 1_000);
+    story.passUnnoticed(60_000);
+    story.failOver();
+    for (int refusals = 0; refusals < 2; refusals++) {
+      story.end(story.reads.getLast(), refusal(6_000));
+      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+      story.pass(6_000);
+    }
+
+    story.end(story.reads.getLast(), refusal(6_000));
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
   }
 
   @Test

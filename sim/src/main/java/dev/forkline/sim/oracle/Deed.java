@@ -3,7 +3,6 @@ package dev.forkline.sim.oracle;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
-import dev.forkline.runbook.Json;
 import dev.forkline.sim.script.ScriptStep;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,8 +28,8 @@ final class Deed {
   /** The intents that the log has committed, in order. */
   final List<Write.Attempt> intents = new ArrayList<>();
 
-  /** The definition that each intent named. */
-  final Map<CallId, Json> tools = new HashMap<>();
+  /** The order that stood beside each intent. */
+  final Map<CallId, Write.Order> orders = new HashMap<>();
 
   final List<Exchange> sent = new ArrayList<>();
 

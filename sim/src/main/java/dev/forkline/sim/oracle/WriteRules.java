@@ -16,6 +16,7 @@ import dev.forkline.sim.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Rules 2 and 5, the table of outcomes, and cancels, from a write's intent to its effect. */
@@ -47,14 +48,17 @@ final class WriteRules {
         Tool.of(tool).name().equals(Tool.of(deed.order.tool()).name()),
         "a write keeps its tool",
         deed);
+    String key = write.order().idempotencyKey();
     require(
-        deed.order.withTool(tool).equals(write.order()), "every attempt has the same bytes", deed);
+        deed.order.withTool(tool, key).equals(write.order()),
+        "every attempt has the same bytes",
+        deed);
     for (Write.Attempt intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
       if (deed.numberOf(intent.call()) == 0
           && !(write.state().stage() instanceof Write.Stage.Applied)) {
         release(deed, intent);
-        deed.tools.put(intent.call(), tool);
+        deed.orders.put(intent.call(), write.order());
       }
     }
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
@@ -133,11 +137,12 @@ final class WriteRules {
     if (deed == null) {
       throw new Violation("rule 2: a write leaves only once its intent is replicated", call);
     }
+    Write.Order order = requireNonNull(deed.orders.get(call.id()));
     require(
         deed.intents.get(deed.numberOf(call.id()) - 1).worker().equals(worker)
-            && call.tool().equals(deed.tools.get(call.id()))
+            && call.tool().equals(order.tool())
             && call.args().equals(deed.order.args())
-            && deed.order.idempotencyKey().equals(call.idempotencyKey())
+            && order.idempotencyKey().equals(call.idempotencyKey())
             && !call.speculative(),
         "rule 2: a write leaves just as its intent says",
         deed);
@@ -161,8 +166,13 @@ final class WriteRules {
         "rule 5: a write that may be applied is not sent again",
         write);
     require(
-        deed.sent.stream().allMatch(earlier -> earlier.call.tool().equals(write.call.tool())),
-        "every attempt that leaves has the same tool",
+        deed.sent.stream()
+            .map(earlier -> earlier.call)
+            .allMatch(
+                earlier ->
+                    earlier.tool().equals(write.call.tool())
+                        && Objects.equals(earlier.idempotencyKey(), write.call.idempotencyKey())),
+        "every attempt that leaves has the same tool and key",
         write);
     world.reachedIf(deed.isWrittenOff(write), Race.WAKES_WITH_RESOLVED_WRITE);
     deed.sent.add(write);

@@ -1,0 +1,52 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write's {@code retry_for} counts no delay of the cluster, nor an operator's hold. */
+class WriteRetryTimeTest {
+  private static final Outcome REFUSAL = new Outcome.NotApplied("HTTP 429", 6000, true);
+
+  private final Story story = new Story("steps: [{id: act, tool: page, retry_for: 15s}]");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hold", "no worker"})
+  void aDelayBetweenAttemptsUsesNoneOfIt(String delay) {
+    story.submit("a");
+    story.endWrite(REFUSAL);
+    story.stage.holding = delay.equals("hold");
+    story.stage.connected = delay.equals("hold");
+    story.pass(60_000);
+    story.stage.holding = false;
+    story.stage.connected = true;
+    story.pass(200);
+
+    story.endWrite(REFUSAL);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(6000);
+    story.endWrite(REFUSAL);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitAtTheGateDoesOnlyIfItsToolDeclaresALimit(boolean declared) {
+    if (declared) {
+      story.stage.redefine("page", "max_concurrency", 1);
+    }
+    story.submit("a");
+    story.endWrite(REFUSAL);
+    story.permits.full = true;
+    story.pass(60_000);
+    story.admit();
+
+    story.endWrite(REFUSAL);
+
+    assertThat(story.writes).hasSize(2);
+    assertThat(story.status("a")).isEqualTo(declared ? Status.FAILED : Status.RUNNING);
+  }
+}
