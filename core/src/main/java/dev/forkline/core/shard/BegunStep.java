@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.StepRecord;
+import dev.forkline.runbook.ArgsPattern;
 import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
@@ -12,7 +13,8 @@ import dev.forkline.runbook.Step;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +43,34 @@ record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open)
         || calls.items().size() < items.size() + (open == null ? 0 : 1)) {
       return false;
     }
-    for (int index = 0; index < items.size(); index++) {
-      StepRecord item = items.get(index);
-      // A sharer's item holds the arguments of the workflow that sent the write.
-      if (item.sharedFrom() == null && !args(item).sameValue(calls.items().get(index).args())) {
-        return false;
-      }
+    List<Json> wanted = calls.items().stream().map(Invocation::args).toList();
+    return (itemsBegin(wanted, Json::sameValue) || fitsAnEarlierRun(wanted.size()))
+        && (open == null || isOrdered(calls.items().get(items.size()), open));
+  }
+
+  /**
+   * Before the third format a resume had a {@code workflow} of its own, and kept no earlier one.
+   */
+  private boolean fitsAnEarlierRun(int calls) {
+    if (!Resumption.seesAResume(prefix.submission())) {
+      return false;
     }
-    return open == null || isOrdered(calls.items().get(items.size()), open);
+    List<Json> patterns = prefix.next().argsOfAnyRun(prefix.scope());
+    return patterns.size() == calls && itemsBegin(patterns, ArgsPattern::matches);
+  }
+
+  /** A sharer's item holds the arguments of the workflow that sent the write, so any will do. */
+  private boolean itemsBegin(List<Json> wanted, BiPredicate<Json, Json> gives) {
+    return IntStream.range(0, items.size())
+        .filter(index -> items.get(index).sharedFrom() == null)
+        .allMatch(index -> gives.test(wanted.get(index), args(items.get(index))));
   }
 
   private boolean isOrdered(Invocation wanted, Delivery write) {
-    KeyId key = prefix.keyId(requireNonNull(prefix.next().tool()), wanted.sharedKey());
-    return Objects.equals(key, write.order().sharedKey()) && write.args().sameValue(wanted.args());
+    KeySpellings key = KeySpellings.of(prefix, wanted);
+    KeyId logged = write.order().sharedKey();
+    return (key == null ? logged == null : key.textOf(logged) != null)
+        && write.args().sameValue(wanted.args());
   }
 
   /** The calls that are logged, and no others. */

@@ -5,35 +5,67 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.WriteId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A step's wait for a shared key: to be granted it, or to get the reply of the write that was. It
- * asks once, and the key's shard tells it of each change.
+ * asks once, and the key's shard tells it of each change. First it asks in the same way about each
+ * former spelling of the key, whose window may still be open.
  */
 final class KeyClaim {
   private final Context context;
   private final Run run;
+  private final KeySpellings spellings;
+
+  /** The first is the one that it is asking for. */
+  private final Deque<KeyId> toAsk = new ArrayDeque<>();
+
+  /**
+   * An earlier leader may have claimed another spelling. Any grant will do, and it uses the first.
+   */
+  private final SequencedSet<KeyId> grants = new LinkedHashSet<>();
+
   private KeyMessage.Claim claim;
   private long askAt;
   private boolean asked;
-  private boolean granted;
   private boolean clearing;
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
-  KeyClaim(Context context, Run run, KeyId key, WriteId write, long windowMillis) {
+  KeyClaim(Context context, Run run, KeySpellings spellings, WriteId write, long windowMillis) {
     this.context = context;
     this.run = run;
-    String runbook = context.hasFormat(Formats.THIRD) ? run.prefix().submission().runbook() : null;
-    claim = new KeyMessage.Claim(key, write, windowMillis, runbook, null, null);
+    this.spellings = spellings;
+    claim = firstClaim(write, windowMillis);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
   }
 
+  private KeyMessage.Claim firstClaim(WriteId write, long windowMillis) {
+    int format = context.node.catalog().format();
+    toAsk.clear();
+    toAsk.addAll(spellings.toAsk(format));
+    String runbook = format >= Formats.THIRD ? run.prefix().submission().runbook() : null;
+    return nextClaim(write, windowMillis, runbook);
+  }
+
+  private KeyMessage.Claim nextClaim(WriteId write, long windowMillis, @Nullable String runbook) {
+    Boolean former = toAsk.size() > 1 ? true : null;
+    return new KeyMessage.Claim(toAsk.getFirst(), write, windowMillis, runbook, null, former);
+  }
+
   /** Sends the claim if that is due. It leaves only once the earlier steps are committed. */
   void ask() {
+    if (claim.runbook() == null && context.hasFormat(Formats.THIRD)) {
+      withdraw(); // Its key's shard grants no claim of an earlier format any more.
+      claim = firstClaim(claim.claimant(), claim.windowMillis());
+    }
     if (context.now() >= askAt) {
       askAt = context.keyLinks.repeatAt();
       if (!asked && claim.runbook() != null) {
@@ -48,11 +80,25 @@ final class KeyClaim {
 
   /** Gives up its place in the queue, and the key if it has been granted. */
   void withdraw() {
-    if (context.keyLinks.isReliable() && (granted || (asked && shared == null))) {
-      context.tellKeyShard(claim.key(), new KeyMessage.Withdrawn(claim.key(), claim.claimant()));
-    }
+    wanted().forEach(this::giveUp);
     asked = false;
     askAt = 0;
+  }
+
+  /** Its write is logged with the {@link #granted} key, so it needs no other spelling. */
+  void onUsed() {
+    wanted().filter(key -> !key.equals(granted())).forEach(this::giveUp);
+  }
+
+  private Stream<KeyId> wanted() {
+    KeyId queued = asked && shared == null ? claim.key() : null;
+    return Stream.concat(grants.stream(), Stream.ofNullable(queued)).distinct();
+  }
+
+  private void giveUp(KeyId key) {
+    if (context.keyLinks.isReliable()) {
+      context.tellKeyShard(key, new KeyMessage.Withdrawn(key, claim.claimant()));
+    }
   }
 
   void onNewLeader(int shard) {
@@ -75,14 +121,24 @@ final class KeyClaim {
     }
   }
 
-  void onGranted() {
+  void onGranted(KeyId key) {
     leaveDoubt();
-    granted = true;
+    grants.add(key);
     run.wake();
   }
 
+  void on(KeyMessage.Vacant vacant) {
+    if (claim.former() != null && vacant.key().equals(claim.key())) {
+      toAsk.remove();
+      claim = nextClaim(claim.claimant(), claim.windowMillis(), claim.runbook());
+      asked = false;
+      askAt = 0;
+      run.wake();
+    }
+  }
+
   void on(KeyMessage.Taken taken) {
-    if (!Objects.equals(doubt, taken.doubt())) {
+    if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
       run.wake();
@@ -90,14 +146,16 @@ final class KeyClaim {
   }
 
   void on(KeyMessage.Shared answer) {
-    leaveDoubt();
-    shared = answer;
-    run.wake();
+    if (answer.key().equals(claim.key())) {
+      leaveDoubt();
+      shared = answer;
+      run.wake();
+    }
   }
 
   /** An earlier leader may have evaluated another key for the same write. */
   boolean isOf(WriteId write, KeyId key) {
-    return claim.claimant().equals(write) && claim.key().equals(key);
+    return claim.claimant().equals(write) && spellings.textOf(key) != null;
   }
 
   boolean isHeld() {
@@ -107,7 +165,11 @@ final class KeyClaim {
   }
 
   boolean isGranted() {
-    return granted;
+    return !grants.isEmpty();
+  }
+
+  KeyId granted() {
+    return grants.getFirst();
   }
 
   KeyMessage.@Nullable Shared shared() {

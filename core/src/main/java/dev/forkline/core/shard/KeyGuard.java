@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
@@ -36,6 +37,11 @@ final class KeyGuard {
 
   private final Alarms.Alarm recheck;
 
+  /**
+   * Whether a claim has shown that the cluster has the third format, before this node's catalog.
+   */
+  private boolean upgraded;
+
   KeyGuard(Context context) {
     this.context = context;
     recheck = context.alarms.make(this::recheckHeld);
@@ -44,10 +50,19 @@ final class KeyGuard {
 
   void onClaim(KeyMessage.Claim claim) {
     held.remove(claim);
+    upgraded |= claim.runbook() != null;
     Slot slot = slot(claim.key());
     slot.someUntold |= slot.news == null;
     slot.claim(claim);
     slot.dropIfSettled();
+  }
+
+  /**
+   * Another write may have found this spelling vacant, and gone on to its new one. The claimant
+   * asks again when its own node learns of the format.
+   */
+  private boolean isOutdated(KeyMessage.Claim claim) {
+    return claim.runbook() == null && (upgraded || context.hasFormat(Formats.THIRD));
   }
 
   private boolean isHeld(KeyMessage.Claim claim) {
@@ -163,10 +178,16 @@ final class KeyGuard {
       WriteId claimant = claim.claimant();
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
-      if (free && isHeld(claim)) {
+      if (claim.former() != null && (key == null || free || key.revised() != null)) {
+        // A key of the third format with this text is another key.
+        tell(id, claimant, new KeyMessage.Vacant(id, claimant));
+      } else if (free && isOutdated(claim)) {
+        tell(id, claimant, new KeyMessage.Taken(id, claimant, null));
+      } else if (free && isHeld(claim)) {
         keepWaiting(claim);
       } else if (key == null || free) {
-        change(new SharedKey(id, claimant, claim.windowMillis(), null));
+        Boolean revised = claim.runbook() == null ? null : true;
+        change(new SharedKey(id, claimant, claim.windowMillis(), null, revised));
         askHolder();
       } else if (context.now() >= key.expiresAt()) {
         // Too late to share, and maybe too early to send.
@@ -214,8 +235,7 @@ final class KeyGuard {
 
     void settle(SharedKey.@Nullable Receipt receipt) {
       SharedKey open = requireNonNull(key);
-      change(
-          receipt == null ? null : new SharedKey(id, open.holder(), open.windowMillis(), receipt));
+      change(receipt == null ? null : open.withReceipt(receipt));
       alarm.clear();
       List<Waiter> waiting = List.copyOf(waiters.values());
       waiters.clear();

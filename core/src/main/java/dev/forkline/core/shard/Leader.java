@@ -165,7 +165,8 @@ public final class Leader {
       case KeyMessage.Recorded recorded -> writes.onRecorded(recorded.holder());
       case KeyMessage.Taken taken ->
           runs.claimOf(taken.claimant(), taken.key()).ifPresent(c -> c.on(taken));
-      case KeyMessage.Vacant _ -> {}
+      case KeyMessage.Vacant vacant ->
+          runs.claimOf(vacant.claimant(), vacant.key()).ifPresent(c -> c.on(vacant));
       case KeyMessage.Shared shared ->
           runs.claimOf(shared.claimant(), shared.key()).ifPresent(c -> c.on(shared));
     }
@@ -187,7 +188,7 @@ public final class Leader {
     KeyClaim claim = runs.claimOf(granted.holder(), granted.key()).orElse(null);
     ParkedRun parked = runs.parked(granted.holder().workflow());
     if (claim != null) {
-      claim.onGranted();
+      claim.onGranted(granted.key());
     } else if (!writes.isParked(granted.holder()) && (parked == null || !parked.keeps(granted))) {
       // A step never claims again once it has moved on, so a grant that finds neither a write nor a
       // claim will never be used. If that write was applied, its receipt is already recorded.

@@ -6,7 +6,6 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Notice;
 import dev.forkline.runbook.Scope;
 import java.util.List;
@@ -79,10 +78,10 @@ final class Notices {
       reportLost(context, prefix.writeId(name, 0), requireNonNull(args.error()));
       return;
     }
-    var invocation = new Invocation(args.value(), null);
     services
         .writes()
-        .begin(prefix.order(name, 0, prefix.tool(notice.tool()), invocation), true, cleared);
+        .begin(
+            prefix.order(name, 0, prefix.tool(notice.tool()), args.value(), null), true, cleared);
   }
 
   private @Nullable Notice noticeOf(OwedNotice news) {

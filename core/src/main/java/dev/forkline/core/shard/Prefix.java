@@ -16,7 +16,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
-import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
@@ -219,7 +218,7 @@ final class Prefix {
   }
 
   /** What the serial run would send for this write. */
-  Write.Order order(String step, int item, Tool tool, Invocation invocation) {
+  Write.Order order(String step, int item, Tool tool, Json args, @Nullable KeyId sharedKey) {
     WorkflowKey key = submission.key();
     // The cluster of a backup may have sent this step with other arguments. Under its key, the
     // tool would answer about those.
@@ -229,9 +228,9 @@ final class Prefix {
         writeId(step, item),
         submission.runbook(),
         tool.source(),
-        invocation.args(),
+        args,
         Digests.of(key.toString(), nonce, step, Integer.toString(item)),
-        keyId(tool.name(), invocation.sharedKey()),
+        sharedKey,
         submission.traceParent(),
         submission.startedAt(),
         submission.priority(),
@@ -240,11 +239,6 @@ final class Prefix {
 
   WriteId writeId(String step, int item) {
     return new WriteId(submission.key(), submission.nonce(), step, item);
-  }
-
-  /** Null unless the write has a shared key. */
-  @Nullable KeyId keyId(String tool, @Nullable String text) {
-    return text == null ? null : new KeyId(submission.key().namespace(), tool, Digests.of(text));
   }
 
   Submission submission() {

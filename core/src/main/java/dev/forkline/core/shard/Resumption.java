@@ -114,6 +114,13 @@ final class Resumption {
     return context.hasFormat(Formats.THIRD) ? ConfirmedValues.originOf(from) : null;
   }
 
+  /** Whether its {@code workflow} is that of a resume, as an earlier release made them. */
+  static boolean seesAResume(Submission it) {
+    return it.resumedFrom() != null
+        && it.rules() == null
+        && ConfirmedValues.originOf(it).id().matches(".+" + MARK + "\\d+");
+  }
+
   /** Refuses a resume that would see another {@code workflow} than its inherited steps saw. */
   static @Nullable Reply beforeUpgrade(Context context, Program program) {
     return !context.hasFormat(Formats.THIRD) && Runbook.of(program.runbook()).readsWorkflow()

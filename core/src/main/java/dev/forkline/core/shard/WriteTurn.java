@@ -51,7 +51,7 @@ final class WriteTurn implements Turn {
   private final Writes writes;
 
   /** The {@code idempotency_key} of the item whose turn it is. */
-  private @Nullable String sharedKey;
+  private @Nullable KeySpellings sharedKey;
 
   private @Nullable Delivery delivery;
   private @Nullable KeyClaim claim;
@@ -80,7 +80,10 @@ final class WriteTurn implements Turn {
   }
 
   private void turnToNextItem(Demand.Calls demand) {
-    sharedKey = done().size() < items ? demand.items().get(done().size()).sharedKey() : null;
+    sharedKey =
+        done().size() < items
+            ? KeySpellings.of(run.prefix(), demand.items().get(done().size()))
+            : null;
   }
 
   /** The turn of a step that has begun, and that is now evaluated as {@code demand}. */
@@ -130,8 +133,9 @@ final class WriteTurn implements Turn {
     }
     Write.State state = delivery.state();
     boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
+    String text = sharedKey == null ? null : sharedKey.textOf(delivery.order().sharedKey());
     return new NextStep.Sending(
-        delivery.order().idempotencyKey(), sharedKey, mayHaveArrived ? state.firstAt() : 0);
+        delivery.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
   }
 
   @Override
@@ -213,9 +217,8 @@ final class WriteTurn implements Turn {
         return new Verdict.Abandoned();
       }
       if (delivery == null) {
-        KeyId key = prefix.keyId(requireNonNull(step.tool()), sharedKey);
-        if (key != null && claim == null) {
-          claim = new KeyClaim(entry.context(), run, key, id, step.idempotencyWindowMillis());
+        if (sharedKey != null && claim == null) {
+          claim = new KeyClaim(entry.context(), run, sharedKey, id, step.idempotencyWindowMillis());
         }
         if (claim != null && !claim.isGranted()) {
           return pollClaim(claim);
@@ -224,10 +227,15 @@ final class WriteTurn implements Turn {
         if (demand == null) {
           return Verdict.RUNNING;
         }
-        claim = null;
-        Write.Order order = prefix.order(step.id(), item, currentTool(), demand.items().get(item));
+        KeyId key = claim == null ? null : claim.granted();
+        Json args = demand.items().get(item).args();
+        Write.Order order = prefix.order(step.id(), item, currentTool(), args, key);
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
+        if (claim != null) {
+          claim.onUsed();
+          claim = null;
+        }
       }
       delivery.attach(
           step, run.prefix().pinnedTool(step), run.deadline(), this::currentTool, run::wake);

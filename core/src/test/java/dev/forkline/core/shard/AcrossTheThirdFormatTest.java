@@ -7,41 +7,13 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Submission;
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What began under the second format goes on under the third. */
 class AcrossTheThirdFormatTest {
-  @Test
-  void aKeyMadeOfAnInputThatIsGivenHolds() {
-    assertThat(pagesAcrossTheUpgrade("{'region':'eu'}")).isOne();
-  }
-
-  @Test
-  @KnownBug("F22")
-  void aKeyMadeOfAnInputThatIsNotGivenHolds() {
-    assertThat(pagesAcrossTheUpgrade("{}")).isOne();
-  }
-
-  private static int pagesAcrossTheUpgrade(String input) {
-    var story =
-        new Story(
-            """
-            inputs: {region: {type: string, default: null}}
-            steps:
-              - {id: wake, tool: page, idempotency_window: 2h,
-                 idempotency_key: "cart/${{ input.?region.orValue('all') }}"}
-            """);
-    story.stage.format = Formats.SECOND;
-    story.ask(Story.submission("a", input));
-    story.endWrite(Story.success("{}"));
-
-    story.stage.format = Formats.THIRD;
-    story.ask(Story.submission("b", input));
-    return story.writes.size();
-  }
-
   @Test
   void aRunningWorkflowSendsItsWrite() {
     assertThat(heldAcrossTheUpgrade("{'name':'cart'}").writes).hasSize(1);
@@ -73,23 +45,88 @@ class AcrossTheThirdFormatTest {
   }
 
   @Test
-  @KnownBug("F20")
   void aLoopThatWasResumedBeforeSendsTheRestThoughItReadsItsId() {
     Story story = resumedBeforeTheUpgrade("${{ workflow.id }}");
 
     assertThat(story.writes).as(() -> story.get("a:r1").steps().toString()).hasSize(1);
   }
 
-  /** A leader finds a resume as the second release logged it: with no origin, and no write yet. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "${{ workflow.started_at }}",
+        "${{ int(workflow.started_at) }}",
+        "item ${{ item }} of ${{ workflow.id }}, at ${{ workflow.started_at }}.",
+        "${{ workflow.id + string(item) }}"
+      })
+  void andHoweverItsArgumentsReadItsWorkflow(String why) {
+    assertThat(resumedBeforeTheUpgrade(why).writtenArgs())
+        .singleElement()
+        .asString()
+        .contains("'n':2");
+  }
+
+  @Test
+  void andThoughItsListReadsItsWorkflowToo() {
+    Story story =
+        resumedBeforeTheUpgrade("[1, 2].filter(n, workflow.id != '')", "${{ workflow.id }}");
+
+    assertThat(story.writtenArgs()).containsExactly("{'n':2,'why':'a:r1'}");
+  }
+
+  @Test
+  void andThoughItsItemsHoldItsWorkflow() {
+    String list = "[1, 2].map(n, {'n': n, 'id': workflow.id, 'at': workflow.started_at})";
+
+    assertThat(resumedWithArgs(list, "'${{ item }}'").writtenArgs())
+        .singleElement()
+        .asString()
+        .contains("'n':2");
+  }
+
+  @Test
+  void andThoughItsArgumentsAreOneExpression() {
+    String args = "\"${{ {'n': item, 'at': int(workflow.started_at)} }}\"";
+
+    assertThat(resumedWithArgs("[1, 2]", args).writtenArgs())
+        .singleElement()
+        .asString()
+        .contains("'n':2");
+  }
+
+  @Test
+  void butNotIfItsListNowHasAnotherOrder() {
+    String list = "workflow.id == 'a' ? [1, 2] : [2, 1]";
+
+    assertThat(resumedBeforeTheUpgrade(list, "${{ workflow.id }}").writes).isEmpty();
+  }
+
+  @Test
+  void norIfOnlyAnExpressionThatReadsItsIdWouldShowThat() {
+    String list = "workflow.id == 'a' ? [1, 2] : [2, 1]";
+    String args = "{what: '${{ workflow.id + string(item) }}'}";
+
+    assertThat(resumedWithArgs(list, args).writes).isEmpty();
+  }
+
   private static Story resumedBeforeTheUpgrade(String why) {
+    return resumedBeforeTheUpgrade("[1, 2]", why);
+  }
+
+  private static Story resumedBeforeTheUpgrade(String list, String why) {
+    return resumedWithArgs(list, "{n: '${{ item }}', why: '%s'}".formatted(why));
+  }
+
+  /** A leader finds a resume as the second release logged it: with no origin, and no write yet. */
+  private static Story resumedWithArgs(String list, String args) {
     String runbook =
-        "steps: [{id: act, tool: page, for_each: [1, 2], args: {n: '${{ item }}', why: '%s'}}]"
-            .formatted(why);
+        "steps: [{id: act, tool: page, for_each: \"${{ %s }}\", args: %s}]".formatted(list, args);
     var before = new Story(runbook);
     before.stage.format = Formats.SECOND;
     before.submit("a");
     before.endWrite(Story.success("{}"));
     before.endWrite(new Outcome.Rejected("403", false));
+    before.pass(5000);
     before.stage.format = Formats.THIRD;
     before.ask(new Request.Resume(Story.key("a"), "test"));
 

@@ -2,29 +2,195 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.KeyMessage;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
+import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A shared key holds for its window, although an upgrade changes what its expression gives. */
 class KeyAcrossReleasesTest {
-  @Test
-  @KnownBug("F13")
-  void aKeyThatTheFirstReleaseSpeltWithAnExponentStillHolds() {
+  private static final long WINDOW_MILLIS = 60_000;
+  private static final String REGION = "cart/${{ input.?region.orValue('all') }}";
+
+  /** The original dialect gives "rest" for every region. */
+  private static final String COARSER = "${{ input.?region == 'eu' ? 'europe' : 'rest' }}";
+
+  private static final String EU = "{'region':'eu'}";
+  private static final String TIME = "{'at':1799222400.123}";
+
+  private static Story keyed(int format, String key) {
+    return keyed(format, key, "", "");
+  }
+
+  private static Story keyed(int format, String key, String stepBefore, String moreFields) {
     var story =
         new Story(
-            "steps: [{id: wake, tool: page, idempotency_key: '${{ string(input.at) }}',"
-                + " idempotency_window: 2h}]");
-    var key = new KeyId("default", "page", Digests.of("1.799222400123E9"));
+            """
+            inputs: {region: {type: string, default: null}, at: {type: number, default: 0}}
+            steps:
+              %s
+              - {id: wake, tool: page, idempotency_window: 1m, idempotency_key: "%s" %s}
+            """
+                .formatted(stepBefore, key, moreFields));
+    story.stage.format = format;
+    return story;
+  }
+
+  private static void pages(Story story, String id, String input) {
+    story.ask(Story.submission(id, input));
+    assertThat(story.writes.getLast().write().workflow().id()).isEqualTo(id);
+    story.endWrite(Story.success("{}"));
+  }
+
+  private static void shares(Story story, String id, String input, String holder) {
+    story.ask(Story.submission(id, input));
+    assertShared(story, id, holder);
+  }
+
+  private static void assertShared(Story story, String id, String holder) {
+    assertThat(story.writes).noneMatch(it -> it.write().workflow().id().equals(id));
+    assertThat(story.get(id).steps().getLast().sharedFrom()).isEqualTo(holder);
+  }
+
+  private static KeyId key(String text) {
+    return new KeyId("default", "page", Digests.of(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", EU})
+  void aKeyMadeOfAnOptionalInputHoldsForItsWindowAndNoLonger(String input) {
+    Story story = keyed(Formats.SECOND, REGION);
+    pages(story, "a", input);
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", input, "a");
+    story.pass(WINDOW_MILLIS);
+    pages(story, "c", input);
+    shares(story, "d", input, "c");
+  }
+
+  @Test
+  void aKeyThatTheFirstReleaseSpeltWithAnExponentStillHolds() {
+    Story story = keyed(Formats.THIRD, "${{ string(input.at) }}");
     var holder = new WriteId(Story.key("old"), "n", "wake", 0);
     var receipt = new SharedKey.Receipt(Json.NULL, Json.NULL, null, null, story.now());
-    story.log(new Fact.KeyChanged(new SharedKey(key, holder, 7_200_000, receipt)));
+    story.log(
+        new Fact.KeyChanged(
+            new SharedKey(key("1.799222400123E9"), holder, WINDOW_MILLIS, receipt)));
 
-    story.ask(Story.submission("a", "{'at':1799222400.123}"));
+    shares(story, "a", TIME, "old");
+  }
 
-    assertThat(story.writes).isEmpty();
+  @Test
+  void whileLeadersOfTheFirstReleaseRemainAKeyIsSpeltAsTheySpellIt() {
+    Story story = keyed(Formats.FIRST, "${{ string(input.at) }}");
+
+    pages(story, "a", TIME);
+
+    assertThat(story.store().key(key("1.799222400123E9"))).isNotNull();
+  }
+
+  @Test
+  void aKeyHoldsWhoseItemIsSpeltAnew() {
+    String list = ", for_each: \"${{ [input.?region.orValue('all')] }}\"";
+    Story story = keyed(Formats.SECOND, "cart/${{ item }}", "", list);
+    pages(story, "a", "{}");
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", "{}", "a");
+  }
+
+  @Test
+  void aWorkflowFromBeforeTheUpgradeSharesTheWriteOfOneFromAfterIt() {
+    Story story = keyed(Formats.SECOND, REGION, "- {id: look, tool: health}", "");
+    story.submit("old");
+    story.stage.format = Formats.THIRD;
+    story.submit("new");
+    story.reply("look", "{}");
+    story.endWrite(Story.success("{}"));
+
+    story.end(story.reads.getFirst(), Story.success("{}"));
+
+    assertShared(story, "old", "new");
+  }
+
+  @Test
+  void aDoubtFromBeforeIsSharedAndSettled() {
+    Story story = keyed(Formats.SECOND, REGION);
+    story.submit("a");
+    story.endWrite(new Outcome.Unknown("no reply", 0));
+    story.stage.format = Formats.THIRD;
+    story.submit("b");
+    story.failOver();
+    assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
+
+    story.resolve("b", "wake", 1, "{}", false);
+
+    assertShared(story, "b", "a");
+  }
+
+  @Test
+  void aWriteFromBeforeThatFailsLeavesItToOneOfThoseWhoWait() {
+    Story story = keyed(Formats.SECOND, REGION);
+    story.submit("a");
+    story.submit("b");
+    story.stage.format = Formats.THIRD;
+    story.submit("c");
+
+    story.endWrite(new Outcome.Rejected("403", false));
+    story.pass(2000);
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.writes).hasSize(2);
+    assertShared(story, "b", "c");
+  }
+
+  @Test
+  void aCoarserSpellingJoinsNoKeysThatAreClaimedAfterTheUpgrade() {
+    Story story = keyed(Formats.THIRD, COARSER);
+
+    pages(story, "a", "{'region':'us'}");
+    pages(story, "b", EU);
+  }
+
+  @Test
+  void aClaimOfTheSecondFormatThatComesAfterItsSpellingWasFoundVacantIsNotGranted() {
+    Story story = keyed(Formats.SECOND, REGION);
+    story.deliveringKeyMail = false;
+    KeyId former = key("cart/null");
+    var ahead = new WriteId(Story.key("a"), "n", "wake", 0);
+    var behind = new WriteId(Story.key("b"), "m", "wake", 0);
+
+    story.on(
+        new Event.Told(new KeyMessage.Claim(former, ahead, WINDOW_MILLIS, "story", null, true)));
+    story.on(new Event.Told(new KeyMessage.Claim(former, behind, WINDOW_MILLIS)));
+
+    assertThat(story.store().key(former)).isNull();
+  }
+
+  @Test
+  void aNewLeaderUsesAGrantOfTheFormerSpellingAndLeavesNoKeyOpen() {
+    Story story = keyed(Formats.SECOND, REGION);
+    story.deliveringKeyMail = false;
+    story.submit("a");
+    story.on(new Event.Told(story.keyMail.remove()));
+    assertThat(story.store().openKeys()).hasSize(1);
+
+    story.keyMail.clear();
+    story.deliveringKeyMail = true;
+    story.stage.format = Formats.THIRD;
+    story.failOver();
+    story.endWrite(Story.success("{}"));
+
+    shares(story, "b", "{}", "a");
+    assertThat(story.store().openKeys()).isEmpty();
   }
 }
