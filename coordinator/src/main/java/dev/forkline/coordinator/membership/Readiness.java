@@ -4,8 +4,10 @@ import static java.util.Comparator.comparing;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.metadata.MetadataCopy;
+import dev.forkline.coordinator.placement.Assignment;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.GroupStatus.Role;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +29,16 @@ public final class Readiness {
               .formatted(topology.group(Topology.METADATA).members().getFirst())
           : "This coordinator is joining the cluster.";
     }
-    // A shard may only be waiting for the metadata group.
-    var metadataFirst = comparing((GroupStatus replica) -> replica.group() != Topology.METADATA);
-    for (GroupStatus replica : replicas.stream().sorted(metadataFirst).toList()) {
-      if (!replica.ready() && (topology == null || isMember(topology, replica.group(), self))) {
-        return Topology.nameOf(replica.group()) + ": " + replica.waitingFor();
-      }
+    String behind = replicaBehind(self, replicas, topology);
+    if (behind != null) {
+      return behind;
     }
     if (topology == null || !metadata.isCurrent()) {
       return "The metadata group has no leader that this coordinator can reach.";
     }
-    // A wiped node has no replicas at all, so those that it has say too little.
-    var held = replicas.stream().map(GroupStatus::group).collect(Collectors.toSet());
-    for (int group : topology.groups().keySet()) {
-      if (isMember(topology, group, self) && !held.contains(group)) {
-        return Topology.nameOf(group) + ": waiting to be sent a replica";
-      }
+    String missing = replicaMissing(self, replicas, topology);
+    if (missing != null) {
+      return missing;
     }
     return clock.isAgreed() ? null : clock.whyNotAgreed();
   }
@@ -60,7 +56,37 @@ public final class Readiness {
             .formatted(thin, topology.groups().size(), wanted);
   }
 
-  private static boolean isMember(Topology topology, int group, String self) {
-    return topology.group(group).members().contains(self);
+  static @Nullable String replicaBehind(
+      String self, List<GroupStatus> replicas, @Nullable Topology topology) {
+    // A shard may only be waiting for the metadata group.
+    var metadataFirst = comparing((GroupStatus replica) -> replica.group() != Topology.METADATA);
+    for (GroupStatus replica : replicas.stream().sorted(metadataFirst).toList()) {
+      if (!replica.ready()
+          && (topology == null || counts(replica, topology.group(replica.group()), self))) {
+        return Topology.nameOf(replica.group()) + ": " + replica.waitingFor();
+      }
+    }
+    return null;
+  }
+
+  /** A wiped node has no replicas at all, so those that it has say too little. */
+  static @Nullable String replicaMissing(
+      String self, List<GroupStatus> replicas, Topology topology) {
+    var held = replicas.stream().map(GroupStatus::group).collect(Collectors.toSet());
+    for (int group : topology.groups().keySet()) {
+      if (topology.group(group).isHeldBy(self) && !held.contains(group)) {
+        return Topology.nameOf(group) + ": waiting to be sent a replica";
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Until its move has ended, a group may need a replica that is on its way out. One that has
+   * recovered lacks no data, and is not ready only because it has just been let go.
+   */
+  private static boolean counts(GroupStatus replica, Assignment group, String self) {
+    boolean recovers = replica.role() == Role.RECOVERING || replica.role() == Role.STOPPED;
+    return recovers ? group.isHeldBy(self) : group.members().contains(self);
   }
 }

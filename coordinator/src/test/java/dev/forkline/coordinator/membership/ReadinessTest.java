@@ -1,0 +1,56 @@
+package dev.forkline.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.coordinator.placement.Placement;
+import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.replication.GroupStatus;
+import dev.forkline.replication.GroupStatus.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 is moving from c to d, and c is asked whether another node may be stopped. */
+class ReadinessTest {
+  private static final Topology THREE =
+      Topology.found("test", 1, 3, Stream.of("a", "b", "c").map(ReadinessTest::contact).toList());
+  private static final Topology MOVING =
+      Placement.next(THREE.with(contact("d")), List.of("a", "b", "d"), List.of("c"));
+  private static final Topology MOVED = arrived(arrived(MOVING, 0), Topology.METADATA);
+
+  @Test
+  void aReplicaThatMayBeShortOfDataCountsUntilTheMoveHasEnded() {
+    assertThat(behind(Role.RECOVERING, MOVING)).isEqualTo("Shard 0: something");
+    assertThat(behind(Role.STOPPED, MOVING)).isEqualTo("Shard 0: something");
+    assertThat(behind(Role.RECOVERING, MOVED)).isNull();
+  }
+
+  @Test
+  void soDoesOneThatWasWiped() {
+    assertThat(Readiness.replicaMissing("c", List.of(), MOVING))
+        .isEqualTo("Shard 0: waiting to be sent a replica");
+    assertThat(Readiness.replicaMissing("c", List.of(), MOVED)).isNull();
+  }
+
+  @Test
+  void aSoundReplicaThatIsLetGoDoesNotMakeItsNodeUnready() {
+    assertThat(behind(Role.FOLLOWER, MOVING)).isNull();
+    assertThat(behind(Role.FOLLOWER, THREE)).isEqualTo("Shard 0: something");
+  }
+
+  private static @Nullable String behind(Role role, Topology topology) {
+    var replica = new GroupStatus(0, role, null, 1, 1, List.of(), false, "something", Map.of());
+    return Readiness.replicaBehind("c", List.of(replica), topology);
+  }
+
+  private static Topology arrived(Topology topology, int group) {
+    return topology.arrived(group, topology.group(group).moves());
+  }
+
+  private static Contact contact(String id) {
+    return new Contact(id, "z", id + ":1", id + ":2");
+  }
+}
