@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.replication.HostConfig.Tuning;
 import dev.forkline.replication.disk.LogFiles;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.RaftConfigKeys;
@@ -27,9 +28,8 @@ final class Settings {
   private Settings() {}
 
   static RaftProperties of(Path logRoot, Tuning tuning, boolean alone) {
-    var properties = new RaftProperties();
+    var properties = storingIn(logRoot);
     RaftConfigKeys.Rpc.setType(properties, new Transport.Type());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(logRoot.toFile()));
     elections(properties, tuning.electionMillis());
     if (alone) {
       Rpc.setFirstElectionTimeoutMin(properties, millis(10));
@@ -41,6 +41,18 @@ final class Settings {
     LeaderElection.setMemberMajorityAdd(properties, true); // From one member to two.
     RetryCache.setExpiryTime(properties, millis(1_000)); // No append is ever retried.
     return properties;
+  }
+
+  /** Ratis would keep the path as text, split it at each comma, and expand any variable in it. */
+  private static RaftProperties storingIn(Path logRoot) {
+    return new RaftProperties() {
+      @Override
+      public List<File> getFiles(String key, List<File> fallback) {
+        return key.equals(RaftServerConfigKeys.STORAGE_DIR_KEY)
+            ? List.of(logRoot.toFile())
+            : super.getFiles(key, fallback);
+      }
+    };
   }
 
   private static void elections(RaftProperties properties, long electionMillis) {
