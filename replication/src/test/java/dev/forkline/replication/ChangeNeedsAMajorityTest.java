@@ -135,6 +135,42 @@ class ChangeNeedsAMajorityTest extends ClusterStory {
     cluster.assertNothingLost("a", "b", "e");
   }
 
+  /** It seems to have the whole log until the members are asked, and then has no room for any. */
+  @Test
+  void aNewcomerThatFallsBehindAsItIsAdmittedIsGivenUp() throws Exception {
+    cluster.found("a", "b", "c");
+    cluster.awaitNoLag("a");
+    var called = new AtomicBoolean();
+    var asked = new AtomicBoolean();
+    var refusals = new AtomicInteger();
+    var behind = new CompletableFuture<Void>();
+    cluster.wires.add(
+        (call, delivery) -> {
+          if (call.to().equals("c") && call.isProbe() && called.get()) {
+            asked.set(true);
+            behind.copy().completeOnTimeout(null, 1_000, MILLISECONDS).join();
+          }
+          if (!call.to().equals("d") || !(call.request() instanceof Message.Append append)) {
+            return delivery.deliver();
+          }
+          called.set(true);
+          if (!asked.get()) {
+            return new Message.Appended(append.raft().getPreviousLog().getIndex());
+          }
+          if (refusals.getAndIncrement() == 0) {
+            return new Message.Mismatch(0);
+          }
+          behind.complete(null);
+          return new Message.Busy();
+        });
+
+    var change = cluster.beginChange("a", cluster.members("a", "b", "c", "d"), called::get);
+
+    cluster.await("the change to end", change::isDone);
+    cluster.changeMembers("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+  }
+
   @Test
   void aChangeThatWasCalledOffTakesNoFurtherStep() throws Exception {
     cluster.found("a", "b", "c");

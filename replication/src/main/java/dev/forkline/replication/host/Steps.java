@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
@@ -25,6 +26,7 @@ import java.util.stream.Collectors;
  */
 final class Steps {
   private static final long LOOK_MILLIS = 20;
+  private static final long ADMIT_MILLIS = 5_000;
   private static final long CALL_OFF_MILLIS = 5_000;
 
   private final Gate gate;
@@ -89,13 +91,27 @@ final class Steps {
       }
       if (!step.isDone()) {
         try (var _ = begin(from, to)) {
-          engine.admitNewcomer();
-          step.get();
+          admit(step);
         }
       }
       step.get();
     } finally {
       engine.giveUpNewcomer();
+    }
+  }
+
+  /**
+   * Ratis waits without end for a newcomer that has fallen behind again and still answers.
+   * Meanwhile no other change could begin, and no member could leave a farewell.
+   */
+  private void admit(CompletableFuture<?> step)
+      throws IOException, InterruptedException, ExecutionException {
+    engine.admitNewcomer();
+    try {
+      step.get(ADMIT_MILLIS, MILLISECONDS);
+    } catch (TimeoutException e) {
+      engine.giveUpNewcomer(); // This does nothing once the step is in the log.
+      step.get();
     }
   }
 
