@@ -8,4 +8,4 @@ Found by a review of that code, by a model. The tester of the replicated core sh
 - **Test.** `CutLogTest`, which failed without the fix. `BUG_CUT_FORGETS_MEMBERS` in `model/members.pml`. `RandomFaultsTest` now mixes moves with restarts, cuts and old disks: 504 new seeds passed and none failed, 252 with five replicas and 252 with three, over 8,079 moves. They ran as the fixes landed: only those from seed 2400 on had the last code, and groups that grew from one node.
 - **Case.** `replicas/split-brain.mjs` held, then held. It is a race. Both stories of `truncation-forgets-members.patch` passed.
 - **Cost.** One more call into Ratis for a request that overwrites entries.
-- **On the way.** Putting the members back after the call was dropped: the election timer could fire in between. Reading that code also showed that Ratis appends outside its lock, so a vote could be given on the log without entries that were then acknowledged. `Intake` now looks at the term again before it acknowledges. That race was never seen, and has no test.
+- **On the way.** Putting the members back after the call was dropped: the election timer could fire in between. Reading that code also showed that Ratis appends outside its lock, so a vote could be given on the log without entries that were then acknowledged. `Intake` now looks at the term again before it acknowledges. `VoteDuringAppendTest` holds an append at that point and votes meanwhile. It failed without that look.
