@@ -41,9 +41,15 @@ public record HostConfig(
    * is reached.
    *
    * @param electionMillis a follower that hears no leader campaigns after one to three times this
+   * @param stopSeconds the node halts if a replica hangs for this long as it stops
    */
-  public record Tuning(long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes) {
+  public record Tuning(
+      long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes, int stopSeconds) {
     public static final Tuning DEFAULT = new Tuning(500, 20_000, 64L << 20);
+
+    public Tuning(long electionMillis, long snapshotEveryEntries, long snapshotEveryBytes) {
+      this(electionMillis, snapshotEveryEntries, snapshotEveryBytes, 120);
+    }
   }
 
   public HostConfig {

@@ -1,12 +1,16 @@
 package dev.forkline.replication;
 
+import static org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase.STATEMACHINELOGENTRY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.replication.wire.Message;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 
@@ -144,8 +148,7 @@ class MoveElectionTest extends ClusterStory {
     cluster.assertNothingLost("a", "b", "c");
   }
 
-  @Test
-  void aLeaderThatWasElectedInMidChangeLetsGoOfTheMemberThatLeft() throws Exception {
+  private void dropCAcrossAnElection() throws Exception {
     cluster.electionMillis = 1_000;
     cluster.found("a", "b", "c");
     cluster.awaitNoLag("a");
@@ -156,6 +159,32 @@ class MoveElectionTest extends ClusterStory {
     a.log.resign(a.term);
     cluster.await("a to drop c", () -> cluster.status("a").members().size() == 2);
     cluster.wires.heal();
+  }
+
+  @Test
+  void aQuietGroupDoesNotWaitForAMemberThatLeftAcrossAnElection() throws Exception {
+    dropCAcrossAnElection();
+    cluster.changeMembers("a", "b");
+    cluster.replaced.add("c");
+    cluster.kill("c");
+    cluster.await("a record after the members", this::logGoesOnPastTheMembers);
+
+    cluster.restart("a", "b");
+
+    cluster.assertNothingLost("a", "b");
+    assertThat(cluster.ledger("b").entries()).allMatch(entry -> entry.startsWith("last"));
+  }
+
+  private boolean logGoesOnPastTheMembers() throws ReflectiveOperationException {
+    Object division = cluster.inside("a", "supervisor", "gate", "engine", "division");
+    RaftLog log = ((RaftServer.Division) division).getRaftLog();
+    return Stream.of(log.getEntries(0, log.getLastCommittedIndex() + 1))
+        .anyMatch(entry -> entry.getLogEntryBodyCase() == STATEMACHINELOGENTRY);
+  }
+
+  @Test
+  void aLeaderThatWasElectedInMidChangeLetsGoOfTheMemberThatLeft() throws Exception {
+    dropCAcrossAnElection();
     cluster.commit("moved");
 
     cluster.await("c to be sent no more", () -> !cluster.status("a").lag().containsKey("c"));

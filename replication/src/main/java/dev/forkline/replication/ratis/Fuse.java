@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * Acts unless it is closed in time. It counts ticks, so a pause of the process does not burn it.
  */
-final class Fuse implements AutoCloseable {
+public final class Fuse implements AutoCloseable {
   private final Thread thread;
 
   Fuse(int ticks, Duration tick, Runnable action) {

@@ -35,6 +35,13 @@ final class Parts {
     return parts;
   }
 
+  /** A record that every release skips, since no entry has a part with its number. */
+  static ByteString filler(long term) {
+    var record = ByteBuffer.allocate(HEADER_BYTES);
+    record.put(FORMAT).putLong(term).put((byte) -1).put((byte) 1);
+    return UnsafeByteOperations.unsafeWrap(record.array());
+  }
+
   static long term(ByteString record) {
     return record.substring(1, 1 + Long.BYTES).asReadOnlyByteBuffer().getLong();
   }

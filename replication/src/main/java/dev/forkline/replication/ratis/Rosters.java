@@ -72,6 +72,18 @@ final class Rosters {
     return known.roster();
   }
 
+  /** Whether nothing has been logged since the last entry that names the members. */
+  boolean endTheLog() {
+    return division.getRaftConf().getLogEntryIndex() == division.getRaftLog().getNextIndex() - 1;
+  }
+
+  /** Whether the log alone, as a restart leaves it, shows that its last change has ended. */
+  boolean provenByTheLog() throws RaftLogIOException {
+    RaftLog log = division.getRaftLog();
+    return !endTheLog()
+        || search(log, log.getStartIndex(), log.getNextIndex() - 1).previous().isEmpty();
+  }
+
   private Roster search(RaftLog log, long from, long last) throws RaftLogIOException {
     long nextTerm = -1;
     boolean passedTheMachines = false;
