@@ -31,6 +31,7 @@ import dev.forkline.coordinator.membership.Readiness;
 import dev.forkline.coordinator.membership.Recovery;
 import dev.forkline.coordinator.membership.RemovedSeeds;
 import dev.forkline.coordinator.membership.Succession;
+import dev.forkline.coordinator.membership.UsedTerms;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.metadata.MetadataReplica;
@@ -216,6 +217,7 @@ final class Parts {
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
     Bystanders.answer(mesh, host);
+    UsedTerms.watch(mesh, host);
     recovery = new Recovery(mesh, host, allegiance);
     invitations = new Invitations(mesh, metadata, shards);
     mover =

@@ -11,6 +11,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.Room;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class Mesh implements Peers, Link.Handler {
   private final Detours detours = new Detours(this::direct, this);
   private long beats;
   private volatile @Nullable String clusterOnDisk;
+  private volatile BiConsumer<Peer, Map<Integer, Long>> claimWatcher = (_, _) -> {};
   private volatile boolean fit;
   private volatile Set<String> members = Set.of();
   private volatile List<String> holders = List.of();
@@ -122,6 +124,11 @@ public final class Mesh implements Peers, Link.Handler {
   public void disclaim(int group) {
     leads.remove(group);
     claimsChanged();
+  }
+
+  /** Sets who is given each beat's claims, with the process that made them. It must not block. */
+  public void watchClaims(BiConsumer<Peer, Map<Integer, Long>> watcher) {
+    claimWatcher = watcher;
   }
 
   /** Called at every pulse. */
@@ -392,6 +399,7 @@ public final class Mesh implements Peers, Link.Handler {
       dialling.add(beat.metadataLeader());
     }
     directory.update(id, neighbour::leads);
+    claimWatcher.accept(conversation.link().peer(), beat.leads());
   }
 
   private void lost(String id, Neighbour neighbour) {

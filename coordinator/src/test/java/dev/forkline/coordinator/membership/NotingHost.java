@@ -81,6 +81,11 @@ final class NotingHost implements Host {
     }
 
     @Override
+    public void skipTerms(long term, long through) {
+      notes.add("skip from " + term + " past " + through);
+    }
+
+    @Override
     public void fail(Throwable cause) {
       notes.add("fail");
     }

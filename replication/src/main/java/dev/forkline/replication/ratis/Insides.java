@@ -109,7 +109,7 @@ final class Insides {
 
   /** Fails a change of members whose newcomer is still catching up, if there is one. */
   static void giveUpNewcomer(RaftServer.Division division) throws IOException {
-    Object leader = ofRole(division, "leaderState");
+    LeaderState leader = leaderState(division);
     if (leader != null && (boolean) call(leader, "inStagingState")) {
       Object staging = get(leader, "stagingState");
       Object noProgress = method(staging, "fail", 1).getParameterTypes()[0].getEnumConstants()[0];
@@ -119,10 +119,14 @@ final class Insides {
 
   /** Stops a leader's senders to those that are no members. No change may be open. */
   static void dropOtherSenders(RaftServer.Division division) throws IOException {
-    Object leader = ofRole(division, "leaderState");
+    LeaderState leader = leaderState(division);
     if (leader != null && !(boolean) call(leader, "inStagingState")) {
       call(leader, "updateSenders", division.getRaftConf());
     }
+  }
+
+  static @Nullable LeaderState leaderState(RaftServer.Division division) {
+    return (LeaderState) ofRole(division, "leaderState");
   }
 
   /** Has a leader step down to a later term. It needs no lock. */
