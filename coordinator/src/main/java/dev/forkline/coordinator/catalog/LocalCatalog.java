@@ -6,6 +6,7 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's latest catalog, indexed for the leaders, which ask at every step. Thread-safe. */
@@ -62,6 +64,18 @@ public final class LocalCatalog implements Catalog {
   public @Nullable Program program(String namespace, String runbook) {
     OpenNamespace in = state().volumes().open(namespace);
     return in == null ? null : in.program(runbook);
+  }
+
+  @Override
+  public long shortestDeadlineMillis(String namespace, String tool) {
+    Namespace in = state().namespaces().get(namespace);
+    return Stream.ofNullable(in)
+        .flatMap(found -> found.callersOf(tool).keySet().stream())
+        .flatMap(runbook -> Stream.ofNullable(program(namespace, runbook)))
+        .mapToLong(program -> Runbook.of(program.runbook()).deadlineMillis())
+        .filter(millis -> millis > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** A copy that is not current may lack a closing, so that is asked first. */

@@ -70,12 +70,17 @@ public interface Gate {
   /**
    * The call that is asked for.
    *
-   * @param hurried whether it is a write that can no longer wait for guesses to leave its server
+   * @param patientUntil for a write, until when it may wait for guesses to leave its server
    */
   record Target(
-      String namespace, String runbook, Tool tool, Json args, Priority priority, boolean hurried) {
+      String namespace,
+      String runbook,
+      Tool tool,
+      Json args,
+      Priority priority,
+      long patientUntil) {
     public Target(String namespace, String runbook, Tool tool, Json args, Priority priority) {
-      this(namespace, runbook, tool, args, priority, false);
+      this(namespace, runbook, tool, args, priority, Long.MAX_VALUE);
     }
 
     public Target(String namespace, String runbook, Tool tool, Json args) {

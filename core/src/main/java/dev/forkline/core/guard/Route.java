@@ -8,4 +8,4 @@ import dev.forkline.core.guard.servers.ServerGate;
  *
  * @param serverLimit what an operator has declared for the server, or 0
  */
-record Route(ServerGate server, String path, int serverLimit, Care care) {}
+record Route(ServerGate server, String path, int serverLimit, Care care, long patientUntil) {}

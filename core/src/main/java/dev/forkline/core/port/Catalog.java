@@ -15,6 +15,11 @@ public interface Catalog {
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 
+  /** The shortest {@code deadline} of the runbooks that call this tool, or the largest long. */
+  default long shortestDeadlineMillis(String namespace, String tool) {
+    return Long.MAX_VALUE;
+  }
+
   /** False while this copy may lack a change that has been answered. Ask it first. */
   default boolean isCurrent() {
     return true;

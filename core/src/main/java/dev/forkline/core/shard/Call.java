@@ -721,6 +721,10 @@ final class Call implements Outlook.Call {
     return winner == null ? 0 : winner.tookMillis;
   }
 
+  long crowdedMillis() {
+    return time.crowdedMillis(sentAt());
+  }
+
   int tries() {
     return tries;
   }

@@ -37,6 +37,8 @@ final class Delivery {
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
+  private static final int PARTS_OF_A_DEADLINE = 10;
+
   private final Context context;
   private final KeptOrder kept;
   private final Runnable onForgotten;
@@ -59,10 +61,7 @@ final class Delivery {
   /** The definition with which that step's workflow began. */
   private @Nullable Tool pinnedTool;
 
-  /** From then on it waits for no guess, or guesses could make its workflow miss the deadline. */
-  private long hurryAt = Alarms.NEVER;
-
-  private boolean hurried;
+  private long workflowDeadline = Alarms.NEVER;
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private long queuedAt;
@@ -140,8 +139,7 @@ final class Delivery {
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
   void attach(
       Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
-    long now = context.now();
-    hurryAt = deadline == Alarms.NEVER ? deadline : now + (deadline - now) / 2;
+    workflowDeadline = deadline;
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -338,12 +336,6 @@ final class Delivery {
       return;
     }
     boundWorkerDueBy = Alarms.NEVER;
-    if (!hurried && context.now() >= hurryAt) {
-      hurried = true;
-      if (ticket != null && !ticket.isGranted()) {
-        leaveQueue();
-      }
-    }
     if (ticket == null) {
       ticket = context.queue(target(), order().workflowStartedAt(), this::wake);
       queuedAt = context.now();
@@ -351,9 +343,6 @@ final class Delivery {
     // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
       kept.putDown();
-      if (!hurried && hurryAt != Alarms.NEVER) {
-        alarm.ringBy(hurryAt);
-      }
       return;
     }
     if (!kept.takeUp(this::wake)) {
@@ -581,6 +570,21 @@ final class Delivery {
         tool(),
         ArgsPortions.bucketOf(tool(), this::args),
         Priority.of(order().priority()),
-        hurried);
+        patientUntil());
+  }
+
+  /**
+   * A wait for guesses may use only a small part of the time to a deadline. That goes for other
+   * workflows' too, if they may be waiting for its key or its place.
+   */
+  private long patientUntil() {
+    long left = workflowDeadline == Alarms.NEVER ? Alarms.NEVER : workflowDeadline - context.now();
+    if (order().sharedKey() != null
+        || tool().maxRate() > 0
+        || context.node.gate().countsExactly(tool())) {
+      left =
+          Math.min(left, context.node.catalog().shortestDeadlineMillis(namespace(), tool().name()));
+    }
+    return left == Alarms.NEVER ? left : context.now() + left / PARTS_OF_A_DEADLINE;
   }
 }

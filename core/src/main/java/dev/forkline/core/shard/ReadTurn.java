@@ -56,6 +56,7 @@ final class ReadTurn implements Turn {
   // Of the rounds of a poll that are over.
   private int earlierTries;
   private long earlierToolMillis;
+  private long crowdedMillis;
 
   ReadTurn(Run run, Entry entry, Demand.Calls demand) {
     this.run = run;
@@ -155,7 +156,9 @@ final class ReadTurn implements Turn {
   private long pollEnd() {
     Poll poll = step.poll();
     long cameAt = run.prefix().confirmedAt();
-    return poll == null ? Alarms.NEVER : entry.context().endOf(cameAt, cameAt + poll.forMillis());
+    return poll == null
+        ? Alarms.NEVER
+        : entry.context().endOf(cameAt, cameAt + poll.forMillis()) + crowdedMillis;
   }
 
   private static Roster.Row row(Call ended) {
@@ -215,6 +218,7 @@ final class ReadTurn implements Turn {
     long next = entry.context().now() + poll.everyMillis();
     // A reply that was slow on its way back says nothing of the rounds that were due meanwhile.
     Call call = calls.getFirst();
+    crowdedMillis += call.crowdedMillis();
     long answeredAt = Math.max(roundAt, call.sentAt() + call.tookMillis());
     // The calls' own time does not cost it the last round that its pauses have room for.
     if (answeredAt >= pollEnd() || (round + 1) * poll.everyMillis() > poll.forMillis()) {

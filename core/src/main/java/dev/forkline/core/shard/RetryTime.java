@@ -85,6 +85,11 @@ final class RetryTime {
     return excused;
   }
 
+  /** For how long guesses had crowded it out by this time, as far as that is excused. */
+  long crowdedMillis(long time) {
+    return Math.clamp(time - Math.min(time, crowdedSince), 0, CROWDED_MILLIS);
+  }
+
   /** Whether the next attempt is due. If so, it leaves out how long the cluster took to see it. */
   boolean takeIfDue(long now) {
     if (now >= retryAt && dueAt != NOT_DUE) {

@@ -35,13 +35,14 @@ class CrowdedServerTest {
   }
 
   private Gate.Permit ask(int shard, String fields) {
-    return ask(shard, fields, false);
+    return ask(shard, fields, Long.MAX_VALUE);
   }
 
-  private Gate.Permit ask(int shard, String fields, boolean hurried) {
+  private Gate.Permit ask(int shard, String fields, long patientUntil) {
     String source = "{'kind':'tool','name':'other','url':'http://127.0.0.1/other'," + fields + "}";
     Tool tool = Tool.of(Json.parse(source.replace('\'', '"')));
-    var target = new Gate.Target("default", "triage", tool, Json.NULL, Priority.NORMAL, hurried);
+    var target =
+        new Gate.Target("default", "triage", tool, Json.NULL, Priority.NORMAL, patientUntil);
     return site.leaderOf(shard).guard.confirmed(target, 0, () -> {}, site.now);
   }
 
@@ -59,10 +60,17 @@ class CrowdedServerTest {
   }
 
   @Test
-  void butNotOneThatIsHurried() {
+  void butNotPastItsPatienceThoughAnotherWaitsBeforeIt() {
     fillWithGuesses(4);
+    Gate.Permit patient = ask("'effect':'write'");
+    Gate.Permit hurried = ask(0, "'effect':'write'", site.now + 1_000);
 
-    assertThat(ask(0, "'effect':'write'", true).isGranted()).isTrue();
+    site.run(900);
+    assertThat(hurried.isGranted()).isFalse();
+    site.run(400);
+    assertThat(hurried.isGranted()).isTrue();
+    assertThat(patient.isGranted()).isFalse();
+    assertThat(ask(0, "'effect':'write'", site.now).isGranted()).isTrue();
   }
 
   @Test

@@ -10,17 +10,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
   @Test
-  void guessesHoldAWriteForHalfOfTheTimeThatIsLeftAtMost() {
+  void guessesHoldAWriteForATenthOfTheTimeThatIsLeftAtMostAndItKeepsItsTurn() {
     var story = new Story("deadline: 10s\nsteps: [{id: look, tool: logs}, {id: wake, tool: page}]");
     story.submit("a");
     story.pass(2_000);
-    story.permits.filledByGuesses = true;
+    story.permits.full = true;
+    story.permits.patientUntil.clear();
+    long turnAt = story.now();
     story.reply("look", "1");
 
-    story.pass(3_900);
-    assertThat(story.writes).isEmpty();
-    story.pass(1_000);
-    assertThat(story.writes).hasSize(1);
+    story.pass(7_000);
+
+    assertThat(story.permits.patientUntil).containsExactly(turnAt + 800);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "max_concurrency", "max_rate", "nothing"})
+  void soTheyDoOneThatHoldsWhatAWorkflowWithADeadlineMayNeed(String held) {
+    String key = held.equals("key") ? ", idempotency_key: k, idempotency_window: 1h" : "";
+    var story = new Story("steps: [{id: wake, tool: page" + key + "}]");
+    story.stage.othersDeadlineMillis = 10_000;
+    if (held.startsWith("max")) {
+      story.stage.redefine("page", held, 1);
+    }
+
+    story.submit("a");
+
+    assertThat(story.permits.patientUntil)
+        .containsExactly(held.equals("nothing") ? Long.MAX_VALUE : story.now() + 1_000);
   }
 
   @ParameterizedTest

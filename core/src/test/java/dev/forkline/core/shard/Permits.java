@@ -16,8 +16,8 @@ final class Permits implements Gate {
   /** While true, confirmed calls queue. */
   boolean full;
 
-  /** While true, writes queue unless they are hurried. */
-  boolean filledByGuesses;
+  /** Of each confirmed call that was asked for. */
+  final List<Long> patientUntil = new ArrayList<>();
 
   boolean refusingGuesses;
   boolean crowded;
@@ -41,9 +41,9 @@ final class Permits implements Gate {
 
   @Override
   public Permit confirmed(Target target, long workflowStartedAt, Runnable onGrant, long now) {
-    boolean waits = full || (filledByGuesses && !target.hurried());
-    var permit = new Counted(!waits);
-    if (waits) {
+    patientUntil.add(target.patientUntil());
+    var permit = new Counted(!full);
+    if (full) {
       queue.add(() -> permit.granted = true);
       queue.add(onGrant);
     }

@@ -290,6 +290,25 @@ class RetryTimeTest {
   }
 
   @Test
+  void norAnyOfAPollsTime() {
+    var story = started("{id: look, tool: owners, until: output.ok, every: 1s, for: 10s}");
+    story.permits.crowded = true;
+    for (int seconds = 0; seconds < 15; seconds++) {
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(1_000);
+    }
+    for (int sent = story.reads.size(); story.reads.size() == sent; ) {
+      story.end(story.reads.getLast(), ERROR);
+      story.pass(100);
+    }
+    story.permits.crowded = false;
+
+    story.reply("look", "{'ok': false}");
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
   void aPollsRetriesEndWithItsFor() {
     var story = started("{id: look, tool: owners, until: output.ok, every: 1s, for: 2s}");
     for (int millis = 0; millis < 2_100; millis++) {

@@ -39,6 +39,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+  long othersDeadlineMillis = Long.MAX_VALUE;
 
   /** Who gets the next call that any worker may have. */
   WorkerId picked = Story.WORKER;
@@ -130,6 +131,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public @Nullable Program program(String namespace, String name) {
     return name.startsWith("story") ? Program.of(runbook, tools) : null;
+  }
+
+  @Override
+  public long shortestDeadlineMillis(String namespace, String tool) {
+    return othersDeadlineMillis;
   }
 
   @Override

@@ -40,6 +40,7 @@ public final class Visit {
   volatile boolean crowdedOut;
 
   Care care = Care.NONE;
+  long patientUntil;
   long tookMillis = OPEN;
   boolean failed;
   boolean late;
