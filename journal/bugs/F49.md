@@ -1,6 +1,6 @@
 # F49. The cluster's delays still used up `retry_for`
 
-Found by a tester of the core. It is what remained of [P1](P1.md).
+Found by a tester of the core, and by one of the operator's tools. It is what remained of [P1](P1.md).
 
 - **Showed.** After 35 s with no worker, with no coordinator or under a hold, a write failed at its next 429. After the outage, so did a read.
 - **Cause.** A write's time was extended only for an attempt's way to the tool and back. A read logged only a wait that had begun, so its next leader counted the outage.

@@ -1,6 +1,6 @@
 # F50. A refused guess used up a deadline
 
-Found by a tester of clients and connectors. It is what remained of [F19](F19.md).
+Found by a tester of clients and connectors, and by one of the core. It is what remained of [F19](F19.md).
 
 - **Showed.** A guess got `Retry-After: 30`. The step waited that out, the deadline of 15 s passed, and nobody was paged.
 - **Cause.** The pause was weighed only against `retry_for`.

@@ -46,7 +46,7 @@ public final class Runbook extends Definition {
   private Runbook(Json source, Field runbook, Catalog catalog) {
     super("runbook", FIELDS, source, runbook);
     inputs = new Inputs(runbook.get("inputs"));
-    deadlineMillis = runbook.get("deadline").positiveMillis(0);
+    deadlineMillis = deadlineIn(runbook);
 
     Field prepare = runbook.get("prepare");
     prepares =
@@ -91,6 +91,15 @@ public final class Runbook extends Definition {
         new Runbook(source, Field.root(source.tree(), "a runbook", mistakes), Catalog.OPEN);
     Mistake.requireNone(mistakes);
     return runbook;
+  }
+
+  /** The {@link #deadlineMillis} of a stored source, with nothing compiled. */
+  public static long deadlineMillisOf(Json source) {
+    return deadlineIn(Field.root(source.tree(), "a runbook", new ArrayList<>()));
+  }
+
+  private static long deadlineIn(Field runbook) {
+    return runbook.get("deadline").positiveMillis(0);
   }
 
   /** Every mistake in a definition. */

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
@@ -68,11 +69,16 @@ public final class LocalCatalog implements Catalog {
 
   @Override
   public long shortestDeadlineMillis(String namespace, String tool) {
+    return index.deadlines.computeIfAbsent(
+        Level.tool(namespace, tool), _ -> findShortestDeadline(namespace, tool));
+  }
+
+  private long findShortestDeadline(String namespace, String tool) {
     Namespace in = state().namespaces().get(namespace);
     return Stream.ofNullable(in)
         .flatMap(found -> found.callersOf(tool).keySet().stream())
         .flatMap(runbook -> Stream.ofNullable(program(namespace, runbook)))
-        .mapToLong(program -> Runbook.of(program.runbook()).deadlineMillis())
+        .mapToLong(program -> Runbook.deadlineMillisOf(program.runbook()))
         .filter(millis -> millis > 0)
         .min()
         .orElse(Long.MAX_VALUE);
@@ -158,6 +164,7 @@ public final class LocalCatalog implements Catalog {
     final Set<Level> held;
     final Map<String, Integer> serverLimits;
     final Map<Level, Guessing> guessing;
+    final Map<Level, Long> deadlines = new ConcurrentHashMap<>();
 
     /** Most changes leave the lists of controls as they are, and so their indexes too. */
     @SuppressWarnings("ReferenceEquality")

@@ -369,6 +369,9 @@ final class Call implements Outlook.Call {
     var attempt =
         new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
     add(attempt);
+    if (kind == Attempt.Kind.HEDGE) {
+      attempts.stream().filter(this::isAwaited).forEach(open -> open.doubled = true);
+    }
     reads.wakeAt(permit.lostAt());
     if (sharer != null) {
       sharer.onSending(
@@ -423,6 +426,7 @@ final class Call implements Outlook.Call {
           }
         }
         case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
+        case Outcome.Rejected _ when attempt.doubled -> failures++; // No hedge follows a failure.
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason);
         case Outcome.Unknown(String reason, _) -> retry(attempt, reason);

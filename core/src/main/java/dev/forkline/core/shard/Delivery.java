@@ -61,7 +61,8 @@ final class Delivery {
   /** The definition with which that step's workflow began. */
   private @Nullable Tool pinnedTool;
 
-  private long workflowDeadline = Alarms.NEVER;
+  /** Until when its step's writes may wait for guesses, as far as its own workflow goes. */
+  private long patientUntil = Alarms.NEVER;
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private long queuedAt;
@@ -138,8 +139,14 @@ final class Delivery {
 
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
   void attach(
-      Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
-    workflowDeadline = deadline;
+      Step waiting,
+      Tool pinned,
+      long turnAt,
+      long deadline,
+      Supplier<Tool> definition,
+      Runnable listener) {
+    patientUntil =
+        deadline == Alarms.NEVER ? deadline : turnAt + (deadline - turnAt) / PARTS_OF_A_DEADLINE;
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -578,13 +585,16 @@ final class Delivery {
    * workflows' too, if they may be waiting for its key or its place.
    */
   private long patientUntil() {
-    long left = workflowDeadline == Alarms.NEVER ? Alarms.NEVER : workflowDeadline - context.now();
-    if (order().sharedKey() != null
-        || tool().maxRate() > 0
-        || context.node.gate().countsExactly(tool())) {
-      left =
-          Math.min(left, context.node.catalog().shortestDeadlineMillis(namespace(), tool().name()));
-    }
-    return left == Alarms.NEVER ? left : context.now() + left / PARTS_OF_A_DEADLINE;
+    boolean awaited =
+        order().sharedKey() != null
+            || tool().maxRate() > 0
+            || context.node.gate().countsExactly(tool());
+    long others =
+        awaited
+            ? context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
+            : Alarms.NEVER;
+    return others == Alarms.NEVER
+        ? patientUntil
+        : Math.min(patientUntil, context.now() + others / PARTS_OF_A_DEADLINE);
   }
 }

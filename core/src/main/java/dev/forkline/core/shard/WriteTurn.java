@@ -238,7 +238,12 @@ final class WriteTurn implements Turn {
         }
       }
       delivery.attach(
-          step, run.prefix().pinnedTool(step), run.deadline(), this::currentTool, run::wake);
+          step,
+          run.prefix().pinnedTool(step),
+          entry.turnAt(),
+          run.deadline(),
+          this::currentTool,
+          run::wake);
     }
     return pollDelivery(delivery);
   }

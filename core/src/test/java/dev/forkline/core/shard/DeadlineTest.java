@@ -24,6 +24,18 @@ class DeadlineTest {
     assertThat(story.permits.patientUntil).containsExactly(turnAt + 800);
   }
 
+  @Test
+  void theItemsOfAListShareThatTime() {
+    var story = new Story("deadline: 10s\nsteps: [{id: wake, tool: page, for_each: [1, 2]}]");
+    story.submit("a");
+    long until = story.now() + 1_000;
+    story.pass(2_000);
+
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.permits.patientUntil).containsExactly(until, until);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"key", "max_concurrency", "max_rate", "nothing"})
   void soTheyDoOneThatHoldsWhatAWorkflowWithADeadlineMayNeed(String held) {

@@ -171,6 +171,32 @@ class RetryTimeTest {
     assertThat(story.status("a")).isEqualTo(Status.RUNNING);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aToolThatRejectsOneOfTwoOpenAttemptsFailsNoStep(boolean hedge) {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+
+    story.end(story.reads.get(hedge ? 1 : 0), new Outcome.Rejected("HTTP 409", true));
+    story.end(story.reads.get(hedge ? 0 : 1), Story.success("1"));
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void oneThatRejectsBothIsAskedOnceAlone() {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+      story.end(story.reads.get(attempt), new Outcome.Rejected("HTTP 404", false));
+    }
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
   @Test
   void aPauseThatComesAfterItsStepsTimeoutIsKeptToo() {
     var story = started("{id: look, tool: owners, timeout: 1s}");

@@ -1,0 +1,9 @@
+# F56. A tool's 4xx to a hedge failed the step
+
+Found by a tester of the core.
+
+- **Showed.** A tool answered 409 to a copy of a query that was still running. 12 of 150 workflows failed and paged nobody, though their first attempts succeeded.
+- **Cause.** The first refusal of any attempt decided the step.
+- **Fix.** The refusal of a hedge, or of the attempt beside it, decides nothing. If both are refused, one more attempt is made alone.
+- **Test.** `RetryTimeTest.aToolThatRejectsOneOfTwoOpenAttemptsFailsNoStep` and `oneThatRejectsBothIsAskedOnceAlone`, which failed before.
+- **Cost.** A hedged read that is rightly refused takes a third call.
