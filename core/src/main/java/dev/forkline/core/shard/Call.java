@@ -645,6 +645,15 @@ final class Call implements Outlook.Call {
     return freshFrom;
   }
 
+  /** The term of the leader that sent the attempt which gave its result, or 0. */
+  long answeredInTerm() {
+    return winner == null ? 0 : winner.id.term();
+  }
+
+  boolean hasAttemptBefore(long term) {
+    return attempts.stream().anyMatch(attempt -> attempt.id.term() < term);
+  }
+
   boolean isWinner(Attempt attempt) {
     return attempt.equals(winner);
   }

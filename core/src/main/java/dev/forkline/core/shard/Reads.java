@@ -15,6 +15,7 @@ import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.sharing.Milestone;
 import dev.forkline.core.speculation.Planner;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Submission;
@@ -53,6 +54,10 @@ final class Reads {
   private final Errands errands;
   final Pauses pauses = new Pauses();
   private final @Nullable Precedents precedents;
+
+  /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
+  private long serialTerm;
+
   private ReadsOwner owner;
   private Prefix prefix;
 
@@ -238,7 +243,9 @@ final class Reads {
   /** Takes over an earlier leader's read, unless no step could use it. */
   boolean adopt(WorkerId worker, FromWorker.HeldRead held, long sentAt) {
     Version version = held.version();
-    if (!version.nonce().equals(prefix.submission().nonce()) || version.step() < prefix.length()) {
+    if (!version.nonce().equals(prefix.submission().nonce())
+        || version.step() < prefix.length()
+        || held.call().term() < serialTerm) {
       return false;
     }
     Step step = prefix.runbook().steps().get(version.step());
@@ -284,7 +291,10 @@ final class Reads {
       // The step's output stays on the heap until it is committed.
       context.journal.eventually(prefix.submission().key().namespace(), room::close);
     }
-    retire(call -> call.version().step() <= step, used);
+    if (prefix.submission().mode() == Mode.SERIAL) {
+      used.forEach(call -> serialTerm = Math.max(serialTerm, call.answeredInTerm()));
+    }
+    retire(call -> call.version().step() <= step || call.hasAttemptBefore(serialTerm), used);
   }
 
   void retire(Predicate<Call> isOver, List<Call> used) {

@@ -1,0 +1,9 @@
+# F61. Serial mode committed a read from before its turn
+
+Found by the promises checker, run by a tester of the core.
+
+- **Showed.** A leader with no majority made two reads that it could not commit. Its successor made the first again, and took the old reply for the second, so the later step showed the older world.
+- **Cause.** An adopted call was judged by `fresh_for` alone, in every mode.
+- **Fix.** In serial mode, once a step has used a reply from some term, the calls of earlier terms are dropped.
+- **Test.** `SerialAdoptionTest`, which failed before.
+- **Cost.** Such a read is made again. The term is not logged, so a third leader that finds the first one's reply still at its worker goes by `fresh_for`.
