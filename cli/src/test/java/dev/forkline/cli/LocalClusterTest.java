@@ -111,7 +111,13 @@ class LocalClusterTest {
         .contains("has left");
     forkline("members", "add", "c1", "--dir", cluster).exits(0);
 
-    forkline("approve", "w", "--dir", cluster).exits(0);
+    // The shards are still moving, so its answer may be lost, and its second try come too late.
+    assertThat(forkline("approve", "w", "-m", "mine", "--dir", cluster).exit())
+        .isIn(Exit.OK, Exit.UNAVAILABLE);
+    forkline("watch", "w", "--dir", cluster).exits(0);
+    JsonNode state = forkline("get", "w", "--json", "--dir", cluster).exits(0).json();
+    assertThat(state.path("status").asText()).isEqualTo("completed");
+    assertThat(state.at("/steps/0/output/comment").asText()).isEqualTo("mine");
   }
 
   @Test
