@@ -6,3 +6,4 @@ Found by a tester of the operator's tools.
 - **Cause.** The doubt gives the old cluster's possible attempt a number, so [C3](C3.md)'s rule took the write for one that had left.
 - **Fix.** A write has never left while it has no time of a first release. The doubt no longer sets one.
 - **Test.** `RestoreTest.aWriteThatWaitedForAPersonGoesToItsMendedTool`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.

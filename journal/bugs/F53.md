@@ -6,3 +6,4 @@ Found by a tester of clients and connectors. It came with [F40](F40.md).
 - **Cause.** To stop waiting for guesses, the write left its queue and joined it again, whatever it had been waiting for.
 - **Fix.** It asks once, and tells the gate until when it may wait for guesses.
 - **Test.** `DeadlineTest.guessesHoldAWriteForATenthOfTheTimeThatIsLeftAtMostAndItKeepsItsTurn` and `CrowdedServerTest.butNotPastItsPatienceThoughAnotherWaitsBeforeIt`. They replace F40's two, and use the new interface, so they could not be run before the fix.
+- **Case.** The finder's script holds for the token, 1 run of 1.

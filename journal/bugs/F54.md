@@ -6,4 +6,5 @@ Found by a tester of clients and connectors, and by one of the core. It is what 
 - **Cause.** The bound looked only at the write's own workflow, and left its later steps too little.
 - **Fix.** The bound is a tenth, for all the items of a step together. A write that holds a key or a declared limit also goes by the shortest deadline of any runbook that calls its tool.
 - **Test.** `DeadlineTest.soTheyDoOneThatHoldsWhatAWorkflowWithADeadlineMayNeed`, `theItemsOfAListShareThatTime`, `ShortestDeadlineTest`.
+- **Case.** The finders' three scripts hold, with the key and the place too, 1 run each.
 - **Cost.** At a server that guesses have really filled, such a write is sent sooner, and may end in doubt. Any wait can still cost a workflow that has less than a tenth of its deadline to spare. To avoid both, guesses would have to stay off every server that takes writes.

@@ -6,4 +6,5 @@ Found by a tester of clients and connectors. It is what remained of [F36](F36.md
 - **Cause.** The crowded-out attempts were left out of `retry_for`, but not out of `for`.
 - **Fix.** A poll's end moves by that time. Its number of rounds is bounded as before.
 - **Test.** `RetryTimeTest.norAnyOfAPollsTime`, which fails without the fix.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** A new leader does not know of the move.

@@ -6,4 +6,5 @@ Found by a tester of the core.
 - **Cause.** The first refusal of any attempt decided the step.
 - **Fix.** The refusal of a hedge, or of the attempt beside it, decides nothing. If both are refused, one more attempt is made alone.
 - **Test.** `RetryTimeTest.aToolThatRejectsOneOfTwoOpenAttemptsFailsNoStep` and `oneThatRejectsBothIsAskedOnceAlone`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** A hedged read that is rightly refused takes a third call.

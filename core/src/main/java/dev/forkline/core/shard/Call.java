@@ -282,7 +282,8 @@ final class Call implements Outlook.Call {
       return;
     }
     // If that attempt was not the serial run's, the serial run's own would have taken as long.
-    time.start(reads.turnAt() + Math.max(limits.timeoutMillis(), limits.retryForMillis()));
+    long begunAt = Math.max(reads.turnAt(), abandoned.repliedAt - limits.timeoutMillis());
+    time.start(begunAt + Math.max(limits.timeoutMillis(), limits.retryForMillis()));
     if (context.now() < time.until()) {
       reads.wakeAt(time.until());
     } else if (isAbandonedAtTool()) {

@@ -236,6 +236,24 @@ class RetryTimeTest {
   }
 
   @Test
+  void anEarlyAttemptThatWasSlowToReachItsToolUsesNoneOfIt() {
+    var story =
+        new Story(
+            "steps: [{id: slow, tool: logs}, {id: look, tool: owners, timeout: 1s, retry_for: 6s}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.permits.full = true;
+    story.reply("slow", "1");
+    story.pass(3_000);
+    story.report(new FromWorker.ReadOverdue(story.readsOf("look").getFirst().call().id()));
+    story.pass(4_999);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    story.pass(1);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
   void aRetryDoesNotWaitForLongBehindItsOwnEarlyAttempt() {
     var story =
         new Story(
