@@ -3,7 +3,6 @@ package dev.forkline.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -44,14 +43,65 @@ class LateCopiesTest {
   }
 
   @Test
-  @KnownBug("F41")
   void aDeletionThatWasRefusedDoesNotUndoALaterDefinition() {
     team.send("DELETE", "/tools/new", "", SECOND).expect(404);
     team.put("/tools/new", "effect: write\nurl: " + RIG.tools.url("/page")).expect(201);
 
-    team.send("DELETE", "/tools/new", "", FIRST);
+    team.send("DELETE", "/tools/new", "", FIRST).expect(409);
 
     team.get("/tools/new").expect(200);
+  }
+
+  @Test
+  void aThirdTryIsRefusedAsTheSecondWas() {
+    team.send("DELETE", "/tools/new", "", SECOND).expect(404);
+    team.send("DELETE", "/tools/new", "", SECOND).expect(404);
+  }
+
+  @Test
+  void aRunbookThatLackedItsToolDoesNotUndoALaterOne() {
+    String old = "steps: [{id: old, tool: new}]";
+    team.put("/runbooks/triage", old, SECOND).expect(400);
+    team.put("/tools/new", "effect: read\nurl: " + RIG.tools.url("/echo")).expect(201);
+    team.put("/runbooks/triage", "steps: [{id: later, tool: new}]").expect(201);
+
+    team.put("/runbooks/triage", old, FIRST).expect(409);
+
+    assertThat(team.get("/runbooks/triage").expect(200).at("/document/steps/0/id").asText())
+        .isEqualTo("later");
+  }
+
+  @Test
+  void aChangeThatLackedItsNamespaceIsNotMadeOnceThatExists() {
+    Client later = team.under("-later");
+    later.put("/hold", "{}", SECOND).expect(404);
+    later.put("", "{}").expect(201);
+
+    later.put("/hold", "{}", FIRST).expect(409);
+
+    assertThat(later.get("/controls").expect(200).get("holds")).isEmpty();
+  }
+
+  @Test
+  void aNamespaceThatWasInUseIsNotDeletedOnceItIsIdle() {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    team.put("/workflows/open", "{'runbook': 'nap'}").expect(201);
+    team.send("DELETE", "", "", SECOND).expect(409);
+    team.post("/workflows/open/cancel", "{}").expect(200);
+
+    team.send("DELETE", "", "", FIRST).expect(409);
+
+    team.put("/workflows/next", "{'runbook': 'nap'}").expect(201);
+  }
+
+  @Test
+  void aChangeThatWasMadeIsNotReportedAsRefused() {
+    String calling = "steps: [{id: look, tool: echo}]";
+    team.put("/runbooks/triage", calling, FIRST).expect(201);
+    team.send("DELETE", "/runbooks/triage", "").expect(204);
+    team.send("DELETE", "/tools/echo", "").expect(204);
+
+    team.put("/runbooks/triage", calling, SECOND).expect(503);
   }
 
   @Test

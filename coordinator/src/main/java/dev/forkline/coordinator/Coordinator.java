@@ -109,8 +109,13 @@ public interface Coordinator extends AutoCloseable {
   /** Completes once every node has the change, or knows that its copy is not current. */
   CompletableFuture<Verdict> change(Command command);
 
-  /** Refuses if the namespace has an open workflow. {@code by} names the token that asks. */
-  CompletableFuture<Verdict> deleteNamespace(String namespace, String by);
+  /**
+   * Refuses if the namespace has an open workflow.
+   *
+   * @param by names the token that asks
+   * @param command a {@link Command#id}, which all tries of one request share
+   */
+  CompletableFuture<Verdict> deleteNamespace(String namespace, String by, String command);
 
   /**
    * Null if every replica on this node has caught up and votes, and the node has taken on its share
@@ -140,11 +145,13 @@ public interface Coordinator extends AutoCloseable {
   /**
    * Starts moving a coordinator's replicas away, whether it is alive or dead. It can be stopped
    * once {@link #status} no longer lists it.
+   *
+   * @param command a {@link Command#id}. Nothing is done if it, or its refusal, has been noted.
    */
-  CompletableFuture<Verdict> removeCoordinator(String id);
+  CompletableFuture<Verdict> removeCoordinator(String id, String command);
 
   /** Undoes {@link #removeCoordinator}. A coordinator with a new id joins without this. */
-  CompletableFuture<Verdict> readmitCoordinator(String id);
+  CompletableFuture<Verdict> readmitCoordinator(String id, String command);
 
   /**
    * The operator's word that the replicas which do not answer hold nothing that the others lack.

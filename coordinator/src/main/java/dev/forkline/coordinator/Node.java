@@ -11,6 +11,7 @@ import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
 import dev.forkline.coordinator.workers.ReplyIntake;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
@@ -75,8 +76,8 @@ final class Node implements Coordinator {
   }
 
   @Override
-  public CompletableFuture<Verdict> deleteNamespace(String namespace, String by) {
-    return parts.deletion.delete(namespace, by);
+  public CompletableFuture<Verdict> deleteNamespace(String namespace, String by, String command) {
+    return parts.deletion.delete(namespace, by, command);
   }
 
   @Override
@@ -118,13 +119,17 @@ final class Node implements Coordinator {
   }
 
   @Override
-  public CompletableFuture<Verdict> removeCoordinator(String id) {
-    return parts.metadata.propose(new Proposal.Remove(id));
+  public CompletableFuture<Verdict> removeCoordinator(String id, String command) {
+    return parts.metadata.propose(new Proposal.Remove(id, ifKnownToAll(command)));
   }
 
   @Override
-  public CompletableFuture<Verdict> readmitCoordinator(String id) {
-    return parts.metadata.propose(new Proposal.Readmit(id));
+  public CompletableFuture<Verdict> readmitCoordinator(String id, String command) {
+    return parts.metadata.propose(new Proposal.Readmit(id, ifKnownToAll(command)));
+  }
+
+  private @Nullable String ifKnownToAll(String command) {
+    return catalog().format() >= Formats.THIRD ? command : null;
   }
 
   @Override

@@ -70,7 +70,7 @@ class BackupOfDeletionTest {
               && !deleted.getAndSet(true)) {
             Object taken = ((CompletableFuture<?>) answer).join();
             cluster.ask(new Request.Cancel(OPEN, "test"));
-            assertThat(cluster.any().parts.deletion.delete("team", "root").join())
+            assertThat(cluster.any().parts.deletion.delete("team", "root", "deletion").join())
                 .isInstanceOf(Verdict.Accepted.class);
             return completedFuture(taken);
           }

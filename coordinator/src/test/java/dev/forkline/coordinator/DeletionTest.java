@@ -23,7 +23,7 @@ class DeletionTest {
       var token = new Change.CreateToken("hash", "ops", null, Role.ADMIN);
       node.change(Command.of("root", node.now() + 60_000, token)).join();
 
-      assertThat(node.parts.deletion.delete("team", "ops").join())
+      assertThat(node.parts.deletion.delete("team", "ops", "deletion").join())
           .isInstanceOf(Verdict.Accepted.class);
     }
   }

@@ -45,8 +45,10 @@ class ManyNamespacesTest {
       Node node = cluster.node(outsider);
       assertThat(node.catalog().state()).isEqualTo(cluster.node("c0").catalog().state());
       assertThat(node.ask(submission("t1499")).join()).isInstanceOf(Reply.Found.class);
-      assertThat(node.deleteNamespace("t1499", "root").join()).isInstanceOf(Verdict.Refused.class);
-      assertThat(node.deleteNamespace("t7", "root").join()).isInstanceOf(Verdict.Accepted.class);
+      assertThat(node.deleteNamespace("t1499", "root", "first").join())
+          .isInstanceOf(Verdict.Refused.class);
+      assertThat(node.deleteNamespace("t7", "root", "second").join())
+          .isInstanceOf(Verdict.Accepted.class);
 
       // As if the node that was deleting it had stopped here.
       node.change(Command.of("root", node.now() - 15_000, new Change.CloseNamespace("t8"))).join();

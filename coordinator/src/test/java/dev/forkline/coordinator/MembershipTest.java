@@ -86,7 +86,8 @@ class MembershipTest {
       }
       awaitBalance(cluster, 6);
 
-      assertThat(door.removeCoordinator("c0").join()).isInstanceOf(Verdict.Accepted.class);
+      assertThat(door.removeCoordinator("c0", "removal").join())
+          .isInstanceOf(Verdict.Accepted.class);
       Node founder = cluster.node("c0");
       TestCluster.await(
           "c0 to empty", () -> founder.nodeStatus().replicas().stream().findAny().orElse(null));
@@ -121,14 +122,15 @@ class MembershipTest {
       Node door = cluster.node("c1");
       var traffic = new Traffic(cluster, door);
       cluster.stop("c0");
-      assertThat(door.removeCoordinator("c0").join())
+      assertThat(door.removeCoordinator("c0", "removal").join())
           .isInstanceOfSatisfying(
               Verdict.Refused.class,
               no -> assertThat(no.message()).contains("Start another first"));
 
       cluster.start("c3");
       cluster.awaitReady();
-      assertThat(door.removeCoordinator("c0").join()).isInstanceOf(Verdict.Accepted.class);
+      assertThat(door.removeCoordinator("c0", "removal").join())
+          .isInstanceOf(Verdict.Accepted.class);
       awaitBalance(cluster, 3);
       cluster.stop("c2");
 

@@ -32,7 +32,7 @@ class SoleReplicaTest {
       cluster.start("c1");
       cluster.awaitReady();
 
-      founder.removeCoordinator("c1").join();
+      founder.removeCoordinator("c1", "removal").join();
       cluster.stop("c1");
       cluster.stop("c0");
       cluster.start("c0");

@@ -37,7 +37,8 @@ public final class Cluster {
     exchange
         .changes()
         .makeAndNote(
-            () -> exchange.coordinator().removeCoordinator(id), "removed coordinator " + id);
+            command -> exchange.coordinator().removeCoordinator(id, command),
+            "removed coordinator " + id);
     return new Answer.Document(202, view(exchange));
   }
 
@@ -46,7 +47,8 @@ public final class Cluster {
     exchange
         .changes()
         .makeAndNote(
-            () -> exchange.coordinator().readmitCoordinator(id), "readmitted coordinator " + id);
+            command -> exchange.coordinator().readmitCoordinator(id, command),
+            "readmitted coordinator " + id);
     return status(exchange);
   }
 

@@ -49,7 +49,9 @@ public final class Namespaces {
 
   public static Answer delete(Exchange exchange) {
     String by = exchange.token().name();
-    Catalogs.accepted(exchange.coordinator().deleteNamespace(exchange.namespace(), by).join());
+    String command = exchange.changes().id();
+    Catalogs.accepted(
+        exchange.coordinator().deleteNamespace(exchange.namespace(), by, command).join());
     return Answer.NO_CONTENT;
   }
 }

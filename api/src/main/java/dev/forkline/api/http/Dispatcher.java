@@ -56,10 +56,7 @@ final class Dispatcher {
     CompletableFuture<Answer> answer;
     try {
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-      Token token =
-          route.access() == Access.NONE
-              ? null
-              : gatekeeper.admit(authorization, route.access(), namespace);
+      Token token = tokenFor(route, authorization, namespace);
       Runnable admission =
           token == null
               ? () -> {}
@@ -80,7 +77,7 @@ final class Dispatcher {
       answer =
           whole.thenCompose(
               body ->
-                  handle(
+                  serve(
                       route,
                       new Exchange(
                           coordinator, routing, admission, token, seat, body, upload, responder)));
@@ -102,6 +99,17 @@ final class Dispatcher {
                 discardRest(routing.vertx(), request, status);
               });
         });
+  }
+
+  private @Nullable Token tokenFor(
+      Route route, @Nullable String authorization, @Nullable String namespace) {
+    if (route.access() == Access.NONE) {
+      return null;
+    }
+    // A change is refused for its namespace only once it is read, so that this can be remembered.
+    return route.isAdminsChange()
+        ? gatekeeper.permit(authorization, route.access(), namespace)
+        : gatekeeper.admit(authorization, route.access(), namespace);
   }
 
   private CompletableFuture<Answer> inAnOutage(
@@ -132,6 +140,16 @@ final class Dispatcher {
     if (ailment != null) {
       response.putHeader("forkline-sick", Wire.word(ailment));
     }
+  }
+
+  private static CompletableFuture<Answer> serve(Route route, Exchange exchange) {
+    if (!route.isAdminsChange()) {
+      return handle(route, exchange);
+    }
+    return CompletableFuture.completedFuture(exchange)
+        .thenCompose(admitted -> handle(route, admitted))
+        .exceptionallyComposeAsync(
+            failure -> exchange.changes().failForGood(failure), Thread::startVirtualThread);
   }
 
   private static CompletableFuture<Answer> handle(Route route, Exchange exchange) {

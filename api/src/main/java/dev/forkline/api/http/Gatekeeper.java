@@ -27,6 +27,18 @@ public final class Gatekeeper {
 
   /** Returns the token, or throws the refusal. {@code namespace} is the path's. */
   Token admit(@Nullable String authorization, Access access, @Nullable String namespace) {
+    Token token = permit(authorization, access, namespace);
+    if (access.isInNamespace()
+        && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
+      if (!Catalogs.current(coordinator).namespaces().containsKey(namespace)) {
+        throw ProblemException.missing("namespace " + namespace);
+      }
+    }
+    return token;
+  }
+
+  /** The same, whether or not the namespace exists. */
+  Token permit(@Nullable String authorization, Access access, @Nullable String namespace) {
     Token token = identify(authorization);
     String own = token.namespace();
     if (own != null && access != Access.ANY && !(access.isInNamespace() && own.equals(namespace))) {
@@ -39,12 +51,6 @@ public final class Gatekeeper {
           403,
           "This needs the role %s, and token %s has %s."
               .formatted(Wire.word(needed), token.name(), Wire.word(token.role())));
-    }
-    if (access.isInNamespace()
-        && !coordinator.catalog().state().namespaces().containsKey(namespace)) {
-      if (!Catalogs.current(coordinator).namespaces().containsKey(namespace)) {
-        throw ProblemException.missing("namespace " + namespace);
-      }
     }
     return token;
   }

@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import dev.forkline.coordinator.catalog.Role;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
 import java.util.function.Supplier;
@@ -51,6 +52,15 @@ public record Route(
 
   public Route inAnOutage(Supplier<Answer> answer) {
     return new Route(method, path, access, handler, maxBodyBytes, upload, query, answer);
+  }
+
+  /**
+   * Whether it changes a definition, a control, a token or a member, and takes a {@link
+   * RequestMark}.
+   */
+  boolean isAdminsChange() {
+    return access.role() == Role.ADMIN
+        && (method.equals(HttpMethod.PUT) || method.equals(HttpMethod.DELETE));
   }
 
   @Override

@@ -103,6 +103,10 @@ final class AuditTrail extends AbstractList<AuditEntry> {
     return byCommand.get(command.id());
   }
 
+  boolean has(String command) {
+    return byCommand.containsKey(command);
+  }
+
   /** Whether the command is so old that its entry, if it ever had one, may have gone. */
   boolean mayHaveForgotten(Command command) {
     return isFull() && of(command) == null && command.at() < get(nextToGo()).at();

@@ -74,6 +74,16 @@ public record CatalogState(
     return AuditTrail.of(audit).mayHaveForgotten(command);
   }
 
+  /** Whether a try of the command with this id has been accepted, and is remembered. */
+  public boolean hasMade(String command) {
+    return AuditTrail.of(audit).has(command);
+  }
+
+  /** Whether the command's sender has been told that it was refused, so that no try may be made. */
+  public boolean hasRefused(String command) {
+    return !hasMade(command) && hasMade(Command.refusalOf(command));
+  }
+
   public CatalogState restoredBy(Restore latest) {
     return new CatalogState(
         revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers, removals);

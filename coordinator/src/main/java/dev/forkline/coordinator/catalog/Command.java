@@ -41,6 +41,14 @@ public record Command(
     return new Command(id, by, at, note, null, rules, null);
   }
 
+  /**
+   * The id of the note that a try of this command was refused. It is not the command's own, under
+   * which a further try would pass for the repeat of one that was made.
+   */
+  public static String refusalOf(String id) {
+    return id + "/refused";
+  }
+
   public Command expecting(@Nullable Long hold) {
     return new Command(id, by, at, change, byTenant, rules, hold);
   }

@@ -9,7 +9,14 @@ public sealed interface Verdict {
   record Accepted(long revision, boolean created) implements Verdict {}
 
   /** Nothing changed. */
-  record Refused(Cause cause, String message) implements Verdict {}
+  record Refused(Cause cause, String message) implements Verdict {
+    /** For a try that would be accepted now, of a command that was refused before. */
+    public static Refused before() {
+      return new Refused(
+          Cause.CONFLICT,
+          "Another try of this request was refused. To ask anew, give it a new Forkline-Request id.");
+    }
+  }
 
   /** Why a command was refused. */
   enum Cause {

@@ -20,6 +20,7 @@ import dev.forkline.core.codec.Since;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.Summary;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -81,8 +82,8 @@ public final class NamespaceDeletion {
         .orElse(new Occupant(null));
   }
 
-  /** {@code by} is the name of the token that asks. */
-  public CompletableFuture<Verdict> delete(String namespace, String by) {
+  /** {@code by} is the name of the token that asks, and {@code id} that of the last command. */
+  public CompletableFuture<Verdict> delete(String namespace, String by, String id) {
     if (metadata.catalog().format() < Formats.SECOND) {
       var message = Formats.needsUpgrade("Deleting a namespace");
       return completedFuture(new Verdict.Refused(Verdict.Cause.UNAVAILABLE, message));
@@ -93,10 +94,10 @@ public final class NamespaceDeletion {
       return completedFuture(new Verdict.Accepted(catalog.revision(), false));
     }
     // A first look, so that a namespace which is plainly in use is not closed even for a moment.
-    return unlessOccupied(namespace, () -> closeAndDelete(namespace, by));
+    return unlessOccupied(namespace, () -> closeAndDelete(namespace, by, id));
   }
 
-  private CompletableFuture<Verdict> closeAndDelete(String namespace, String by) {
+  private CompletableFuture<Verdict> closeAndDelete(String namespace, String by, String id) {
     Command closing = command(by, new Change.CloseNamespace(namespace));
     return metadata
         .propose(new Proposal.Edit(closing))
@@ -104,14 +105,15 @@ public final class NamespaceDeletion {
             closed ->
                 closed instanceof Verdict.Refused
                     ? completedFuture(closed)
-                    : deleteOrReopen(namespace, closing));
+                    : deleteOrReopen(namespace, closing, id));
   }
 
-  private CompletableFuture<Verdict> deleteOrReopen(String namespace, Command closing) {
+  private CompletableFuture<Verdict> deleteOrReopen(String namespace, Command closing, String id) {
+    var deletion = new Change.DeleteNamespace(namespace, closing.id());
     CompletableFuture<Verdict> outcome =
         unlessOccupied(
             namespace,
-            () -> propose(closing.by(), new Change.DeleteNamespace(namespace, closing.id())));
+            () -> metadata.propose(new Proposal.Edit(command(id, closing.by(), deletion))));
     return outcome
         .handle((verdict, _) -> verdict instanceof Verdict.Accepted)
         .thenCompose(
@@ -173,11 +175,16 @@ public final class NamespaceDeletion {
     return metadata.propose(new Proposal.Edit(command(by, change)));
   }
 
+  private Command command(String by, Change change) {
+    return command(UUID.randomUUID().toString(), by, change);
+  }
+
   /**
    * A command that is older than its token passes for a revoked one's, and clocks differ a little.
    */
-  private Command command(String by, Change change) {
+  private Command command(String id, String by, Change change) {
     Token token = metadata.catalog().state().tokenTable().named(by);
-    return Command.of(by, Math.max(clock.now(), token == null ? 0 : token.at()), change);
+    return new Command(id, by, Math.max(clock.now(), token == null ? 0 : token.at()), change)
+        .in(metadata.catalog().format());
   }
 }

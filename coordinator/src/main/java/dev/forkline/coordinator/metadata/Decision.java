@@ -33,18 +33,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
                   Verdict.Cause.UNAVAILABLE,
                   "The cluster is still forming, and takes no change until %d coordinators can keep it."
                       .formatted(needed)));
-      case Proposal.Edit(var command) -> edit(command, now);
-      case Proposal.Remove(var id) -> {
-        String objection = topology.objectionToRemoving(id);
-        var cause =
-            topology.coordinators().containsKey(id)
-                ? Verdict.Cause.CONFLICT
-                : Verdict.Cause.NOT_FOUND;
-        yield objection == null
-            ? reshape(now, topology.removing(id))
-            : new Decision(null, new Verdict.Refused(cause, objection));
-      }
-      case Proposal.Readmit(var id) -> reshape(now, topology.readmitting(id));
+      case Proposal.Edit(var command) -> edit(command, now).unlessRefused(command.id(), now);
+      case Proposal.Remove(var id, var command) -> remove(id, now).unlessAnswered(command, now);
+      case Proposal.Readmit(var id, var command) ->
+          reshape(now, topology.readmitting(id)).unlessAnswered(command, now);
       case Proposal.Arrive(int group, long move) -> reshape(now, topology.arrived(group, move));
       case Proposal.RaiseFormat(int format) ->
           new Decision(
@@ -105,6 +97,32 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
     boolean changed = applied.state().revision() != now.catalog().revision();
     return new Decision(changed ? new Update.Edited(command) : null, applied.verdict());
+  }
+
+  private static Decision remove(String id, Metadata now) {
+    Topology topology = now.topology();
+    String objection = topology.objectionToRemoving(id);
+    var cause =
+        topology.coordinators().containsKey(id) ? Verdict.Cause.CONFLICT : Verdict.Cause.NOT_FOUND;
+    return objection == null
+        ? reshape(now, topology.removing(id))
+        : new Decision(null, new Verdict.Refused(cause, objection));
+  }
+
+  /** A try can be served after its sender has had another try's answer, and has acted on it. */
+  private Decision unlessAnswered(@Nullable String command, Metadata now) {
+    if (command == null) {
+      return this;
+    }
+    return now.catalog().hasMade(command)
+        ? reshape(now, now.topology())
+        : unlessRefused(command, now);
+  }
+
+  private Decision unlessRefused(String command, Metadata now) {
+    return verdict instanceof Verdict.Accepted && now.catalog().hasRefused(command)
+        ? new Decision(null, Verdict.Refused.before())
+        : this;
   }
 
   private static Decision reshape(Metadata now, Topology next) {

@@ -3,14 +3,18 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import org.jspecify.annotations.Nullable;
 
 /** A change that a node asks the metadata leader for. Each is safe to repeat. */
 public sealed interface Proposal {
   record Edit(Command command) implements Proposal {}
 
-  record Remove(String coordinator) implements Proposal {}
+  /** {@code command} is the id under which the request will be noted, if its sender gave one. */
+  record Remove(String coordinator, @Since(Formats.THIRD) @Nullable String command)
+      implements Proposal {}
 
-  record Readmit(String coordinator) implements Proposal {}
+  record Readmit(String coordinator, @Since(Formats.THIRD) @Nullable String command)
+      implements Proposal {}
 
   /** From a group's leader: the members are now those of {@link Assignment#moves} {@code move}. */
   record Arrive(int group, long move) implements Proposal {}

@@ -53,11 +53,11 @@ class LateProposalsTest {
 
   @Test
   void oneThatHasNoIdIsServedOnce() {
-    assertThat(acrossACut(new Proposal.Remove("c"), Formats.THIRD)).isCompleted();
+    assertThat(acrossACut(new Proposal.Remove("c", null), Formats.THIRD)).isCompleted();
 
     trio.mendAllAndCatchUp();
 
-    assertThat(served).containsExactly(new Proposal.Remove("c"));
+    assertThat(served).containsExactly(new Proposal.Remove("c", null));
   }
 
   @Test
