@@ -1311,7 +1311,7 @@ components:
             shared_key: {type: string, description: The idempotency_key that the runbook gives its write.}
             sent_at: {$ref: "#/components/schemas/Time", description: When the first attempt that may have arrived was released.}
             needed_output:
-              description: For a write in doubt, JSON pointers to what is read of its output later. The empty one is the output itself.
+              description: For a write in doubt, JSON pointers to what is read of its output later. The empty one is the output itself, and the key `*` stands for each item or member.
               type: array
               items: {type: string}
             needed_by_sharers:

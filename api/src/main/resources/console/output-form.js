@@ -24,9 +24,7 @@ export function outputForm(own, ofSharers) {
   /** The text goes as it was typed, because parsing rounds large integers. */
   function read() {
     const output = JSON.parse(text.value);
-    const missing = needed.filter(
-      (pointer) => (keys(pointer).reduce((value, key) => value?.[key], output) ?? null) === null,
-    );
+    const missing = needed.filter((pointer) => lacks(output, keys(pointer)));
     if (missing.length > 0 && !anyway.checked) throw new Error(`Give a value for ${names(missing)}.`);
     return text.value;
   }
@@ -41,6 +39,14 @@ function keys(pointer) {
     .map((key) => key.replaceAll("~1", "/").replaceAll("~0", "~"));
 }
 
+/** The key `*` stands for each item or member. @param {any} value @param {string[]} path @returns {boolean} */
+function lacks(value, [key, ...rest]) {
+  if (value === null || value === undefined) return true;
+  if (key === undefined) return false;
+  if (key !== "*" || Object.hasOwn(value, key)) return lacks(value[key], rest);
+  return typeof value !== "object" || Object.values(value).some((part) => lacks(part, rest));
+}
+
 /** @param {string[]} pointers */
 function names(pointers) {
   return clip(
@@ -52,7 +58,8 @@ function names(pointers) {
 /** The value, with a null at this path. @param {any} value @param {string[]} path @returns {any} */
 function withPath(value, [key, ...rest]) {
   if (key === undefined) return value;
-  const parent = value ?? (/^\d{1,2}$/.test(key) ? [] : Object.create(null));
-  parent[key] = withPath(parent[key] ?? null, rest);
+  const place = key === "*" ? "0" : key;
+  const parent = value ?? (/^\d{1,2}$/.test(place) ? [] : Object.create(null));
+  parent[place] = withPath(parent[place] ?? null, rest);
   return parent;
 }

@@ -9,7 +9,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.json.Usage;
+import dev.forkline.runbook.expression.Trails;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,7 +22,21 @@ public final class NeededOutput {
 
   /** Those that the output lacks. A null output lacks even itself: it reads as a skipped step. */
   public static List<String> missing(Stream<String> pointers, JsonNode output) {
-    return pointers.filter(each -> output.isNull() || output.at(each).isMissingNode()).toList();
+    return pointers
+        .filter(each -> output.isNull() || !has(output, JsonPointer.compile(each)))
+        .toList();
+  }
+
+  private static boolean has(JsonNode value, JsonPointer pointer) {
+    if (pointer.matches() || value.isMissingNode()) {
+      return !value.isMissingNode();
+    }
+    String key = pointer.getMatchingProperty();
+    if (key.equals(Trails.EACH) && !value.has(key)) {
+      return value.isContainerNode() && value.valueStream().allMatch(it -> has(it, pointer.tail()));
+    }
+    return has(
+        value.isArray() ? value.path(pointer.getMatchingIndex()) : value.path(key), pointer.tail());
   }
 
   public static String describe(List<String> pointers) {
@@ -67,9 +81,7 @@ public final class NeededOutput {
         .flatMap(runbook -> keyedSteps(in, runbook, next.tool()))
         .filter(other -> keys.stream().anyMatch(other.key()::mayEqual))
         .map(Keyed::step)
-        .flatMap(NeededOutput::ofEachReply)
-        .flatMap(usage -> usage.leaves().stream())
-        .map(JsonPointer::toString)
+        .flatMap(step -> step.neededOutput(null).stream())
         .filter(pointer -> !next.neededOutput().contains(pointer))
         .distinct()
         .sorted()
@@ -93,16 +105,5 @@ public final class NeededOutput {
                     step,
                     KeyShape.ofTemplate(
                         written.path(step.index()).path("idempotency_key").asText())));
-  }
-
-  private static Stream<Usage> ofEachReply(Step step) {
-    Stream<Usage> read = Stream.ofNullable(step.usage());
-    if (step.isForEach()) {
-      read =
-          read.flatMap(list -> list.isWhole() ? Stream.of(list) : list.parts().values().stream());
-    }
-    return step.continuesPerItem()
-        ? read.flatMap(row -> Stream.ofNullable(row.part("output")))
-        : read;
   }
 }

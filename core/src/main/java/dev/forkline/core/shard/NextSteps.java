@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import com.fasterxml.jackson.core.JsonPointer;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.NextStep;
@@ -8,7 +7,6 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Step;
-import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +39,7 @@ final class NextSteps {
             write == null ? null : write.items(),
             write == null || restored ? null : write.sending(),
             committed.status() == Status.IN_DOUBT
-                ? neededOutput(step, write == null ? committed.items().size() : write.row())
+                ? step.neededOutput(write == null ? committed.items().size() : write.row())
                 : List.of(),
             null);
   }
@@ -51,16 +49,5 @@ final class NextSteps {
       return NextStep.Obstacle.NO_WORKER;
     }
     return run.claim() == null ? null : NextStep.Obstacle.SHARED_KEY;
-  }
-
-  private static List<String> neededOutput(Step step, int row) {
-    Usage usage = step.usage();
-    if (usage != null && step.isForEach()) {
-      usage = usage.part(Integer.toString(row));
-    }
-    if (usage != null && step.continuesPerItem()) {
-      usage = usage.part("output");
-    }
-    return usage == null ? List.of() : usage.leaves().stream().map(JsonPointer::toString).toList();
   }
 }

@@ -23,7 +23,6 @@ class NextStepsTest {
   }
 
   @Test
-  @KnownBug("B1")
   void theNeededOutputNamesWhatALoopReadsOfEachReply() {
     String runbook =
         """
