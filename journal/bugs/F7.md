@@ -1,8 +1,10 @@
 # F7. Four smaller ones
 
-Found by the second tester of clients and connectors. [Three faults of connectors](F7-worker.md) are fixed. **The fourth is open.**
+Found by the second tester of clients and connectors. Three are [faults of connectors](F7-worker.md), and this is the fourth.
 
-- **Showed.** To HTTP/1.0 with keep-alive, a large answer has no length, and its connection is still open after 10 s. That row of the finder's script still shows it.
-- **Cause.** `Responder.stream` relies on chunks, which HTTP/1.0 lacks.
-- **Test.** `OldProtocolTest` is marked as failing.
-- **Why it is open.** No fix has been tried, and the API promises only HTTP/1.1 and HTTP/2. Such an answer could end by closing its connection.
+- **Showed.** To HTTP/1.0 with keep-alive, a large answer had no length, and its connection was still open after 10 s.
+- **Cause.** `Responder.stream` relied on chunks, which HTTP/1.0 lacks.
+- **Fix.** Such an answer says `Connection: close`, and ends by closing. That covers event streams and backups too.
+- **Test.** `OldProtocolTest`, which failed before, and now also reads the answer to its end.
+- **Case.** It has not been rerun yet.
+- **Cost.** None. HTTP/1.0 cannot tell such an answer from one that broke off, but by its content.

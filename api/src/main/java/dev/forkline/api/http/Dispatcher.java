@@ -52,6 +52,7 @@ final class Dispatcher {
             parking,
             () -> namespace == null ? 1 : coordinator.retryAfterSeconds(namespace),
             patience.idle());
+    routing.addHeadersEndHandler(_ -> responder.finishHeaders());
     var answered = new CompletableFuture<Boolean>();
     CompletableFuture<Answer> answer;
     try {

@@ -9,6 +9,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -188,11 +189,26 @@ final class Responder {
     }
   }
 
+  /** Runs last before the headers leave, since Vert.x has by then promised to keep alive. */
+  void finishHeaders() {
+    if (endsWithItsConnection()) {
+      response.headers().set(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+    }
+  }
+
+  /** HTTP/1.0 has no chunks. */
+  private boolean endsWithItsConnection() {
+    return streaming && request.version() == HttpVersion.HTTP_1_0;
+  }
+
   private void endStream(boolean whole) {
     // Events have a last one of their own. A file that is cut short must not look complete.
     boolean events = ServerEvent.TYPE.equals(response.headers().get(HttpHeaders.CONTENT_TYPE));
     if (whole || (events && !midway)) {
-      counted(request, response.end(), NOTHING);
+      Future<Void> sent = counted(request, response.end(), NOTHING);
+      if (endsWithItsConnection()) {
+        sent.onComplete(_ -> request.connection().close());
+      }
     } else {
       response.reset();
     }
