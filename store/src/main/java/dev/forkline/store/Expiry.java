@@ -35,7 +35,7 @@ final class Expiry {
   /** A reminder to look at a shared key, which may have been granted again by then. */
   record Due(long at, KeyId id) {
     Due(SharedKey key) {
-      this(key.expiresAt(), key.id());
+      this(key.forgottenAt(), key.id());
     }
   }
 
@@ -192,7 +192,7 @@ final class Expiry {
     List<Due> dues = database.range(keysFrom, Keys.ALL_KEY_EXPIRIES.and(over), CHUNK, Due.class);
     for (Due due : dues) {
       SharedKey key = database.get(Keys.appliedKey(due.id()), SharedKey.class);
-      if (key != null && key.expiresAt() < over) {
+      if (key != null && key.forgottenAt() < over) {
         change.delete(Keys.appliedKey(due.id()));
       }
       keysFrom = Keys.keyExpiry(due.at(), due.id());

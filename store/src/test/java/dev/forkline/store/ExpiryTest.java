@@ -102,6 +102,19 @@ class ExpiryTest extends StoreFixture {
   }
 
   @Test
+  void sharedKeyOutstaysItsWindowForThoseWhoWaited() throws Exception {
+    var id = new KeyId("default", "page", "abc");
+    var holder = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);
+    SharedKey resolved = new SharedKey(id, holder, DAY, null).withReceipt(receipt(0), 3 * DAY);
+
+    change(resolved);
+    expireAt(3 * DAY);
+    assertThat(store.key(id)).isEqualTo(resolved);
+    expireAt(4 * DAY);
+    assertThat(store.key(id)).isNull();
+  }
+
+  @Test
   void sharedKeyStaysForItsLatestWindowAndForEverWhileOpen() throws Exception {
     var id = new KeyId("default", "page", "abc");
     var holder = new WriteId(Facts.of("a", 1).key(), "n", "wake", 0);

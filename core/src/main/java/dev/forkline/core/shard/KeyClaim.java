@@ -1,5 +1,7 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
@@ -32,6 +34,10 @@ final class KeyClaim {
   private final SequencedSet<KeyId> grants = new LinkedHashSet<>();
 
   private KeyMessage.Claim claim;
+
+  /** When it began to wait, under whichever leader. A held write does not wait. */
+  private @Nullable Long since;
+
   private long askAt;
   private boolean asked;
   private boolean clearing;
@@ -45,6 +51,10 @@ final class KeyClaim {
     claim = firstClaim(write, windowMillis);
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
+    since = run.logbook().keyWaitedSince();
+    if (since == null && doubt != null) {
+      since = run.prefix().confirmedAt(); // An earlier format logged only its turn's time.
+    }
   }
 
   private KeyMessage.Claim firstClaim(WriteId write, long windowMillis) {
@@ -69,8 +79,8 @@ final class KeyClaim {
     if (context.now() >= askAt) {
       askAt = context.keyLinks.repeatAt();
       if (!asked && claim.runbook() != null) {
-        // If it shows a doubt, it has waited before. The log has only its turn's time.
-        claim = claim.waitingSince(doubt == null ? context.now() : run.prefix().confirmedAt());
+        since = requireNonNullElse(since, context.now());
+        claim = claim.waitingSince(since);
       }
       asked = true;
       context.tellKeyShard(claim.key(), claim);
@@ -83,6 +93,12 @@ final class KeyClaim {
     wanted().forEach(this::giveUp);
     asked = false;
     askAt = 0;
+  }
+
+  void onHeld() {
+    withdraw();
+    since = null;
+    run.logbook().noteKeyWait(null);
   }
 
   /** Its write is logged with the {@link #granted} key, so it needs no other spelling. */
@@ -141,6 +157,7 @@ final class KeyClaim {
     if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
+      run.logbook().noteKeyWait(claim.since());
       run.wake();
     }
   }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyGuard {
   private static final long WAITER_SILENCE_MILLIS = 5 * KeyLinks.REPEAT_MILLIS;
 
+  /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
+  private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
+
   private record Waiter(KeyMessage.Claim claim, long since, long heardAt) {}
 
   private final Context context;
@@ -65,6 +68,11 @@ final class KeyGuard {
     return claim.runbook() == null && (upgraded || context.hasFormat(Formats.THIRD));
   }
 
+  /** However long it then took to get here, as when a leader that knew of it was lost. */
+  private static boolean wasMadeWithin(KeyMessage.Claim claim, SharedKey key) {
+    return claim.since() != null && claim.since() < key.expiresAt();
+  }
+
   private boolean isHeld(KeyMessage.Claim claim) {
     KeyId key = claim.key();
     return claim.runbook() != null
@@ -86,7 +94,7 @@ final class KeyGuard {
       if (isHeld(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
-        onClaim(claim);
+        onClaim(claim.waitingSince(context.now()));
       }
     }
   }
@@ -178,8 +186,11 @@ final class KeyGuard {
       WriteId claimant = claim.claimant();
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
-      if (claim.former() != null && (key == null || free || key.revised() != null)) {
-        // A key of the third format with this text is another key.
+      // A key of the third format with the text of a former spelling is another key.
+      boolean other = claim.former() != null && key != null && key.revised() != null;
+      if (!other && key != null && key.receipt() != null && wasMadeWithin(claim, key)) {
+        tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
+      } else if (other || (free && claim.former() != null)) {
         tell(id, claimant, new KeyMessage.Vacant(id, claimant));
       } else if (free && isOutdated(claim)) {
         tell(id, claimant, new KeyMessage.Taken(id, claimant, null));
@@ -187,7 +198,7 @@ final class KeyGuard {
         keepWaiting(claim);
       } else if (key == null || free) {
         Boolean revised = claim.runbook() == null ? null : true;
-        change(new SharedKey(id, claimant, claim.windowMillis(), null, revised));
+        change(new SharedKey(id, claimant, claim.windowMillis(), null, revised, null));
         askHolder();
       } else if (context.now() >= key.expiresAt()) {
         // Too late to share, and maybe too early to send.
@@ -235,7 +246,7 @@ final class KeyGuard {
 
     void settle(SharedKey.@Nullable Receipt receipt) {
       SharedKey open = requireNonNull(key);
-      change(receipt == null ? null : open.withReceipt(receipt));
+      change(receipt == null ? null : open.withReceipt(receipt, keptUntil(open, receipt)));
       alarm.clear();
       List<Waiter> waiting = List.copyOf(waiters.values());
       waiters.clear();
@@ -249,6 +260,17 @@ final class KeyGuard {
         }
       }
       dropIfSettled();
+    }
+
+    /** Its waiters may be unknown to this leader, or lose theirs before they log the receipt. */
+    private @Nullable Long keptUntil(SharedKey open, SharedKey.Receipt receipt) {
+      boolean late =
+          receipt.resolved() != null
+              || told != null
+              || context.now() >= receipt.at() + open.windowMillis();
+      return late && context.hasFormat(Formats.THIRD)
+          ? Long.valueOf(context.now() + LATE_RECEIPT_MILLIS)
+          : null;
     }
 
     private void change(@Nullable SharedKey changed) {

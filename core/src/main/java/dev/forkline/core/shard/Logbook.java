@@ -68,7 +68,7 @@ final class Logbook {
           observe(new Effect.Observation.StepCommitted(record, step.tool()));
         });
     numbering = null;
-    progress = progress.withRetries(null).withRound(null);
+    progress = progress.withRetries(null).withRound(null).withKeyWait(null);
     // A failed step keeps its items, so that resuming it repeats none of their writes.
     List<StepRecord> items = record.endsWorkflow() ? progress.items() : List.of();
     update(step.index() + 1, Phase.RUNNING, items, progress.stop());
@@ -130,6 +130,21 @@ final class Logbook {
     return shows(new Phase.Doubting(step, numbered))
         ? progress.phase()
         : new Phase.Doubting(step, numbered.withArgs(args.get()));
+  }
+
+  /** When the item whose turn it is began to wait for its key, if the log says. */
+  @Nullable Long keyWaitedSince() {
+    Progress.KeyWait wait = progress.keyWait();
+    return wait != null && wait.item() == progress.items().size()
+        ? Long.valueOf(wait.since())
+        : null;
+  }
+
+  /** It is logged with the phase that follows. */
+  void noteKeyWait(@Nullable Long since) {
+    progress =
+        progress.withKeyWait(
+            since == null ? null : new Progress.KeyWait(progress.items().size(), since));
   }
 
   /** After a restore, a later item of the same step can still show a doubt. */
@@ -254,7 +269,8 @@ final class Logbook {
             progress.retries(),
             progress.round(),
             progress.carriedDoubts(),
-            progress.owedNotice());
+            progress.owedNotice(),
+            progress.keyWait());
     log();
     watchers.onChange(submission.key(), progress);
   }

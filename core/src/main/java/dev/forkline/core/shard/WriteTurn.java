@@ -268,7 +268,7 @@ final class WriteTurn implements Turn {
       boolean held = claim.isHeld();
       run.wakeAt(entry.context().now() + (held ? Backoff.RECHECK_MILLIS : KeyLinks.REPEAT_MILLIS));
       if (held) {
-        claim.withdraw();
+        claim.onHeld();
         return held();
       }
     }

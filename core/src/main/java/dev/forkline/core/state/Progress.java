@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param round set while the step whose turn it is polls
  * @param carriedDoubts the latest doubts about shared keys that its steps have carried on past
  * @param owedNotice a notice whose cause is logged, and whose write is not yet
+ * @param keyWait set once the step whose turn it is has shown another write's doubt
  */
 public record Progress(
     String request,
@@ -30,11 +31,12 @@ public record Progress(
     @Since(Formats.THIRD) @Nullable List<Retry> retries,
     @Since(Formats.THIRD) @Nullable Round round,
     @Since(Formats.THIRD) @Nullable List<CarriedDoubt> carriedDoubts,
-    @Since(Formats.THIRD) @Nullable OwedNotice owedNotice) {
+    @Since(Formats.THIRD) @Nullable OwedNotice owedNotice,
+    @Since(Formats.THIRD) @Nullable KeyWait keyWait) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
-    this(request, committed, phase, items, stop, null, null, null, null, null, null);
+    this(request, committed, phase, items, stop, null, null, null, null, null, null, null);
   }
 
   /**
@@ -54,6 +56,10 @@ public record Progress(
       @Nullable CallId abandoned) {
     private static final int BYTES = 180;
   }
+
+  /** When that item began to wait for its shared key. It shares a write whose window ends later. */
+  @Since(Formats.THIRD)
+  public record KeyWait(int item, long since) {}
 
   /** A poll's next round. */
   @Since(Formats.THIRD)
@@ -123,7 +129,8 @@ public record Progress(
         retries,
         round,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withPhase(Phase next) {
@@ -138,7 +145,8 @@ public record Progress(
         retries,
         round,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withItems(List<StepRecord> finished) {
@@ -153,7 +161,8 @@ public record Progress(
         retries,
         round,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withClearedFor(@Nullable String restore) {
@@ -168,7 +177,8 @@ public record Progress(
         retries,
         round,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withRetries(@Nullable List<Retry> open) {
@@ -183,7 +193,8 @@ public record Progress(
         open,
         round,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withRound(@Nullable Round next) {
@@ -198,7 +209,8 @@ public record Progress(
         retries,
         next,
         carriedDoubts,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
@@ -213,7 +225,8 @@ public record Progress(
         retries,
         round,
         carried,
-        owedNotice);
+        owedNotice,
+        keyWait);
   }
 
   public Progress withOwedNotice(@Nullable OwedNotice owed) {
@@ -228,7 +241,24 @@ public record Progress(
         retries,
         round,
         carriedDoubts,
-        owed);
+        owed,
+        keyWait);
+  }
+
+  public Progress withKeyWait(@Nullable KeyWait wait) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        wait);
   }
 
   /** The size of its JSON values. */

@@ -9,27 +9,34 @@ import org.jspecify.annotations.Nullable;
  * A key that is granted to one write. It is open until that write is applied.
  *
  * @param revised set if it was claimed under the third format, and so in the revised dialect
+ * @param keptUntil set if some who waited within its window may ask for its receipt after that
  */
 public record SharedKey(
     KeyId id,
     WriteId holder,
     long windowMillis,
     @Nullable Receipt receipt,
-    @Since(Formats.THIRD) @Nullable Boolean revised) {
+    @Since(Formats.THIRD) @Nullable Boolean revised,
+    @Since(Formats.THIRD) @Nullable Long keptUntil) {
 
   public SharedKey(KeyId id, WriteId holder, long windowMillis, @Nullable Receipt receipt) {
-    this(id, holder, windowMillis, receipt, null);
+    this(id, holder, windowMillis, receipt, null, null);
   }
 
-  public SharedKey withReceipt(Receipt applied) {
-    return new SharedKey(id, holder, windowMillis, applied, revised);
+  public SharedKey withReceipt(Receipt applied, @Nullable Long until) {
+    return new SharedKey(id, holder, windowMillis, applied, revised, until);
   }
 
   /** What the holder sent and got, for all who share the key. */
   public record Receipt(
       Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {}
 
-  /** When the key may be deleted: never while it is open. */
+  /** When the key may be deleted. */
+  public long forgottenAt() {
+    return keptUntil == null ? expiresAt() : Math.max(keptUntil, expiresAt());
+  }
+
+  /** When the key is free again: never while it is open. */
   public long expiresAt() {
     return receipt == null ? Long.MAX_VALUE : receipt.at() + windowMillis;
   }

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One replica's committed state. It may be read while a batch is applied on another thread.
  *
  * <p>A store may drop an ended workflow's submission and steps at any time, its progress from 24
- * hours after it ended, and a shared key or a firing once it has expired. It drops nothing else.
+ * hours after it ended, a shared key from {@link SharedKey#forgottenAt}, and a firing once it has
+ * expired. It drops nothing else.
  *
  * <p>A value in a workflow's records may be a stand-in, whose text {@link #piece} gives.
  */

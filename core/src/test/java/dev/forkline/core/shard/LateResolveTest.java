@@ -1,8 +1,12 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 
 /** One resolve settles a doubt for all who shared it within its window, however late it comes. */
@@ -27,6 +31,65 @@ class LateResolveTest {
     story.resolve("a", "wake", 1, "{}", false);
 
     assertThat(story.writes.size()).as("pages").isOne();
+  }
+
+  @Test
+  void aSharerTakesItThoughItsLeaderIsLostBeforeItHears() {
+    shareADoubtPastItsWindow();
+    story.deliveringKeyMail = false;
+    story.send(new Request.Resolve(Story.key("a"), "wake", 1, Story.json("{}"), false, "test"));
+    while (!story.store().openKeys().isEmpty()) {
+      story.on(new Event.Told(story.keyMail.remove()));
+    }
+    story.keyMail.clear();
+    story.deliveringKeyMail = true;
+
+    story.failOver();
+
+    assertThat(story.writes.size()).as("pages").isOne();
+    assertThat(story.get("b").steps().getFirst().sharedFrom()).isEqualTo("a");
+    var key = new KeyId("default", "page", Digests.of("k"));
+    assertThat(requireNonNull(story.store().key(key)).forgottenAt())
+        .isGreaterThan(story.now() + 3_600_000);
+  }
+
+  @Test
+  void oneWhoseHoldEndedAfterTheWindowSendsItsOwnUnderANewLeaderToo() {
+    story.submit("a");
+    story.endWrite(new Outcome.Unknown("502", 0));
+    story.stage.holding = true;
+    story.submit("b");
+    story.pass(5 * 60_000);
+    story.stage.holding = false;
+    story.pass(1000);
+    assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
+    story.failOver();
+
+    story.resolve("a", "wake", 1, "{}", false);
+
+    assertThat(story.writes.size()).as("pages").isEqualTo(2);
+  }
+
+  @Test
+  void soDoesALoopWhoseItemCameAfterTheWindow() {
+    var loop =
+        new Story(
+            """
+            steps:
+              - {id: wake, tool: page, for_each: input.keys, args: {k: "${{ item }}"},
+                 idempotency_key: "${{ item }}", idempotency_window: 10s}
+            """);
+    loop.stage.planning = false;
+    loop.ask(Story.submission("a", "{'keys':['cart']}"));
+    loop.endWrite(new Outcome.Unknown("502", 0));
+    loop.ask(Story.submission("b", "{'keys':['db','cart']}"));
+    loop.passUnnoticed(5 * 60_000);
+    loop.endWrite(Story.success("{}"));
+    loop.failOver();
+
+    loop.resolve("a", "wake", 1, "{}", false);
+
+    assertThat(loop.writtenArgs()).containsExactly("{'k':'cart'}", "{'k':'db'}", "{'k':'cart'}");
   }
 
   private void shareADoubtPastItsWindow() {
