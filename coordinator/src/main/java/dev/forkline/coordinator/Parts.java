@@ -50,6 +50,7 @@ import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.shard.Services;
 import dev.forkline.coordinator.shard.Shards;
 import dev.forkline.coordinator.sharing.Courier;
+import dev.forkline.coordinator.status.DataSize;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
@@ -102,6 +103,7 @@ final class Parts {
   private final long startedAt = ClusterClock.monotonicMillis();
   final ClusterClock clock = ClusterClock.ofThisMachine();
   private final DataDirectory data;
+  private final DataSize dataSize;
   private final Preloader preloader;
 
   final ClusterFormat format;
@@ -146,6 +148,7 @@ final class Parts {
     this.config = config;
     this.started = started;
     data = own(new DataDirectory(duties.data()));
+    dataSize = new DataSize(data.root());
     Metadata founding = data.founding();
 
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
@@ -441,7 +444,8 @@ final class Parts {
         metadataLog == null ? null : metadataLog.status(),
         shards.status(),
         shards.workers().status(),
-        hasSecondFormat() ? health.finding() : null);
+        hasSecondFormat() ? health.finding() : null,
+        format.get() >= Formats.THIRD ? dataSize.bytes() : null);
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockSkewMillis its wall clock less the cluster's clock
  * @param loopLagMillis how long an event waits for a leader's thread
  * @param health null until the cluster has the format for it
+ * @param dataBytes the size of its data directory, if that is known
  */
 public record NodeStatus(
     String id,
@@ -32,7 +33,8 @@ public record NodeStatus(
     @Nullable GroupStatus metadata,
     List<Replica> replicas,
     List<Worker> workers,
-    @Since(Formats.SECOND) Health.@Nullable Finding health) {
+    @Since(Formats.SECOND) Health.@Nullable Finding health,
+    @Since(Formats.THIRD) @Nullable Long dataBytes) {
 
   /**
    * A replica of a shard.
