@@ -35,7 +35,7 @@ record UnsentArg(List<String> path, boolean written, Set<String> missing) {
       return;
     }
     var missing = new TreeSet<>(sent.parts().keySet());
-    missing.removeIf(name -> value.hasNonNull(name) || part(template, name) != null);
+    missing.removeIf(name -> value.has(name) || part(template, name) != null);
     value.forEachEntry(
         (name, member) -> {
           if (sent.part(name) == null && !member.isNull()) {

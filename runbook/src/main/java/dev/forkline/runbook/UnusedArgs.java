@@ -61,7 +61,7 @@ public final class UnusedArgs {
   private static boolean mayBeMisnamed(Tool tool, Json args) {
     return tool.deletes()
         || (!tool.argsUsed().isWhole()
-            && !JsonScan.keysWithValues(args.bytes())
+            && !JsonScan.keys(args.bytes(), /* withNulls= */ true)
                 .containsAll(tool.argsUsed().parts().keySet()));
   }
 
@@ -115,7 +115,7 @@ public final class UnusedArgs {
     if (tool.argsUsed().isWhole()) {
       return null;
     }
-    return JsonScan.keysWithValues(args.bytes()).stream()
+    return JsonScan.keys(args.bytes(), /* withNulls= */ false).stream()
         .filter(name -> !uses(tool, name) && matters.test(name))
         .findFirst()
         .map(

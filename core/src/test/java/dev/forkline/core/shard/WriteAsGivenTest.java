@@ -15,7 +15,11 @@ class WriteAsGivenTest {
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',
-      value = {"{'name':'cart','ready':false} | 1", "{'nmae':'cart'} | 0"})
+      value = {
+        "{'name':'cart','ready':false} | 1",
+        "{'name':null,'ready':false} | 1",
+        "{'nmae':'cart'} | 0"
+      })
   void aWholeObjectMayHaveSpareFieldsIfItHasAllThatTheToolReads(String input, int writes) {
     var story = new Story(WHOLE_INPUT);
     story.stage.redefine("page", "body", Map.of("pod", "${{ args.?name }}"));

@@ -47,13 +47,13 @@ public final class JsonScan {
     }
   }
 
-  /** The keys of a well-formed object, but for those whose value is null. */
-  public static List<String> keysWithValues(byte[] object) {
+  /** The keys of a well-formed object. */
+  public static List<String> keys(byte[] object, boolean withNulls) {
     var keys = new ArrayList<String>();
     try (JsonParser parser = JsonText.parser(object)) {
       parser.nextToken();
       for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
-        if (parser.nextToken() != JsonToken.VALUE_NULL) {
+        if (parser.nextToken() != JsonToken.VALUE_NULL || withNulls) {
           keys.add(key);
         }
         parser.skipChildren();
