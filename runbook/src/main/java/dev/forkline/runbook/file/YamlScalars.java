@@ -24,6 +24,10 @@ final class YamlScalars {
       Pattern.compile("0o[0-7]++|0x\\p{XDigit}++|[-+]?\\.(inf|Inf|INF)|\\.(nan|NaN|NAN)");
   private static final Pattern CURLY_QUOTED = Pattern.compile("(?s)[‘“„](.*[’”“‘]|[^’”“‘]*)");
 
+  /** At either end of a word, or after what was meant for a key or for a list's dash. */
+  private static final Pattern FALSE_SPACE =
+      Pattern.compile("\\A(\ufeff|(-|[\\w.-]+:)?\u00a0)|\u00a0\\z");
+
   private YamlScalars() {}
 
   static JsonNode plain(String word, int line, TreeBuilder to) {
@@ -69,7 +73,7 @@ final class YamlScalars {
           line,
           "curly quotes do not quote in YAML, and would become part of the value.",
           "Change them to straight ones.");
-    } else if (word.startsWith("\u00a0") || word.endsWith("\u00a0") || word.startsWith("\ufeff")) {
+    } else if (FALSE_SPACE.matcher(word).find()) {
       to.slip(
           line,
           "there is a non-breaking or invisible space here, which YAML reads as text.",

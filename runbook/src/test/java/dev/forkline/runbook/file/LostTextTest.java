@@ -57,6 +57,20 @@ class LostTextTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"n~: 1", "~~n: 1", "n: 1~", "n: ~1", "f:\n      n:~1", "f:\n      -~a"})
+  void aNonBreakingSpaceIsNotTakenForAPlainOne(String args) {
+    assertThat(problems(STEP + "  args:\n    " + args.replace('~', '\u00a0')))
+        .singleElement()
+        .asString()
+        .contains("non-breaking");
+  }
+
+  @Test
+  void aNonBreakingSpaceMayStandInATextOrInQuotes() {
+    assertThat(problems(STEP + "  args:\n    a: 5\u00a0GB\n    b: '\u00a0'")).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {">", ">5", "|", "|-"})
   void anOperatorIsNotTakenForAnEmptyBlock(String value) {
     assertThat(problems(STEP + "  args:\n    op: " + value + "\n    n: 1"))
