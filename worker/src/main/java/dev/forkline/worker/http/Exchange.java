@@ -349,6 +349,10 @@ final class Exchange {
     if (origin.proxy() != null && origin.tls() == null) {
       encoded.setUri("http://" + origin.authority() + request.target());
       origin.proxy().authorize(headers);
+      // A reply from its cache could be older than the workflow's last write, or its last poll.
+      if (!headers.contains("Cache-Control")) {
+        headers.set("Cache-Control", "no-cache");
+      }
     }
     if (request.body().length > 0 || !method.equals(HttpMethod.GET)) {
       headers.setInt("Content-Length", request.body().length);

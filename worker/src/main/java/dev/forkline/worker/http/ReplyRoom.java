@@ -53,7 +53,7 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   /** For a request that is no part of a call. */
-  static ReplyRoom unlimited() {
+  public static ReplyRoom unlimited() {
     return new ReplyRoom(
         Room.unlimited().portion(new Room.Line("", "")), () -> 0, () -> 0, _ -> {});
   }

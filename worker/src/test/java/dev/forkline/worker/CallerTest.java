@@ -1,0 +1,103 @@
+package dev.forkline.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
+import dev.forkline.runbook.Json;
+import dev.forkline.transport.Network;
+import dev.forkline.transport.Peer;
+import dev.forkline.transport.Role;
+import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.http.Http;
+import dev.forkline.worker.http.Proxies;
+import dev.forkline.worker.http.ReplyRoom;
+import dev.forkline.worker.http.Sending;
+import dev.forkline.worker.mcp.McpCarrier;
+import dev.forkline.worker.secret.Secrets;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Calls that are made with the test's own clock and environment. */
+@Timeout(120)
+class CallerTest {
+  private static final long SEND_BY = 4_000;
+
+  @AutoClose private final ScriptedTool server = new ScriptedTool();
+
+  @AutoClose
+  private final Network network =
+      new Network(new Peer("w0", Role.WORKER, "a", "1"), StandInLeader.TOKEN, null, 1);
+
+  private final AtomicLong clock = new AtomicLong();
+
+  CallerTest() throws IOException {}
+
+  private Caller caller(Map<String, String> environment) {
+    EventLoop loop = network.bootstrap().config().group().next();
+    var http = new Http(network.bootstrap(), new Proxies(environment), loop, clock::get);
+    return new Caller(http, new Secrets(null, Map.of()), new McpCarrier(), loop);
+  }
+
+  private static ToolCall call(Json tool, @Nullable String key) {
+    return new ToolCall(
+        new CallId(0, 1, 1), StandInLeader.WORKFLOW, "a", tool, Json.parse("{}"), false, key, null);
+  }
+
+  /** A leader tries an unsent write again for ever, but never gives it more than about a minute. */
+  @ParameterizedTest
+  @CsvSource({"59000, NotSent", "61000, NotApplied"})
+  void aWriteWhoseMcpHandshakeTakesOverAMinuteUsesUpItsRetryTime(long millis, String outcome)
+      throws Exception {
+    server.script =
+        request -> {
+          if (!request.body().contains("\"initialize\"")) {
+            request.reply(202, "");
+            return;
+          }
+          clock.set(millis);
+          request.reply(
+              200,
+              """
+              {"jsonrpc":"2.0","id":%s,"result":{"protocolVersion":"2025-06-18",\
+              "capabilities":{"tools":{}},"serverInfo":{"name":"s","version":"1"}}}"""
+                  .formatted(Json.parse(request.body()).tree().path("id")));
+        };
+    Json tool = StandInLeader.tool("write", server.url(), "mcp: {tool: page}", "timeout: 10m");
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of())
+        .write(call(tool, "k"), SEND_BY, ReplyRoom.unlimited(), new Sending(null), ended::complete);
+
+    assertThat(ended.get().getClass().getSimpleName()).isEqualTo(outcome);
+    assertThat(server.seen).noneMatch(seen -> seen.body().contains("tools/call"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"method: GET, no-cache", "headers: {cache-control: max-age=5}, max-age=5"})
+  void aProxyMayNotAnswerFromItsCacheUnlessTheToolAllowsIt(String field, String sent)
+      throws Exception {
+    Json tool = StandInLeader.tool("read", "http://tool.test", field, "timeout: 10m");
+    var ended = new CompletableFuture<Outcome>();
+
+    caller(Map.of("HTTP_PROXY", "http://127.0.0.1:" + server.port()))
+        .read(
+            call(tool, null),
+            SEND_BY,
+            ReplyRoom.unlimited(),
+            new CompletableFuture<>(),
+            ended::complete);
+
+    assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);
+    assertThat(server.seen.getFirst().headers()).containsEntry("Cache-Control", sent);
+  }
+}
