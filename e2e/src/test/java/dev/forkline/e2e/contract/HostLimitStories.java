@@ -15,6 +15,7 @@ import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.Workflow;
 import java.io.IOException;
 import java.net.URI;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,11 +99,39 @@ abstract class HostLimitStories extends Story {
     assertAt(run("write"), "/status", "'completed'");
   }
 
+  @Test
+  void aLimitStopsAJobThatIsUnderWay() throws IOException {
+    var requests = new AtomicInteger();
+    try (var server =
+        new RawServer(_ -> RawServer.reply(200, "{\"id\": " + requests.incrementAndGet() + "}"))) {
+      String job = "{id: 'body.id', done: 'false', poll: {path: '/${{ job_id }}'}}";
+      api.ask(
+              "PUT",
+              namespace + "/tools/search",
+              json("{effect: 'read', url: '%s', timeout: '1h', job: %s}", server.url(), job))
+          .isCreated();
+      String workflow = submitCall("search");
+      await("a poll").until(() -> requests.get() > 1);
+
+      api.ask("PUT", namespace + "/hosts", json("{allow: ['*.shop.test']}")).is(200);
+
+      assertThat(endOf(workflow).at("/steps/0/error").asText()).contains("has not allowed");
+    }
+  }
+
   private JsonNode run(String tool) {
+    return endOf(submitCall(tool));
+  }
+
+  private String submitCall(String tool) {
     api.ask("PUT", namespace + "/runbooks/r", json("{steps: [{id: 'a', tool: '%s'}]}", tool))
         .is(200, 201);
     String workflow = namespace + "/workflows/" + fresh("w");
     api.ask("PUT", workflow, json("{runbook: 'r'}")).isCreated();
+    return workflow;
+  }
+
+  private JsonNode endOf(String workflow) {
     return Patience.await("it stops")
         .until(
             () -> api.ask("GET", workflow + "?wait=30s", "").json(),
