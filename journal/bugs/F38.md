@@ -6,4 +6,4 @@ Found by a tester of the fixes.
 - **Cause.** Any `next` that read `args` was taken to count its pages.
 - **Fix.** Each turn of a page is judged by what it changes. It is a count only if nothing but numbers changes, and `next` reads one of them.
 - **Test.** `PagesTest.aCursorThatHasExpiredFailsTheReadThoughNextReadsTheArguments`. The finder's script holds, 1 run of 1.
-- **Cost.** A numeric cursor that `next` also reads from `args` still looks like a count.
+- **Cost.** A numeric cursor that `next` also reads from `args` still looked like a count, until [F52](F52.md).

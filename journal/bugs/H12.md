@@ -6,4 +6,6 @@ Found by the tester of connectors.
 - **Cause.** Each had its own, in `YamlSyntax`, `HttpCall`, `Payload`, `McpCall`, `Inputs` and `AwsSigner`.
 - **Fix.** An empty block is refused, and so is a later page that is no 2xx, unless the tool counts its pages. `json.decodeLines(body)` takes a body that was parsed already, since the contract has an object parsed under any type. An MCP result is read without the SDK's types.
 - **Test.** `LostTextTest`, `PagesTest`, `UnusualRepliesTest`, `McpCallsTest`, `DialectsTest` and `TokensTest`, each of which showed its fault before. The original case fails for `key_order` alone.
-- **Also.** **The order of keys is open**, with `KeyOrderTest`. Digests of definitions, versions of reads and shared calls all rest on sorted keys, and stored definitions have lost their order. No fix was tried.
+- **The order of keys** was fixed later. In the [revised dialect](../dialects.md), arguments, bodies, tools' outputs and cursors are written in their own order. Definitions and inputs keep it in the values that can reach a tool, and guesses keep it too. `KeyOrderTest` was marked as failing; `PagedSortTest` and `GuessedKeyOrderTest` are new.
+- **What stays sorted.** The names of arguments, so that two spellings of one call are one version and share one read. An object in a text, since shared keys are made of those. And a definition's own fields, so that one with no such value keeps its digest.
+- **Cost.** A stored definition has lost its order, and works as before until its file is applied again. That makes a new version if any value's keys were not sorted. Reads whose values differ only in order no longer share a call.

@@ -94,7 +94,7 @@ sealed interface Action {
           error = e.getMessage();
         }
         if (continuesPerItem) {
-          roster.add(new Roster.Item(Rendering.item(items.get(index)), error));
+          roster.add(new Roster.Item(Rendering.item(items.get(index), bindings.dialect()), error));
           bytes += roster.getLast().value().size();
         }
         if (bytes > Limits.MAX_FOR_EACH_BYTES) {

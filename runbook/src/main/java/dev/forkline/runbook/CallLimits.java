@@ -67,7 +67,8 @@ public record CallLimits(
       if (retryForMillis != UNSET) {
         source.put("retry_for", retryForMillis + "ms");
       }
-      Tool called = longer || retryForMillis != UNSET ? Tool.of(Json.of(source)) : tool;
+      Tool called =
+          longer || retryForMillis != UNSET ? Tool.of(KeyOrder.ofDefinition(source)) : tool;
       boolean brief = optional && tool.effect() != ToolEffect.WRITE && !source.has("retry_for");
       return new CallLimits(
           called,

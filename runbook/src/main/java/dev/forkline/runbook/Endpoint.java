@@ -2,7 +2,6 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Lexemes;
 import dev.forkline.runbook.expression.Template;
@@ -128,24 +127,13 @@ public record Endpoint(
                       string.written().equals("'" + key + "'")
                           || string.written().equals('"' + key + '"'));
     }
-
-    /**
-     * Whether the step from one page's arguments to the next is a count, which may find the end
-     * only by asking past it: only numbers change, and {@code next} reads one of them.
-     */
-    public boolean counts(JsonNode before, JsonNode after) {
-      Usage read = next == null ? null : next.args();
-      var changed =
-          after.properties().stream()
-              .filter(arg -> !arg.getValue().equals(before.get(arg.getKey())))
-              .toList();
-      return read != null
-          && changed.stream().allMatch(arg -> arg.getValue().asText().matches("\\d+(\\.0)?"))
-          && changed.stream().anyMatch(arg -> read.part(arg.getKey()) != null);
-    }
   }
 
   /** An expression over a reply, and what it reads. */
   public record OnReply(
-      Template value, @Nullable Usage body, @Nullable Usage args, Set<String> headers) {}
+      Template value, @Nullable Usage body, @Nullable Usage args, Set<String> headers) {
+    public boolean readsStatus() {
+      return value.accesses().anyMatch(access -> access.variable() == Variable.STATUS);
+    }
+  }
 }

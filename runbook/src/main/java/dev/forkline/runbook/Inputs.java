@@ -163,7 +163,7 @@ final class Inputs {
     if (!complaints.isEmpty()) {
       throw new InvalidInputException(String.join(" ", complaints));
     }
-    return Json.of(object);
+    return Json.inOrder(KeyOrder.withSortedNames(object));
   }
 
   String fixFor(String unknown) {

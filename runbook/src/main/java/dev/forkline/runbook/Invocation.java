@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call that a step asks for.
  *
- * @param args canonical, so that equal arguments name the same version
+ * @param args with their names sorted, so that equal arguments name the same version
  * @param sharedKey the value of the step's {@code idempotency_key}, if it has one
  * @param respelt that value in each other dialect that gives another
  */

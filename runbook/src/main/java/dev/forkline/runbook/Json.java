@@ -90,6 +90,16 @@ public final class Json {
     return new Json(JsonText.canonical(tree, maxBytes, Limits.MAX_JSON_DEPTH));
   }
 
+  /** As {@link #of(JsonNode)}, but the keys keep their order. */
+  public static Json inOrder(JsonNode tree) {
+    return new Json(JsonText.inOrder(tree, Integer.MAX_VALUE, Integer.MAX_VALUE));
+  }
+
+  /** As {@link #of(JsonNode, int)}, but the keys keep their order. */
+  public static Json inOrder(JsonNode tree, int maxBytes) {
+    return new Json(JsonText.inOrder(tree, maxBytes, Limits.MAX_JSON_DEPTH));
+  }
+
   /** The list of the items, joined without parsing them. */
   public static Json array(List<Json> items) {
     var joined = new ByteArrayOutputStream();
@@ -119,7 +129,7 @@ public final class Json {
     return equals(other) || sameValue(tree(), other.tree());
   }
 
-  static boolean sameValue(JsonNode one, JsonNode other) {
+  public static boolean sameValue(JsonNode one, JsonNode other) {
     return one.equals(Json::compareScalars, other);
   }
 

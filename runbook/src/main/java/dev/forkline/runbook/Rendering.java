@@ -2,6 +2,7 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Template;
@@ -28,23 +29,28 @@ final class Rendering {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
     }
-    return json("args", value, Limits.MAX_ARGS_BYTES);
+    JsonNode named = KeyOrder.withSortedNames(value);
+    Json json =
+        withinLimits(
+            "args", () -> KeyOrder.ofValue(named, bindings.dialect(), Limits.MAX_ARGS_BYTES));
+    Expression.refuseMasks("args", value);
+    return json;
   }
 
   static Json json(String field, JsonNode value, int maxBytes) {
-    Json json = withinLimits(field, value, maxBytes);
+    Json json = withinLimits(field, () -> Json.of(value, maxBytes));
     Expression.refuseMasks(field, value);
     return json;
   }
 
   /** It is only shown beside its reply, so its masked parts may stay. */
-  static Json item(JsonNode value) {
-    return withinLimits("item", value, Limits.MAX_FOR_EACH_BYTES);
+  static Json item(JsonNode value, Dialect dialect) {
+    return withinLimits("item", () -> KeyOrder.ofValue(value, dialect, Limits.MAX_FOR_EACH_BYTES));
   }
 
-  private static Json withinLimits(String field, JsonNode value, int maxBytes) {
+  private static Json withinLimits(String field, Supplier<Json> writing) {
     try {
-      return Json.of(value, maxBytes);
+      return writing.get();
     } catch (IllegalArgumentException e) {
       throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
     }

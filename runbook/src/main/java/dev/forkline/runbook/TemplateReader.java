@@ -14,9 +14,9 @@ import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -56,7 +56,7 @@ final class TemplateReader {
   Template value(Field field) {
     JsonNode node = field.node();
     if (node.isObject()) {
-      var members = new TreeMap<String, Template>();
+      var members = new LinkedHashMap<String, Template>();
       field
           .members()
           .forEach(

@@ -1,21 +1,106 @@
 package dev.forkline.runbook;
 
+import static dev.forkline.runbook.Fixtures.json;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
+import static dev.forkline.runbook.Fixtures.tool;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.tool.Request;
+import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.Requests;
+import java.net.URLDecoder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** An object reaches a tool with its keys as they were written, in a workflow of today's rules. */
 class KeyOrderTest {
-  @Test
-  @KnownBug("H12")
-  void anObjectIsSentWithItsKeysAsTheyWereWritten() {
+  private static final String WRITTEN = "{\"time\":1,\"host\":2}";
+  private static final String SORTED = "{\"host\":2,\"time\":1}";
+  private static final String READ = "effect: read\nurl: http://a.example\n";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{time: 1, host: 2}",
+        "{time: '${{ 1 }}', host: 2}",
+        "\"${{ {'time': 1, 'host': 2} }}\"",
+        "'${{ input.given }}'",
+        "'${{ input.usual }}'",
+        "'${{ item }}'",
+        "'${{ steps.a.sort }}'",
+        "'${{ steps.a.?none.orValue(input.given) }}'",
+        "'${{ [steps.a].filter(it, it.sort.time == 1).map(it, it.sort)[0] }}'",
+        "'${{ json.decode(steps.a.text) }}'"
+      })
+  void inAnArgument(String sort) {
     Runbook runbook =
-        runbook("steps: [{id: a, tool: logs, args: {sort: {time: desc, host: asc}}}]");
+        runbook(
+            """
+            inputs: {given: object, usual: {type: object, default: {time: 1, host: 2}}}
+            steps:
+              - {id: a, tool: logs}
+              - {id: b, tool: logs, for_each: [{time: 1, host: 2}], args: {sort: %s, limit: 5}}
+            """
+                .formatted(sort));
+    Scope scope =
+        scope(
+            runbook,
+            runbook.checkInput(json("{'given':" + WRITTEN + "}")).toString(),
+            "{'sort':" + WRITTEN + ",'text':'" + WRITTEN.replace("\"", "\\\"") + "'}");
+    Step step = runbook.steps().getLast();
 
-    var calls = (Demand.Calls) runbook.steps().getFirst().evaluate(scope(runbook, "{}"));
+    assertThat(((Demand.Calls) step.evaluate(scope)).items().getFirst().args())
+        .hasToString("{\"limit\":5,\"sort\":" + WRITTEN + "}");
+    assertThat(((Demand.Calls) step.evaluate(scope.in(Dialect.ORIGINAL))).items().getFirst().args())
+        .hasToString("{\"limit\":5,\"sort\":" + SORTED + "}");
+  }
 
-    assertThat(calls.args()).hasToString("{\"sort\":{\"time\":\"desc\",\"host\":\"asc\"}}");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "body: {time: '${{ args.sort.time }}', host: 2}",
+        "body: ['${{ args.sort }}']",
+        "query: {sort: {time: 1, host: 2}}\nbody: null",
+        "form: {sort: '${{ args.sort }}'}"
+      })
+  void inARequest(String fields) throws RequestException {
+    Step step = runbook("steps: [{id: a, tool: logs, retry_for: 1s}]").steps().getFirst();
+    Tool tool = step.limits(tool(READ + fields)).tool();
+
+    assertThat(sent(tool, Dialect.REVISED)).contains(WRITTEN);
+    assertThat(sent(tool, Dialect.ORIGINAL)).contains(SORTED);
+  }
+
+  private static String sent(Tool tool, Dialect dialect) throws RequestException {
+    Request request =
+        Requests.build(tool, dialect, json("{'sort':" + WRITTEN + "}"), null, _ -> null);
+    return URLDecoder.decode(request.target() + new String(request.body(), UTF_8), UTF_8);
+  }
+
+  @Test
+  void aDefinitionIsAnotherOnlyIfAValueHasAnotherOrder() {
+    Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {b: {y: 1, x: 2}, a: 1}}]");
+
+    assertThat(runbook("steps: [{args: {a: 1, b: {y: 1, x: 2}}, tool: logs, id: a}]"))
+        .isEqualTo(runbook);
+    Runbook sorted = runbook("steps: [{id: a, tool: logs, args: {b: {x: 2, y: 1}, a: 1}}]");
+    assertThat(sorted).isNotEqualTo(runbook);
+    assertThat(sorted.source())
+        .as("as it was stored before")
+        .isEqualTo(Json.of(runbook.source().tree()));
+  }
+
+  @Test
+  void aLoopAndATextStillHaveTheKeysSorted() {
+    Runbook runbook =
+        runbook(
+            "steps: [{id: a, tool: logs}]\noutput: ['${{ input.map(k, k) }}', 'is ${{ input }}']");
+
+    assertThat(runbook.output(scope(runbook, WRITTEN, "{}")).value())
+        .isEqualTo(json("[['host','time'],'is {\\'host\\':2,\\'time\\':1}']"));
   }
 }

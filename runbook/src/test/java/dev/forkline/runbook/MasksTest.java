@@ -60,7 +60,7 @@ class MasksTest {
       [size($.pods), size($.names), size($.sizes), size(steps.a)] -> [2,2,3,7]
       [$.pods != [], $.names == [], 'web' in $.names, $.names[size($.names) - 1]] -> [true,false,true,"web"]
       $.pods.filter(p, has(p.env) && p.env != null).sortBy(p, p.n).map(p, p.?name.orValue('')) -> ["b","a"]
-      ($.pods + $.pods).reverse().slice(0, 1) -> [{"env":"x","n":1,"name":"b"}]
+      ($.pods + $.pods).reverse().slice(0, 1) -> [{"name":"b","env":"x","n":1}]
       [$.sizes.web, $.sizes.?cart.orValue(0), $.sizes[$.names[1]]] -> [7,0,7]
       $.zone == 'b' ? 'near' : $.node -> "near"
       $.names.exists(n, n == 'web') -> true

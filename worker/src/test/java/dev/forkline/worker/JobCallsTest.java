@@ -93,6 +93,21 @@ class JobCallsTest extends Rig {
   }
 
   @Test
+  void aResultThatHasExpiredIsNotAnEmptyOneUnlessTheOutputSaysSo() throws Exception {
+    serve(
+        request -> request.reply(name(request).equals(POLL) ? 200 : 404, "{\"state\": \"done\"}"));
+    String outcome = "outcome: \"status == 404 ? 'applied' : null\"";
+
+    assertThat(leader.read(tool("read", FETCHED, outcome, "output: body.?rows.orValue([])"), "{}"))
+        .asString()
+        .contains("Rejected", "HTTP 404");
+    assertThat(
+            leader.read(
+                tool("read", FETCHED, outcome, "output: 'status == 404 ? [] : body.rows'"), "{}"))
+        .isEqualTo(success("[]"));
+  }
+
+  @Test
   void theResultsMayHavePages() throws Exception {
     serve(
         request ->

@@ -100,6 +100,31 @@ class PagesTest extends Rig {
             Outcome.Rejected.class, it -> assertThat(it.reason()).contains("HTTP 404"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'since': body.next, 'limit': args.?limit.orValue(100)} | Rejected
+          {'since': body.?next.orValue(args.?since.orValue(0))}   | Rejected
+          {'at': {'page': args.at.page + 1}}                      | Succeeded
+          {'page': args.?page.orValue(1) + 1, 'limit': 100}       | Succeeded
+          """)
+  void aSecondPageMayBeMissingOnlyIfItsNumberWasCounted(String next, String outcome)
+      throws Exception {
+    server.script = request -> request.reply(server.seen.size() == 1 ? 200 : 404, "{\"next\":17}");
+    Json tool =
+        tool(
+            "read",
+            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
+            "outcome: \"status == 404 ? 'applied' : null\"",
+            "output: []");
+
+    assertThat(leader.read(tool, "{\"at\":{\"page\":1}}")).asString().startsWith(outcome);
+    assertThat(server.seen).hasSize(2);
+  }
+
   @Test
   void pagesThatAreCountedMayEndWithA404() throws Exception {
     server.script = request -> request.reply(server.seen.size() < 3 ? 200 : 404, "[1]");

@@ -134,7 +134,7 @@ public final class Expression {
    * @throws ExpressionException naming the expression and the cause
    */
   public JsonNode evaluate(Bindings bindings) {
-    return evaluate(bindings, Values::toJson);
+    return evaluate(bindings, value -> Values.toJson(value, bindings.dialect()));
   }
 
   /** Its value for a place in a text, where NaN and the infinities can stand too. */

@@ -25,6 +25,17 @@ import java.util.Optional;
 final class Values {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+  /** An object's members in sorted order. If it is passed on whole, it has its own order again. */
+  private static final class Sorted extends LinkedHashMap<Object, Object> {
+    private static final long serialVersionUID = 1;
+
+    private final transient JsonNode object;
+
+    Sorted(JsonNode object) {
+      this.object = object;
+    }
+  }
+
   private Values() {}
 
   static Object toCel(JsonNode node) {
@@ -33,7 +44,7 @@ final class Values {
         // Sorted, so that a loop over a map does not depend on the order in which a tool wrote it.
         var fields = new ArrayList<>(node.properties());
         fields.sort(Map.Entry.comparingByKey());
-        Map<Object, Object> map = LinkedHashMap.newLinkedHashMap(fields.size());
+        Map<Object, Object> map = new Sorted(node);
         for (var field : fields) {
           String key = field.getKey();
           map.put(
@@ -74,6 +85,10 @@ final class Values {
 
   /** An empty optional becomes a missing node. */
   static JsonNode toJson(Object value) {
+    return toJson(value, Dialect.ORIGINAL);
+  }
+
+  static JsonNode toJson(Object value, Dialect dialect) {
     return switch (value) {
       case String text -> NODES.textNode(text);
       case Boolean truth -> NODES.booleanNode(truth);
@@ -94,18 +109,19 @@ final class Values {
       case CelByteString bytes ->
           NODES.textNode(Base64.getEncoder().encodeToString(bytes.toByteArray()));
       case Optional<?> optional ->
-          optional.isPresent() ? toJson(optional.get()) : NODES.missingNode();
+          optional.isPresent() ? toJson(optional.get(), dialect) : NODES.missingNode();
       case Collection<?> items -> {
         ArrayNode array = NODES.arrayNode(items.size());
-        items.forEach(item -> array.add(toJson(item)));
+        items.forEach(item -> array.add(toJson(item, dialect)));
         yield array;
       }
-      case Map<?, ?> map -> object(map);
+      case Sorted sorted when dialect == Dialect.REVISED -> sorted.object;
+      case Map<?, ?> map -> object(map, dialect);
       default -> throw new ExpressionException("its value has no JSON form");
     };
   }
 
-  private static JsonNode object(Map<?, ?> map) {
+  private static JsonNode object(Map<?, ?> map, Dialect dialect) {
     ObjectNode object = NODES.objectNode();
     var masked = new HashSet<String>();
     map.forEach(
@@ -116,7 +132,7 @@ final class Values {
           if (!((key instanceof Masked(String text) ? text : key) instanceof String name)) {
             throw new ExpressionException("a JSON object's keys must be strings");
           }
-          JsonNode member = toJson(value);
+          JsonNode member = toJson(value, dialect);
           if (!member.isMissingNode()) {
             object.set(name, member);
           }

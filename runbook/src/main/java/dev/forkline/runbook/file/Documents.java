@@ -114,7 +114,7 @@ public final class Documents {
    * @throws InvalidFileException with every problem
    */
   public static Json readInput(SourceFile file) {
-    return readValue(Parsed.fromInput(file), "the file", field -> Json.of(field.node()));
+    return readValue(Parsed.fromInput(file), "the file", field -> Json.inOrder(field.node()));
   }
 
   private static <T> T readValue(Parsed file, String label, Function<Field, T> reader) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Mistake;
 import java.util.List;
 import java.util.stream.Stream;
@@ -54,10 +55,10 @@ record Draft(String file, Tree tree) {
         file, line, at.toString(), id.isTextual() ? id.textValue() : null, cause, fix);
   }
 
-  /** Its canonical text, or null with one more problem if it is too large or deep. */
+  /** Its text as it is stored, or null with one more problem if it is too large or deep. */
   @Nullable Json source(int maxBytes, List<Problem> problems) {
     try {
-      return Json.of(tree.root(), maxBytes);
+      return KeyOrder.ofDefinition(tree.root(), maxBytes);
     } catch (IllegalArgumentException e) {
       problems.add(problem("", "this document is " + e.getMessage() + ".", "Make it smaller."));
       return null;

@@ -166,9 +166,18 @@ public final class JsonText {
 
   /** The tree's text with sorted keys, or an IllegalArgumentException if it passes a limit. */
   public static byte[] canonical(JsonNode tree, int maxBytes, int maxDepth) {
+    return write(tree, true, maxBytes, maxDepth);
+  }
+
+  /** The same, with the keys in the tree's own order. */
+  public static byte[] inOrder(JsonNode tree, int maxBytes, int maxDepth) {
+    return write(tree, false, maxBytes, maxDepth);
+  }
+
+  private static byte[] write(JsonNode tree, boolean sorts, int maxBytes, int maxDepth) {
     var out = new ByteArrayOutputStream(128);
     try (JsonGenerator to = generator(out)) {
-      new Writer(to, out, maxBytes, maxDepth).write(tree, 0);
+      new Writer(to, out, sorts, maxBytes, maxDepth).write(tree, 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -176,14 +185,17 @@ public final class JsonText {
     return out.toByteArray();
   }
 
-  private record Writer(JsonGenerator to, ByteArrayOutputStream out, int maxBytes, int maxDepth) {
+  private record Writer(
+      JsonGenerator to, ByteArrayOutputStream out, boolean sorts, int maxBytes, int maxDepth) {
     void write(JsonNode node, int depth) throws IOException {
       checkSize(out, maxBytes);
       switch (node.getNodeType()) {
         case OBJECT -> {
           checkDepth(depth + 1, maxDepth);
           var fields = new ArrayList<>(node.properties());
-          fields.sort(Map.Entry.comparingByKey());
+          if (sorts) {
+            fields.sort(Map.Entry.comparingByKey());
+          }
           to.writeStartObject();
           for (var field : fields) {
             checkKey(field.getKey());

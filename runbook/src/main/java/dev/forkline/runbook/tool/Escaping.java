@@ -3,10 +3,12 @@ package dev.forkline.runbook.tool;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Bindings;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
@@ -91,7 +93,7 @@ final class Escaping {
   }
 
   /** A null is left out, and a list repeats its name, which with {@code needsItems} it must. */
-  static String parameters(String field, JsonNode parameters, boolean needsItems) {
+  static String parameters(String field, JsonNode parameters, Dialect dialect, boolean needsItems) {
     if (!parameters.isObject()) {
       throw new IllegalArgumentException(
           "\"" + field + "\" must be an object, but is " + Expression.kindOf(parameters));
@@ -110,8 +112,11 @@ final class Escaping {
           parameter.getValue().isArray() ? parameter.getValue() : List.of(parameter.getValue());
       for (JsonNode value : values) {
         if (!value.isNull()) {
-          pairs.add(
-              percentEncoded(parameter.getKey()) + "=" + percentEncoded(JsonText.plain(value)));
+          String text =
+              value.isTextual()
+                  ? value.textValue()
+                  : KeyOrder.ofValue(value, dialect, Limits.MAX_ARGS_BYTES).toString();
+          pairs.add(percentEncoded(parameter.getKey()) + "=" + percentEncoded(text));
         }
         if (pairs.length() > Limits.MAX_REQUEST_BODY_BYTES) {
           throw new IllegalArgumentException(

@@ -13,6 +13,7 @@ import dev.forkline.runbook.Endpoint.OnReply;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Bindings;
@@ -70,7 +71,8 @@ public record Replies(
   /** What one of the tool's expressions gives, with no secret in the value or the error. */
   private Evaluated picked(String field, OnReply expression, ToolReply reply) {
     try {
-      return Evaluated.of(Json.of(evaluate(expression, reply, mask), Limits.MAX_OUTPUT_BYTES));
+      return Evaluated.of(
+          KeyOrder.ofValue(evaluate(expression, reply, mask), dialect, Limits.MAX_OUTPUT_BYTES));
     } catch (ExpressionException e) {
       return Evaluated.failed("the tool's " + field + ": " + e.getMessage());
     } catch (IllegalArgumentException e) {
@@ -276,11 +278,36 @@ public record Replies(
     ObjectNode parts =
         cursor == null ? JsonNodeFactory.instance.objectNode() : (ObjectNode) cursor.tree();
     parts.properties().removeIf(part -> pages.names(part.getKey()));
-    return Json.of(parts.setAll(changes));
+    return KeyOrder.ofValue(parts.setAll(changes), dialect);
+  }
+
+  /**
+   * Whether this page was reached by a count, which may find the end only by asking past it. Only
+   * numbers have changed, and the same reply would move them on again, as it would no cursor.
+   */
+  public boolean countsOnFrom(Json before, Endpoint.Pages pages, ToolReply lastReply) {
+    JsonNode now = argsSent().tree();
+    try {
+      return differInNumbersOnly(before.tree(), now)
+          && nextPage(pages, lastReply) instanceof ObjectNode again
+          && again
+              .propertyStream()
+              .anyMatch(it -> !Json.sameValue(it.getValue(), now.path(it.getKey())));
+    } catch (ExpressionException e) {
+      return false;
+    }
+  }
+
+  private static boolean differInNumbersOnly(JsonNode before, JsonNode after) {
+    return after.isObject()
+        ? after
+            .propertyStream()
+            .allMatch(it -> differInNumbersOnly(before.path(it.getKey()), it.getValue()))
+        : after.equals(before) || after.asText().matches("\\d+(\\.0)?");
   }
 
   /** The arguments of this page's request. */
   public Json argsSent() {
-    return Json.of(args(UnaryOperator.identity()));
+    return KeyOrder.ofValue(KeyOrder.withSortedNames(args(UnaryOperator.identity())), dialect);
   }
 }

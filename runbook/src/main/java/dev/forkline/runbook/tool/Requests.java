@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Endpoint.Body;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -116,7 +117,8 @@ public final class Requests {
                 Objects.toString(endpoint.url().getRawQuery(), ""),
                 endpoint.query() == null
                     ? ""
-                    : Escaping.parameters("query", endpoint.query().render(bindings), needsItems))
+                    : Escaping.parameters(
+                        "query", endpoint.query().render(bindings), bindings.dialect(), needsItems))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
@@ -150,11 +152,12 @@ public final class Requests {
         JsonNode value = template.render(bindings);
         yield value.isTextual() && !type.isJson()
             ? raw(value.textValue(), type.charset())
-            : Json.of(value, Limits.MAX_REQUEST_BODY_BYTES).bytes();
+            : KeyOrder.ofValue(value, bindings.dialect(), Limits.MAX_REQUEST_BODY_BYTES).bytes();
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield Escaping.parameters("form", fields.render(bindings), needsItems).getBytes(UTF_8);
+        yield Escaping.parameters("form", fields.render(bindings), bindings.dialect(), needsItems)
+            .getBytes(UTF_8);
       }
     };
   }

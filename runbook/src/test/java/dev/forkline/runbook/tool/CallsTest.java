@@ -129,7 +129,7 @@ class CallsTest {
         .isEqualTo("/api/pods/" + escaped + "/scale?v=1&n=1&n=2&q=" + escaped);
     assertThat(request.headers()).containsEntry("Authorization", "Bearer hunter2");
     assertThat(Json.parse(request.body()))
-        .isEqualTo(json("{'key':'key-1','text':'a b?c=d&e#@é+\\''}"));
+        .isEqualTo(json("{'text':'a b?c=d&e#@é+\\'','key':'key-1'}"));
     assertThat(request.toString()).doesNotContain("hunter2");
   }
 

@@ -214,9 +214,8 @@ final class HttpCall {
       if (next instanceof ObjectNode changes) {
         Json before = verdicts.replies().argsSent();
         verdicts = verdicts.forPage(verdicts.replies().cursorAfter(pages, changes));
-        Json after = verdicts.replies().argsSent();
-        announced = !pages.counts(before.tree(), after.tree());
-        following = maker.requestFor(after);
+        announced = !verdicts.replies().countsOnFrom(before, pages, reply);
+        following = maker.requestFor(verdicts.replies().argsSent());
       } else {
         announced = true;
         following = Links.follow(request, next.textValue(), home());

@@ -11,6 +11,7 @@ import dev.forkline.core.job.JobNews;
 import dev.forkline.core.job.JobRequest;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -159,7 +160,7 @@ final class JobCall implements JobMachine.Shell {
                   pass,
                   new Verdicts(asked, dialect, call.args(), false, used),
                   args -> Requests.build(asked, dialect, args, key, id, used::get),
-                  request == JobRequest.FETCH ? Verdicts::success : this::read,
+                  request == JobRequest.FETCH ? this::fetched : this::read,
                   sendBy,
                   timeoutAt),
               this::ended);
@@ -180,6 +181,17 @@ final class JobCall implements JobMachine.Shell {
       return outcome instanceof Outcome.Succeeded
           ? new JobNews.Over(outcome)
           : new JobNews.Trouble(outcome);
+    }
+
+    /**
+     * An {@code outcome} that takes a 404 for an answer may be meant for the cancel. A result that
+     * has expired must not pass for an empty one, unless the output is written for that.
+     */
+    private Outcome fetched(Verdicts verdicts, ToolReply reply) {
+      Endpoint.OnReply output = verdicts.tool().endpoint().output();
+      return reply.isSuccess() || (output != null && output.readsStatus())
+          ? verdicts.success(reply)
+          : rejected("the job's result could not be fetched: " + verdicts.describe(reply));
     }
 
     private Outcome read(Verdicts verdicts, ToolReply reply) {
