@@ -3,7 +3,6 @@ package dev.forkline.runbook.json;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -11,11 +10,9 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -90,21 +87,6 @@ public final class Usage {
     other.parts.forEach((key, part) -> merged.merge(key, part, Usage::and));
     return new Usage(
         false, sized || other.sized, Collections.unmodifiableMap(new LinkedHashMap<>(merged)));
-  }
-
-  /** Where the leaves are, in order. */
-  public List<JsonPointer> leaves() {
-    if (parts.isEmpty()) {
-      return List.of(JsonPointer.empty());
-    }
-    var leaves = new ArrayList<JsonPointer>();
-    parts.forEach(
-        (key, part) -> {
-          for (JsonPointer leaf : part.leaves()) {
-            leaves.add(JsonPointer.empty().appendProperty(key).append(leaf));
-          }
-        });
-    return List.copyOf(leaves);
   }
 
   /** Reads the used parts of well-formed JSON, and skips the rest without decoding it. */
