@@ -73,7 +73,7 @@ final class Gate {
     steps.spare(standing());
   }
 
-  /** From now on the replica promises nothing more. Returns whether it had forgotten nothing. */
+  /** From now on the replica promises nothing more, and takes no file. Returns whether it had forgotten nothing. */
   synchronized boolean shut() {
     boolean whole = !stale && trust() instanceof Trust.Whole;
     shut = true;
@@ -149,7 +149,7 @@ final class Gate {
   }
 
   private synchronized void learnMembers(Standing asker) throws IOException {
-    if (!stale) {
+    if (!stale && !shut) {
       dir.join(asker);
       stale = true;
     }
@@ -186,7 +186,10 @@ final class Gate {
   }
 
   /** A leader of the first format makes no offer. Its store is about as large as ours. */
-  Message.Reply onChunk(Message.Chunk chunk) throws IOException {
+  synchronized Message.Reply onChunk(Message.Chunk chunk) throws IOException {
+    if (shut) {
+      return new Message.Busy();
+    }
     Incoming incoming = dir.incoming();
     if (!incoming.isTaking(chunk.transfer())
         && (chunk.offset() > 0
