@@ -6,5 +6,5 @@ Found by the tester of disks, a model.
 - **Cause.** The damaged segment was copied, which met the same sector, and only wrong bytes counted as damage in the small files.
 - **Fix.** All of them are read through `Sectors`, as in [D1-lead](D1-lead.md). A damaged segment is linked into `damaged/`, and its sound part is written anew.
 - **Test.** Three stories of `BadLogDiskTest`, which failed without the fix, and one of `DataFormatTest`.
-- **Case.** `disks/bad-sector.mjs` held. `disks/bad-sector.mjs vote` held. `disks/bad-sector.mjs members` held. `disks/bad-sector.mjs cluster` held. Its variant on real ext4 was not run.
+- **Case.** `disks/bad-sector.mjs` held. `disks/bad-sector.mjs vote` held. `disks/bad-sector.mjs members` held. `disks/bad-sector.mjs cluster` held. `disks/bad-sector.mjs ext4`, where the kernel gives the error, held in one run.
 - **Cost.** About 3 s at a start for each such file.
