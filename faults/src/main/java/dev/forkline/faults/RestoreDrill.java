@@ -89,6 +89,7 @@ final class RestoreDrill {
   private void sendOn(Api api, JsonNode row) {
     JsonNode doubt = row.path("in_doubt");
     String id = row.path("id").asText();
+    decided.add(id); // Its later writes go, even if this one is another workflow's.
     decided.add(doubt.path("shared_from").asText(id));
     ObjectNode word = Json.object().put("outcome", "not_applied").put("send_rest", true);
     word.put("step", doubt.path("step").asText()).put("attempt", doubt.path("attempt").asInt());
