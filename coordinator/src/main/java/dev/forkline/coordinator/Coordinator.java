@@ -1,10 +1,12 @@
 package dev.forkline.coordinator;
 
+import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
+import dev.forkline.coordinator.peers.RollCall;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.shard.Observer;
 import dev.forkline.coordinator.status.ClusterStatus;
@@ -22,6 +24,7 @@ import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +65,23 @@ public interface Coordinator extends AutoCloseable {
       throws IOException {
     try (var data = new DataDirectory(((NodeConfig.Coordinator) config.duties()).data())) {
       data.restore(config, founders, backup, now);
+    }
+  }
+
+  /**
+   * Refuses a restore if the backup's cluster answers to the config's token at one of its
+   * addresses. The backup knows only the token of its own day.
+   */
+  static void requireStopped(NodeConfig config, Path backup, Duration patience) throws IOException {
+    String old;
+    try (var unpacker = new Unpacker(backup)) {
+      old = unpacker.manifest().metadata().topology().clusterId();
+    }
+    String running = RollCall.memberOf(old, config, patience);
+    if (running != null) {
+      throw new IOException(
+          "Coordinator %s of the cluster that %s came from is running, with this config's token. Stop every node of that cluster, and give the new one a new token."
+              .formatted(running, backup));
     }
   }
 

@@ -16,8 +16,10 @@ import dev.forkline.transport.config.NodeConfig;
 import dev.forkline.worker.Worker;
 import dev.forkline.worker.secret.Secrets;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
@@ -91,6 +93,29 @@ class FounderTest {
 
     assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("cut short");
     assertThat(restore(backupOf(1), "c0", 2)).isNotEmpty();
+  }
+
+  @Test
+  void aRestoreIsRefusedWhileTheOldClusterAnswersToATokenThatItsBackupNeverKnew()
+      throws IOException {
+    Path backup = backupOf(1);
+    Coordinator.found(config, new Founding("old", alone, 1, 3));
+    Coordinator.requireStopped(config, backup, Duration.ofMillis(100));
+    cluster.start("c0");
+
+    assertThatThrownBy(() -> Coordinator.requireStopped(config, backup, Duration.ofMinutes(1)))
+        .hasMessageContaining("Coordinator c0", "is running");
+  }
+
+  @Test
+  void aRestoreThatCannotFitIsRefusedBeforeItUnpacksAnything() throws IOException {
+    Path backup = backupOf(1);
+    try (var sparse = new RandomAccessFile(backup.toFile(), "rw")) {
+      sparse.setLength(directory.toFile().getTotalSpace() + 1);
+    }
+
+    assertThatThrownBy(() -> restore(backup, "data", 1)).hasMessageContaining("MiB free");
+    assertThat(directory.resolve("data/replication")).doesNotExist();
   }
 
   @Test

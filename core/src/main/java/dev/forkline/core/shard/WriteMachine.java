@@ -261,7 +261,8 @@ final class WriteMachine {
   }
 
   void onOutcome(CallId call, Outcome outcome, long now) {
-    if (isSettled(stage)) {
+    // Until a person has spoken, any attempt was the old cluster's, maybe with other arguments.
+    if (isSettled(stage) || !isCleared()) {
       return;
     }
     boolean current = stage instanceof Write.Stage.Released r && r.attempt().call().equals(call);

@@ -60,6 +60,14 @@ final class Attempts {
     attempts.values().forEach(attempt -> attempt.waits.add(millis));
   }
 
+  /**
+   * A restored cluster has the old one's workflows, and may want other arguments for a write of the
+   * same id. The attempts stay, or the old cluster could still be told that they were not sent.
+   */
+  void clusterChanged() {
+    attempts.values().forEach(attempt -> attempt.ofAnotherCluster = true);
+  }
+
   boolean allAcknowledged() {
     return attempts.values().stream().allMatch(attempt -> attempt.acknowledged);
   }
@@ -149,7 +157,7 @@ final class Attempts {
     // The acknowledgement of a time-out can cross the report of the success that followed it.
     if (attempt != null
         && attempt.outcome != null
-        && (succeeded || !(attempt.outcome instanceof Outcome.Succeeded))) {
+        && (succeeded || !(attempt.told() instanceof Outcome.Succeeded))) {
       attempt.acknowledged = true;
       if (isLarge(attempt)) {
         // The log has it now, so only a leader that can commit nothing could still ask.
@@ -195,6 +203,7 @@ final class Attempts {
     long tookMillis;
     long repeatAt;
     boolean acknowledged;
+    boolean ofAnotherCluster;
     boolean tellsAge;
     boolean tellsTimes;
     long leftAfterMillis = Long.MAX_VALUE / 2;
@@ -215,14 +224,21 @@ final class Attempts {
       return Math.max(0, now - heardAt - waits.millis(now));
     }
 
+    @Nullable Outcome told() {
+      return ofAnotherCluster && outcome instanceof Outcome.Succeeded
+          ? new Outcome.Unknown("its worker has since served another cluster", 0)
+          : outcome;
+    }
+
     FromWorker report(long now) {
-      return outcome == null
+      Outcome told = told();
+      return told == null
           ? new FromWorker.WriteOpen(
               call,
               write,
               tellsTimes ? Math.max(leastToolMillis, openMillis(now) - leftAfterMillis) : null)
           : new FromWorker.WriteEnded(
-              call, write, outcome, tookMillis, tellsAge ? now - endedAt : null);
+              call, write, told, tookMillis, tellsAge ? now - endedAt : null);
     }
   }
 }

@@ -72,6 +72,7 @@ public final class Desk {
       case DeskEvent.ClusterChanged() -> {
         leaders.forget();
         reads.forgetAll();
+        attempts.clusterChanged();
       }
       case DeskEvent.TimePassed() -> sweep(now);
       case DeskEvent.DrainBegan() -> {

@@ -54,6 +54,27 @@ class RestoreTest {
   }
 
   @Test
+  void anOldWorkersReplyAboutOtherArgumentsSettlesNothing() {
+    var story =
+        new Story(
+            """
+            steps:
+              - {id: look, tool: logs}
+              - {id: act, tool: ticket, args: {on: "${{ steps.look.culprit }}"}}
+            """);
+    story.submit("a");
+    int backup = story.batches.size();
+    story.reply("look", "{'culprit':'cart'}");
+
+    story.restore(backup);
+    story.reply("look", "{'culprit':'db'}");
+    story.endWrite(DONE);
+
+    assertThat(story.writtenArgs()).containsExactly("{'on':'cart'}");
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
   void aDoubtThatWasCarriedOnFromKeepsItsNumberToItself() {
     var story = new Story("steps: [{id: act, tool: page, for_each: [1, 2], on_doubt: continue}]");
     story.submit("a");

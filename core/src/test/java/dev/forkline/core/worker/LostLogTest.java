@@ -70,6 +70,24 @@ class LostLogTest {
   }
 
   @Test
+  void anotherClusterIsNotToldOfAWritesSuccess() {
+    release("alpha");
+    desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
+
+    desk.on(new DeskEvent.ClusterChanged(), 0);
+
+    assertThat(desk.on(new DeskEvent.TimePassed(), 5_000))
+        .singleElement()
+        .matches(
+            effect ->
+                effect instanceof DeskEffect.TellAll(FromWorker.WriteEnded ended)
+                    && ended.outcome() instanceof Outcome.Unknown);
+    order(new ToWorker.Acknowledge(CALL, false));
+    desk.on(new DeskEvent.TimePassed(), 10_000);
+    assertThat(desk.remembered()).isZero();
+  }
+
+  @Test
   void anotherClustersTermsStartAfresh() {
     read(CALL, "alpha");
     desk.on(new DeskEvent.CallEnded(CALL, ALPHAS), 0);
