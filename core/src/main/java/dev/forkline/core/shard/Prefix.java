@@ -17,6 +17,7 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;
@@ -205,7 +206,7 @@ final class Prefix {
   private static Tool withEffect(Tool read, ToolEffect effect) {
     var source = (ObjectNode) read.source().tree();
     source.put("effect", effect.word()).remove("share_for"); // A live read is never shared.
-    return Tool.of(Json.of(source));
+    return Tool.of(KeyOrder.ofDefinition(source));
   }
 
   /** The definition with which the workflow began. */
