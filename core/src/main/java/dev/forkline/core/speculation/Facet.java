@@ -92,7 +92,7 @@ final class Facet {
   /** The parts of a view that this facet reads. Masked ones go, lest they be guessed as true. */
   JsonNode cut(JsonNode view) {
     LazyView lazy = LazyView.in(view);
-    byte[] text = lazy != null ? lazy.text() : Json.of(view).bytes();
+    byte[] text = lazy != null ? lazy.text() : Json.inOrder(view).bytes();
     return Masks.omit(usage.read(text));
   }
 
