@@ -106,8 +106,10 @@ final class Adoption {
       Run run = runs.get(held.version().workflow());
       // The worker measured the age after we asked, so this errs on the old side.
       long sentAt = askedAt - held.ageMillis();
-      if (run == null || run.isOver() || !run.reads().adopt(worker, held, sentAt)) {
+      if (run == null || run.isOver()) {
         attempts.forget(worker, held.call());
+      } else {
+        run.reads().guarded(() -> adopt(run, worker, held, sentAt));
       }
     }
     holding
@@ -116,6 +118,17 @@ final class Adoption {
     context.allowances.inheritance.heard(worker, holding.open());
     unanswered.remove(worker);
     expectNothingFrom(worker);
+  }
+
+  private void adopt(Run run, WorkerId worker, FromWorker.HeldRead held, long sentAt) {
+    boolean adopted = false;
+    try {
+      adopted = run.reads().adopt(worker, held, sentAt);
+    } finally {
+      if (!adopted) {
+        attempts.forget(worker, held.call());
+      }
+    }
   }
 
   void expectNothingFrom(WorkerId worker) {

@@ -82,7 +82,7 @@ final class Attempts {
 
   private static void deliver(Attempt attempt, Outcome outcome) {
     tellSharers(attempt, outcome);
-    attempt.call.onEnded(attempt, outcome);
+    attempt.call.guarded(() -> attempt.call.onEnded(attempt, outcome));
   }
 
   private static void tellSharers(Attempt attempt, Outcome outcome) {
@@ -95,7 +95,8 @@ final class Attempts {
   void onOverdue(CallId id) {
     Open late = open.get(id);
     if (late != null) {
-      late.attempt().call.onOverdue(late.attempt());
+      Call call = late.attempt().call;
+      call.guarded(() -> call.onOverdue(late.attempt()));
     }
   }
 
@@ -121,22 +122,27 @@ final class Attempts {
       return null;
     }
     ended.lease().end(outcome, tookMillis);
-    ended.attempt().repliedAt = context.now();
-    ended.attempt().pausedAt = context.now();
-    ended.attempt().tookMillis = tookMillis;
-    ended.attempt().call.notePause(ended.attempt(), outcome);
-    HedgedPair pair = ended.attempt().pair;
-    if (pair != null) {
-      pair.onEnded(ended.attempt(), outcome);
+    Attempt attempt = ended.attempt();
+    attempt.repliedAt = context.now();
+    attempt.pausedAt = context.now();
+    attempt.tookMillis = tookMillis;
+    attempt.call.guarded(() -> learn(attempt, outcome));
+    return attempt;
+  }
+
+  private static void learn(Attempt attempt, Outcome outcome) {
+    attempt.call.notePause(attempt, outcome);
+    if (attempt.pair != null) {
+      attempt.pair.onEnded(attempt, outcome);
     }
-    return ended.attempt();
   }
 
   void onLost(WorkerId worker) {
     for (Open each : open.values()) {
       if (each.attempt().worker.equals(worker)) {
         tellSharers(each.attempt(), new Outcome.NotSent());
-        each.attempt().call.onLost(each.attempt());
+        Call call = each.attempt().call;
+        call.guarded(() -> call.onLost(each.attempt()));
       }
     }
   }

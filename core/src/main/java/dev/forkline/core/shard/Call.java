@@ -240,7 +240,9 @@ final class Call implements Outlook.Call {
         return;
       }
       time.extend(room.takeWaitedMillis());
-      ticket = context.queue(reads.target(tool, version), reads.startedAt(), this::require);
+      ticket =
+          context.queue(
+              reads.target(tool, version), reads.startedAt(), () -> guarded(this::require));
       queuedAt = context.now();
     }
     if (!ticket.isGranted()) {
@@ -256,6 +258,10 @@ final class Call implements Outlook.Call {
       }
     }
     account();
+  }
+
+  void guarded(Runnable work) {
+    reads.guarded(work);
   }
 
   private void account() {

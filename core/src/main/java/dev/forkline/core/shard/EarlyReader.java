@@ -38,7 +38,7 @@ abstract class EarlyReader implements ReadsOwner {
     awake = false;
     alarm.clear();
     if (!over) {
-      advance();
+      reads.guarded(this::advance);
     }
   }
 
@@ -67,14 +67,19 @@ abstract class EarlyReader implements ReadsOwner {
   }
 
   final void stop() {
-    over = true;
-    claimant.depart();
-    alarm.clear();
+    if (!over) {
+      over = true;
+      claimant.depart();
+      alarm.clear();
+    }
   }
 
   /** Stops, and lets all its calls go. */
   final void end(Predicate<Call> used) {
     stop();
-    reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());
+    Runnable retire =
+        () -> reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());
+    // A repeat finishes what an exception has cut short.
+    context.node.suspects().abandoning(submission().key(), retire, _ -> retire.run());
   }
 }

@@ -56,6 +56,15 @@ final class Logbook {
     return progress;
   }
 
+  /** False if the cluster of a backup may have gone on with it, and made any of its writes. */
+  boolean isCleared() {
+    return context.isCleared(progress.clearedFor());
+  }
+
+  boolean isCancelled() {
+    return progress.stop() != null && progress.stop().by() != null;
+  }
+
   void addStep(Step step, StepRecord record) {
     context.journal.record(
         namespace(),

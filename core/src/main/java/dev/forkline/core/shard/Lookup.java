@@ -60,6 +60,14 @@ final class Lookup extends EarlyReader {
     }
   }
 
+  @Override
+  public void onBug(String cause) {
+    if (!isOver()) {
+      end(_ -> false);
+      answer.accept(Vetting.bug(cause));
+    }
+  }
+
   private @Nullable Reply result(Call call) {
     Reply.Retrying setback = call.retrying();
     String failure = setback != null ? setback.reason() : call.error();

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * of its cause logs the notice as a write of its own or, while that is being worked out, as owed.
  */
 final class Notices {
-  private final Run run;
+  private final Logbook logbook;
+  private final Errands errands;
   private final Services services;
   private final Context context;
   private final Prefix prefix;
@@ -24,11 +26,27 @@ final class Notices {
   /** An inherited one may have been owed in a backup too, and sent by its cluster. */
   private boolean owedHere;
 
-  Notices(Run run, Services services) {
-    this.run = run;
+  /** {@code errands} wake the workflow. */
+  Notices(Services services, Prefix prefix, Logbook logbook, Errands errands) {
+    this.prefix = prefix;
+    this.logbook = logbook;
+    this.errands = errands;
     this.services = services;
     context = services.context();
-    prefix = run.prefix();
+  }
+
+  static boolean isSame(@Nullable Doubt noticed, Doubt doubt) {
+    return noticed != null
+        && noticed.write().equals(doubt.write())
+        && noticed.attempt() == doubt.attempt();
+  }
+
+  /**
+   * Its own write is in doubt for what this cluster did. Another's may have been told of before.
+   */
+  OwedNotice of(String step, Doubt doubt) {
+    boolean own = doubt.write().workflow().equals(prefix.submission().key());
+    return new OwedNotice(false, step, doubt.reason(), own || logbook.isCleared());
   }
 
   /** Whether {@link #send} would be quick. If not, the workflow is woken once it would be. */
@@ -39,14 +57,18 @@ final class Notices {
 
   /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
   boolean send(OwedNotice news) {
-    boolean mayOwe = context.hasFormat(Formats.THIRD) && run.progress().owedNotice() == null;
+    boolean mayOwe = context.hasFormat(Formats.THIRD) && logbook.progress().owedNotice() == null;
     if (mayOwe && !isReady(news)) {
       owedHere = true;
-      run.logbook().owe(news);
+      logbook.owe(news);
       return false;
     }
-    begin(news, news.cleared());
+    sendNow(news);
     return true;
+  }
+
+  void sendNow(OwedNotice news) {
+    begin(news, news.cleared());
   }
 
   /** Sends the notice that is owed, if it has been worked out. */
@@ -60,8 +82,8 @@ final class Notices {
 
   /** The same, however long that holds the leader. */
   void payNow(OwedNotice news) {
-    begin(news, run.isCleared() || (owedHere && news.cleared()));
-    run.logbook().owe(null);
+    begin(news, logbook.isCleared() || (owedHere && news.cleared()));
+    logbook.owe(null);
   }
 
   private void begin(OwedNotice news, boolean cleared) {
@@ -73,7 +95,7 @@ final class Notices {
     Evaluated ready = args(notice, news);
     Evaluated args =
         ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
-    run.reads().errands().drop(Integer.MAX_VALUE, errand(notice, news));
+    errands.drop(Integer.MAX_VALUE, errand(notice, news));
     if (args.value() == null) {
       reportLost(context, prefix.writeId(name, 0), requireNonNull(args.error()));
       return;
@@ -82,6 +104,11 @@ final class Notices {
         .writes()
         .begin(
             prefix.order(name, 0, prefix.tool(notice.tool()), args.value(), null), true, cleared);
+  }
+
+  /** Whether its runbook would tell anybody of this. */
+  boolean isWanted(OwedNotice news) {
+    return noticeOf(news) != null;
   }
 
   private @Nullable Notice noticeOf(OwedNotice news) {
@@ -94,13 +121,11 @@ final class Notices {
   private @Nullable Evaluated args(Notice notice, OwedNotice news) {
     Scope scope = prefix.scopeOfNotices();
     // A step that has failed reads as null, as one that was not reached does.
-    return run.reads()
-        .errands()
-        .get(
-            Integer.MAX_VALUE,
-            errand(notice, news),
-            Evaluated.class,
-            () -> notice.args(scope, news.step(), news.reason()));
+    return errands.get(
+        Integer.MAX_VALUE,
+        errand(notice, news),
+        Evaluated.class,
+        () -> notice.args(scope, news.step(), news.reason()));
   }
 
   private static Object errand(Notice notice, OwedNotice news) {

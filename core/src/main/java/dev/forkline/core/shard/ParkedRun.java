@@ -1,10 +1,12 @@
 package dev.forkline.core.shard;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
@@ -15,10 +17,15 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A live workflow that this leader has set aside, because it throws. It evaluates nothing and
- * releases nothing, and leaves the log as it is for a leader that can go on. A cancel ends it.
+ * A live workflow that this leader has set aside, because it throws. It takes no step and releases
+ * no step's write, and leaves that to a leader that can. A cancel or its deadline ends it.
  */
 final class ParkedRun {
+  /** Ends the error of a workflow whose resume could repeat a write. */
+  static final String UNRECORDED = "; its next step may have made writes that are not shown";
+
+  private static final String ITEMS_UNSHOWN = "; its next step has made writes that are not shown";
+
   private final Context context;
   private final Writes writes;
   private final WorkflowKey key;
@@ -26,27 +33,34 @@ final class ParkedRun {
   private final boolean hasParkedWrite;
   private final String step;
   private final String reason;
+  private final long deadline;
+  private final Alarms.Alarm alarm;
+  private final @Nullable ParkedNotices notices;
   private final Runnable onEndCommitted;
 
   /** Another leader may yet use these, so only its end gives them back. */
   private final Set<KeyMessage.Granted> grants = new LinkedHashSet<>();
 
-  /** {@code step} is empty if it is not known. */
+  /** {@code prefix} is null if it cannot be loaded. Its deadline and notices are then unknown. */
   ParkedRun(
       Services services,
       Submission submission,
       Progress progress,
-      String step,
+      @Nullable Prefix prefix,
       String cause,
       Runnable onEndCommitted) {
-    this.step = step;
     this.onEndCommitted = onEndCommitted;
     context = services.context();
     writes = services.writes();
     key = submission.key();
     hasParkedWrite = writes.whyParked(submission) != null;
     logbook = new Logbook(services, submission, progress, () -> {});
+    step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
+    deadline = prefix == null ? Alarms.NEVER : prefix.deadline();
+    alarm = context.alarms.make(this::review);
+    notices = prefix == null ? null : new ParkedNotices(services, prefix, logbook, this::wake);
+    alarm.ringBy(deadline);
     writes.of(key).forEach(write -> write.watch(this::wake));
     wake();
   }
@@ -63,20 +77,19 @@ final class ParkedRun {
   /** Returns false if it has no use for the key. */
   boolean keeps(KeyMessage.Granted grant) {
     grants.add(grant);
-    return !logbook.progress().status().isEnded();
+    return !isEnded();
   }
 
   void cancel(String by) {
-    if (!isCancelled() && !logbook.progress().status().isEnded()) {
+    if (!logbook.isCancelled() && !isEnded()) {
       logbook.stop(by);
       writes.of(key).forEach(write -> write.halt(true));
       wake();
     }
   }
 
-  private boolean isCancelled() {
-    Progress.Stop stop = logbook.progress().stop();
-    return stop != null && stop.by() != null;
+  private boolean isEnded() {
+    return logbook.progress().status().isEnded();
   }
 
   private void wake() {
@@ -84,32 +97,87 @@ final class ParkedRun {
   }
 
   private void review() {
-    Progress progress = logbook.progress();
-    if (progress.status().isEnded()) {
+    if (isEnded() || !settleOwedNotice()) {
       return;
     }
     Delivery open =
         writes.of(key).stream().filter(write -> !write.state().detached()).findAny().orElse(null);
+    boolean late = context.now() >= deadline;
+    if (late && open != null && logbook.progress().stop() == null) {
+      logbook.stop(null);
+      open.halt(false);
+    }
+    boolean cancelled = logbook.isCancelled();
     Doubt doubt = open == null ? null : open.doubt();
-    if (open != null && doubt != null && !(isCancelled() && open.isInDoubtForItsKeyAlone())) {
-      if (isCancelled() || progress.doubt() != null) {
-        logbook.enter(logbook.doubting(doubt.write().step(), doubt, open::args));
-      }
-    } else if (isCancelled() && (open == null || !open.isUnderWay())) {
-      end(open);
-    } else if (open != null && progress.doubt() != null) {
+    if (open != null && doubt != null && !(cancelled && open.isInDoubtForItsKeyAlone())) {
+      show(doubt, open);
+    } else if ((cancelled || late) && (open == null || !open.isUnderWay())) {
+      stop(open);
+    } else if (open != null && logbook.progress().doubt() != null) {
       logbook.enter(Phase.RUNNING);
     }
   }
 
-  private void end(@Nullable Delivery open) {
-    boolean applied = open != null && open.state().stage() instanceof Write.Stage.Applied;
-    boolean wrote = applied || !logbook.progress().items().isEmpty() || hasParkedWrite;
+  /** Returns whether it may go on. */
+  private boolean settleOwedNotice() {
+    OwedNotice owed = logbook.progress().owedNotice();
+    if (owed == null) {
+      return true;
+    }
+    if (!logbook.isCancelled() && !tell(false, owed.ofFailure(), owed.step(), owed.reason())) {
+      return false;
+    }
+    logbook.owe(null);
+    if (owed.ofFailure()) {
+      end(owed.reason());
+    }
+    return !isEnded();
+  }
+
+  /** Returns false if the notice is still to be sent. */
+  private boolean tell(boolean cleared, boolean ofFailure, String at, String why) {
+    return notices != null
+        && notices.send(new OwedNotice(ofFailure, at, why, cleared || logbook.isCleared()));
+  }
+
+  /** A later leader takes a doubt that is shown for one that has had its notice. */
+  private void show(Doubt doubt, Delivery write) {
+    boolean untold =
+        !logbook.isCancelled()
+            && !Notices.isSame(logbook.progress().doubt(), doubt)
+            && (doubt.restored() == null || logbook.isCleared());
+    if (!untold || tell(true, false, step, doubt.reason())) {
+      logbook.enter(logbook.doubting(doubt.write().step(), doubt, write::args));
+    }
+  }
+
+  private void stop(@Nullable Delivery open) {
+    boolean unrecorded =
+        hasParkedWrite || (open != null && open.state().stage() instanceof Write.Stage.Applied);
+    String unshown =
+        unrecorded ? UNRECORDED : logbook.progress().items().isEmpty() ? "" : ITEMS_UNSHOWN;
+    String error = reason + unshown;
+    if (!logbook.isCancelled()) {
+      error = Run.DEADLINE_PASSED + " while " + error;
+      // A leader of an earlier release would resume it.
+      if (unrecorded && !context.hasFormat(Formats.THIRD)) {
+        alarm.ringBy(context.now() + KeyLinks.REPEAT_MILLIS);
+        return;
+      }
+      if (!tell(false, true, step, error)) {
+        return;
+      }
+    }
     if (open != null) {
       open.detach();
     }
-    String unshown = wrote ? "; its next step may have made writes that are not shown" : "";
-    logbook.end(Status.CANCELLED, null, reason + unshown, List.of(), 0);
+    end(error);
+  }
+
+  private void end(String error) {
+    alarm.clear();
+    logbook.end(
+        logbook.isCancelled() ? Status.CANCELLED : Status.FAILED, null, error, List.of(), 0);
     for (KeyMessage.Granted grant : grants) {
       context.tellKeyShard(grant.key(), new KeyMessage.Settled(grant.key(), grant.holder(), null));
     }

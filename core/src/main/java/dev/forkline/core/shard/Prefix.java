@@ -279,6 +279,13 @@ final class Prefix {
     return confirmedAt;
   }
 
+  /** {@link Alarms#NEVER} if it has none. */
+  long deadline() {
+    long allowed = runbook.deadlineMillis();
+    long startedAt = submission.startedAt();
+    return allowed > 0 ? context.endOf(startedAt, startedAt + allowed) : Alarms.NEVER;
+  }
+
   long bytes() {
     return bytes;
   }

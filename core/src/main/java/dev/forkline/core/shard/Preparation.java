@@ -100,6 +100,16 @@ final class Preparation extends EarlyReader {
     }
   }
 
+  /** It has promised nothing, so its submission simply finds none. */
+  @Override
+  public void onBug(String cause) {
+    endsAt = Long.MIN_VALUE;
+    if (!isOver()) {
+      review.accept(this);
+    }
+    drop();
+  }
+
   private double heldShare() {
     ReadRoom room = context.node.workers().readRoom();
     return (double) room.heldBytes() / room.capacityBytes();
@@ -114,12 +124,16 @@ final class Preparation extends EarlyReader {
    * of its tools may be guessed at.
    */
   boolean isWanted() {
+    return context.now() < endsAt
+        && context.node.suspects().surviving(submission().key(), this::isAllowed, _ -> false);
+  }
+
+  private boolean isAllowed() {
     var catalog = context.node.catalog();
     String namespace = submission().key().namespace();
     String runbook = submission().runbook();
     Program current = catalog.program(namespace, runbook);
-    return context.now() < endsAt
-        && context.node.admission().luxury(submission()) == Admission.Luxury.GUESSES
+    return context.node.admission().luxury(submission()) == Admission.Luxury.GUESSES
         && heldShare() < KEPT_BELOW_SHARE
         && current != null
         && current.digest().equals(submission().program())
@@ -138,7 +152,7 @@ final class Preparation extends EarlyReader {
   Reads release() {
     stop();
     reads.errands().forget(Integer.MAX_VALUE);
-    reads.retire(Call::hasFailed, List.of());
+    reads.guarded(() -> reads.retire(Call::hasFailed, List.of()));
     return reads;
   }
 

@@ -52,8 +52,8 @@ final class Preparations {
       return Vetting.invalid(
           "Runbook \"" + request.runbook() + "\" does not allow it. That needs `prepare: true`.");
     }
-    if (!idIsTaken && !StaleTime.isIn(Vetting.toolsOf(program), runbook)) {
-      prepare(request, program);
+    if (!idIsTaken) {
+      context.node.suspects().abandoning(request.key(), () -> prepare(request, program), _ -> {});
     }
     return new Reply.Prepared(null);
   }
@@ -62,6 +62,9 @@ final class Preparations {
    * A repeat changes nothing, until so little of the minute is left that it must mean a new one.
    */
   private void prepare(Request.Prepare request, Program program) {
+    if (StaleTime.isIn(Vetting.toolsOf(program), Runbook.of(program.runbook()))) {
+      return;
+    }
     var name = new Name(request.key(), request.labels());
     Preparation earlier = shelf.get(name);
     if (earlier != null
@@ -136,7 +139,7 @@ final class Preparations {
     }
     var own = unlogged(submit.key(), submit.runbook(), program, submit.input(), from.preparedAt());
     var preparation = new Preparation(services, own, program, 0, 1, _ -> {});
-    preparation.receive(from);
+    preparation.reads.guarded(() -> preparation.receive(from));
     if (!preparation.isUseful()) {
       preparation.drop();
     }

@@ -71,6 +71,11 @@ final class Reads {
     errands = new Errands(context, prefix.submission().key().namespace(), this::wake);
   }
 
+  /** Runs a call's work that no move of its owner has asked for. It logs nothing. */
+  void guarded(Runnable work) {
+    context.node.suspects().abandoning(prefix.submission().key(), work, bug -> owner.onBug(bug));
+  }
+
   Errands errands() {
     return errands;
   }
@@ -209,7 +214,8 @@ final class Reads {
     if (context.allowances.allow(place, within)) {
       send(attempt, order);
     } else {
-      context.journal.then(submission.key().namespace(), () -> sendLate(attempt, order, tool));
+      context.journal.then(
+          submission.key().namespace(), () -> guarded(() -> sendLate(attempt, order, tool)));
     }
   }
 

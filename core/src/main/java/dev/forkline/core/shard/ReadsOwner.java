@@ -10,6 +10,9 @@ interface ReadsOwner {
 
   void wakeAt(long time);
 
+  /** One of its reads has thrown outside a move, so none of them can be trusted. */
+  void onBug(String cause);
+
   /** When the turn of its next step came. */
   long turnAt();
 

@@ -79,6 +79,10 @@ final class Resumption {
                 .formatted(step));
       }
     }
+    if (String.valueOf(ended.error()).endsWith(ParkedRun.UNRECORDED)) {
+      return Requests.conflict(
+          "It may have sent a write that it does not show. Start a new workflow.");
+    }
     if (steps.stream().mapToLong(StepRecord::bytes).sum() > MAX_INHERITED_BYTES) {
       return Requests.conflict("Its steps hold more than 16 MiB. Start a new workflow.");
     }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * turn's results are often there already.
  */
 final class Run implements ReadsOwner {
-  private static final String DEADLINE_PASSED = "its deadline passed";
+  static final String DEADLINE_PASSED = "its deadline passed";
   private static final long MAX_HISTORY_BYTES = 192 << 20;
 
   /** A move looks at every open call, so a wide step takes its replies in batches. */
@@ -62,6 +62,9 @@ final class Run implements ReadsOwner {
   private @Nullable KeptCalls kept;
 
   private @Nullable Doubt noticed;
+
+  /** Set once one of its reads has met a bug. */
+  private @Nullable String readsBug;
 
   /** The step whose turn it was when its latest move began. */
   private int movingAt;
@@ -95,8 +98,8 @@ final class Run implements ReadsOwner {
 
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
-    notices = new Notices(this, services);
     reads = prepared != null ? prepared.passTo(this, prefix) : new Reads(this, services, prefix);
+    notices = new Notices(services, prefix, logbook, reads.errands());
 
     claimant = context.agenda.enter(prefix.submission().key().namespace());
   }
@@ -176,11 +179,23 @@ final class Run implements ReadsOwner {
 
   private boolean parksAsSuspect() {
     movingAt = prefix.length();
-    String cause = context.node.suspects().against(prefix.submission(), movingAt);
+    String cause =
+        readsBug != null
+            ? readsBug
+            : context.node.suspects().against(prefix.submission(), movingAt);
     if (cause != null) {
       park.accept(cause);
     }
     return cause != null;
+  }
+
+  /** Any turn but a read's has logged what it began, and is first seen to its end. */
+  @Override
+  public void onBug(String cause) {
+    readsBug = cause;
+    if (!over && isReading()) {
+      park.accept(cause);
+    }
   }
 
   int movingAt() {
@@ -212,7 +227,7 @@ final class Run implements ReadsOwner {
     while (!over && takeTurn()) {
       context.journal.boundary();
     }
-    if (over || progress().stop() != null || progress().owedNotice() != null) {
+    if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;
     }
     if (turn instanceof WaitTurn || turn instanceof ApprovalTurn) {
@@ -458,15 +473,8 @@ final class Run implements ReadsOwner {
     }
   }
 
-  /** {@link Alarms#NEVER} if it has none. */
-  long deadline() {
-    long allowed = prefix.runbook().deadlineMillis();
-    long startedAt = prefix.submission().startedAt();
-    return allowed > 0 ? context.endOf(startedAt, startedAt + allowed) : Alarms.NEVER;
-  }
-
   private void checkDeadline() {
-    long deadline = deadline();
+    long deadline = prefix.deadline();
     if (deadline != Alarms.NEVER && progress().stop() == null && !prefix.isWhole()) {
       if (context.now() >= deadline) {
         stop(null);
@@ -477,26 +485,18 @@ final class Run implements ReadsOwner {
   }
 
   void noticeDoubt(String step, Doubt doubt) {
-    boolean known =
-        noticed != null
-            && noticed.write().equals(doubt.write())
-            && noticed.attempt() == doubt.attempt();
-    if (!known && !isCancelled()) {
+    if (!Notices.isSame(noticed, doubt) && !isCancelled()) {
       noticed = doubt;
-      // Its own write is in doubt for what this cluster did. Another's may have been told of
-      // before.
-      boolean cleared = isCleared() || doubt.write().workflow().equals(prefix.submission().key());
-      notices.send(new Progress.OwedNotice(false, step, doubt.reason(), cleared));
+      notices.send(notices.of(step, doubt));
     }
   }
 
-  /** False if the cluster of a backup may have gone on with it, and made any of its writes. */
   boolean isCleared() {
-    return context.isCleared(progress().clearedFor());
+    return logbook.isCleared();
   }
 
   boolean isCancelled() {
-    return progress().stop() != null && progress().stop().by() != null;
+    return logbook.isCancelled();
   }
 
   private void finish() {

@@ -102,15 +102,15 @@ final class Runs {
     WorkflowKey key = submission.key();
     Function<String, Optional<Prefix>> unloaded =
         cause -> {
-          park(submission, progress, "", cause);
+          park(submission, progress, null, cause);
           return Optional.empty();
         };
-    String cause = services.writes().whyParked(submission);
     Optional<Prefix> prefix =
-        cause != null
-            ? unloaded.apply(cause)
-            : context.node.suspects().surviving(key, () -> Optional.of(load.get()), unloaded);
-    if (prefix.isPresent()) {
+        context.node.suspects().surviving(key, () -> Optional.of(load.get()), unloaded);
+    String cause = services.writes().whyParked(submission);
+    if (prefix.isPresent() && cause != null) {
+      park(submission, progress, prefix.get(), cause);
+    } else if (prefix.isPresent()) {
       var run =
           new Run(
               services, prefix.get(), progress, prepared, why -> park(key, why), () -> remove(key));
@@ -128,11 +128,7 @@ final class Runs {
     // To end the term for this would gain nothing: the next leader would park it in the same way.
     context.node.suspects().surviving(key, () -> letGo(run), _ -> letGo(run));
     live.remove(key);
-    park(
-        prefix.submission(),
-        run.progress(),
-        prefix.isWhole() ? "output" : prefix.next().id(),
-        cause);
+    park(prefix.submission(), run.progress(), prefix, cause);
   }
 
   private static Run letGo(Run run) {
@@ -140,9 +136,11 @@ final class Runs {
     return run;
   }
 
-  private void park(Submission submission, Progress progress, String step, String cause) {
+  private void park(
+      Submission submission, Progress progress, @Nullable Prefix prefix, String cause) {
     WorkflowKey key = submission.key();
-    parked.put(key, new ParkedRun(services, submission, progress, step, cause, () -> remove(key)));
+    parked.put(
+        key, new ParkedRun(services, submission, progress, prefix, cause, () -> remove(key)));
   }
 
   /** Has this node's next leaders park whatever threw. */
@@ -154,6 +152,8 @@ final class Runs {
     // A write that was never committed is begun again by its step.
     if (run != null) {
       context.node.suspects().note(bug, run.prefix().submission(), run.movingAt());
+    } else if (parked.containsKey(bug.workflow)) {
+      context.node.suspects().noteNotices(bug);
     }
   }
 

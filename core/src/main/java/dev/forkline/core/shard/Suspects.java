@@ -6,6 +6,7 @@ import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,8 @@ public final class Suspects {
   private record OneWorkflow(WorkflowKey key, String program, int step) {}
 
   private record EveryWorkflow(String namespace, String program, int step) {}
+
+  private record NoticesOf(WorkflowKey key) {}
 
   private record Incidents(String cause, int times) {}
 
@@ -82,8 +85,34 @@ public final class Suspects {
     }
   }
 
-  synchronized void note(WorkflowBug bug, WriteId write) {
-    if (count(write, bug) == 1) {
+  /** Does work whose half is harmless, once {@code instead} has given up all that it touched. */
+  void abandoning(WorkflowKey workflow, Runnable work, Consumer<String> instead) {
+    Optional<String> cause =
+        surviving(
+            workflow,
+            () -> {
+              work.run();
+              return Optional.empty();
+            },
+            Optional::of);
+    cause.ifPresent(instead);
+  }
+
+  void note(WorkflowBug bug, WriteId write) {
+    noteOne(bug, write);
+  }
+
+  /** A parked workflow has thrown, and all that it can have begun is a notice. */
+  void noteNotices(WorkflowBug bug) {
+    noteOne(bug, new NoticesOf(bug.workflow));
+  }
+
+  synchronized boolean mutes(WorkflowKey parked) {
+    return known.containsKey(new NoticesOf(parked));
+  }
+
+  private synchronized void noteOne(WorkflowBug bug, Object suspect) {
+    if (count(suspect, bug) == 1) {
       bug.markAvoidable();
     }
   }

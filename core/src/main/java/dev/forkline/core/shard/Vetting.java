@@ -37,12 +37,7 @@ final class Vetting {
         .surviving(
             key,
             () -> Optional.ofNullable(refusal(runbook, program, input, rules)),
-            cause ->
-                Optional.of(
-                    invalid(
-                        "It makes its leader meet a bug ("
-                            + cause
-                            + "). That coordinator's log has the details.")))
+            cause -> Optional.of(bug(cause)))
         .orElse(null);
   }
 
@@ -78,6 +73,11 @@ final class Vetting {
   /** The definitions with which a workflow would begin. */
   static Function<Step, Tool> toolsOf(Program program) {
     return step -> Tool.of(requireNonNull(program.tools().get(step.tool())));
+  }
+
+  static Reply bug(String cause) {
+    return invalid(
+        "It makes its leader meet a bug (" + cause + "). That coordinator's log has the details.");
   }
 
   static Reply invalid(String message) {

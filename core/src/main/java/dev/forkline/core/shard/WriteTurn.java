@@ -241,7 +241,7 @@ final class WriteTurn implements Turn {
           step,
           run.prefix().pinnedTool(step),
           entry.turnAt(),
-          run.deadline(),
+          run.prefix().deadline(),
           this::currentTool,
           run::wake);
     }

@@ -8,6 +8,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A workflow that makes its leader throw stops no other, and repeats or frees nothing. */
@@ -162,6 +164,110 @@ class ParkingTest {
 
     assertParked(story, "a");
     assertThat(story.store().writes()).hasSize(1);
+  }
+
+  private static final String TIMED =
+      """
+      deadline: 1m
+      on_failure: {tool: ticket, args: {failed: "${{ failure.step }}"}}
+      on_doubt: {tool: ticket, args: {doubted: "${{ failure.step }}"}}
+      steps: [{id: wake, tool: page}, {id: tell, tool: chat, idempotency_key: k, idempotency_window: 1h}]
+      """;
+
+  /** The page of "a" is at its tool, and a new leader has parked "a" at that step. */
+  private Story parkedWithAnOpenWrite() {
+    Story story = story(TIMED);
+    story.submit("a");
+    var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
+    story.suspects.note(bug, story.get("a").submission(), 0);
+    story.failOver();
+    assertParked(story, "a");
+    return story;
+  }
+
+  private static Reply resume(Story story) {
+    return story.ask(new Request.Resume(Story.key("a"), "test"));
+  }
+
+  @Test
+  void itsDeadlineFailsItOnceItsWriteIsSettledAndItsNoticeSaysSo() {
+    Story story = parkedWithAnOpenWrite();
+    story.passUnnoticed(61_000);
+    story.pass(1);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+
+    story.endWrite(new Outcome.NotApplied("429", 0, true));
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.writtenArgs()).containsExactly("{}", "{'failed':'wake'}");
+    assertThat(resume(story)).isInstanceOf(Reply.Found.class);
+  }
+
+  @Test
+  void itCannotBeResumedIfThatWouldRepeatAWrite() {
+    Story story = parkedWithAnOpenWrite();
+    story.endWrite(DONE);
+    story.pass(61_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(resume(story)).isInstanceOf(Reply.Refused.class);
+  }
+
+  @Test
+  void itsDoubtIsShownAndToldOnce() {
+    Story story = parkedWithAnOpenWrite();
+
+    story.endWrite(new Outcome.Unknown("500", 0));
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.writes).hasSize(2);
+    story.endWrite(DONE);
+    story.suspects = Suspects.none();
+    story.failOver();
+
+    assertThat(story.writtenArgs()).containsExactly("{}", "{'doubted':'wake'}");
+  }
+
+  @Test
+  void aNoticeThatThrowsDoesNotKeepItFromEnding() {
+    Story story = story(TIMED.replace("ticket", "chat"));
+    story.stage.brokenTool = "chat";
+    story.submit("a");
+    assertCostsATerm(story, () -> story.endWrite(DONE));
+    story.endWrite(DONE);
+
+    assertCostsATerm(story, () -> story.pass(61_000));
+    story.pass(1000);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.forOperators).hasAtLeastOneElementOfType(Effect.NoticeLost.class);
+  }
+
+  @Test
+  void aReplyThatThrowsCostsNoTerm() {
+    Story story = story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.permits.broken = true;
+
+    story.end(story.reads.getLast(), new Outcome.Unknown("500", 0));
+
+    assertParked(story, "a");
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void aPreparationThatThrowsCostsOnlyItself() {
+    Story story = story("prepare: true\nsteps: [{id: look, tool: logs}]");
+    story.permits.broken = true;
+
+    story.ask(
+        new Request.Prepare(
+            Story.key("a"), "story", Story.json("{}"), Mode.SPECULATIVE, Map.of(), 0));
+    assertThat(survived).hasSize(1);
+    assertThat(story.census().calls()).isZero();
+    story.submit("a");
+    story.reply("look", "1");
+
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
   }
 
   private Story readingALargeValue(RuntimeException failure) {

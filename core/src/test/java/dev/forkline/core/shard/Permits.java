@@ -19,6 +19,9 @@ final class Permits implements Gate {
   /** Of each confirmed call that was asked for. */
   final List<Long> patientUntil = new ArrayList<>();
 
+  /** While true, whoever asks whether a call was crowded out, or bids for a guess, meets a bug. */
+  boolean broken;
+
   boolean refusingGuesses;
   boolean crowded;
   boolean takingRetries = true;
@@ -57,12 +60,19 @@ final class Permits implements Gate {
 
   @Override
   public @Nullable Permit speculative(Target target, Bid bid, long now) {
+    failIfBroken();
     return refusingGuesses ? null : new Counted(true);
   }
 
   @Override
   public Permit adopted(ToolId tool, Quota quota, long now) {
     return new Counted(true);
+  }
+
+  private void failIfBroken() {
+    if (broken) {
+      throw new IllegalStateException("a planted bug");
+    }
   }
 
   private final class Counted implements Permit {
@@ -80,6 +90,7 @@ final class Permits implements Gate {
 
     @Override
     public boolean wasCrowdedOut() {
+      failIfBroken();
       return crowded;
     }
 

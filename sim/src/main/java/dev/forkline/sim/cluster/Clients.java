@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
+import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
@@ -116,10 +117,21 @@ public final class Clients {
               && dice.chance(0.5)) {
             insist(
                 new Request.Resume(key, People.NAME),
-                resumed -> follow(((Reply.Found) resumed).submission().key(), resumes + 1));
+                resumed -> {
+                  if (resumed instanceof Reply.Refused && mayHideAWrite(progress)) {
+                    busy--;
+                  } else {
+                    follow(((Reply.Found) resumed).submission().key(), resumes + 1);
+                  }
+                });
           } else {
             busy--;
           }
         });
+  }
+
+  private static boolean mayHideAWrite(Progress progress) {
+    return progress.phase() instanceof Phase.Ended end
+        && String.valueOf(end.error()).contains("may have made writes");
   }
 }

@@ -54,10 +54,7 @@ final class PlantedBugs {
     }
   }
 
-  /**
-   * A leader's other work, such as for a preparation, has no workflow to blame. A planner's
-   * exceptions have a rule of their own.
-   */
+  /** A leader's other work has no workflow to blame. A planner's exceptions have their own rule. */
   private static boolean isInAMove() {
     return StackWalker.getInstance()
         .walk(

@@ -9,9 +9,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
-import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
@@ -33,6 +33,7 @@ final class Course {
   final @Nullable Course parent;
 
   final long startedAt;
+  private final boolean bugsPlanted;
   final List<StepRecord> steps = new ArrayList<>();
   final List<Long> committedAt = new ArrayList<>();
   final List<Progress> states = new ArrayList<>();
@@ -54,7 +55,9 @@ final class Course {
       Program program,
       Dossier dossier,
       @Nullable Course parent,
-      long startedAt) {
+      long startedAt,
+      boolean bugsPlanted) {
+    this.bugsPlanted = bugsPlanted;
     this.submission = submission;
     this.script = script;
     this.program = program;
@@ -126,12 +129,22 @@ final class Course {
     return !states.isEmpty() && states.getLast().status().isEnded();
   }
 
-  /** It then says that its next step may have made writes that it does not show. */
-  boolean wasCancelledWhileParked() {
+  /** Whether it ended while it was set aside, as it says, in a run that plants exceptions. */
+  boolean endedParked() {
+    return bugsPlanted && endedWith("it is set aside");
+  }
+
+  /** Whether it may hide this write: one of the step at which it was set aside, if it says so. */
+  boolean admitsToHiding(WriteId write) {
+    return endedParked()
+        && endedWith("writes that are not shown")
+        && ScriptStep.indexOf(write.step()) == steps.size();
+  }
+
+  private boolean endedWith(String words) {
     return isEnded()
         && states.getLast().phase() instanceof Phase.Ended end
-        && end.status() == Status.CANCELLED
-        && String.valueOf(end.error()).contains("writes that are not shown");
+        && String.valueOf(end.error()).contains(words);
   }
 
   /** How many steps one that resumes this takes over. */

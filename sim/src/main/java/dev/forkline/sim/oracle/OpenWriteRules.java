@@ -55,10 +55,10 @@ final class OpenWriteRules {
 
   private void checkAwaited(WriteId write, Write.State state) {
     Course course = history.course(write.workflow());
-    if (!state.detached() && !course.wasCancelledWhileParked()) {
+    if (!state.detached()) {
       Progress progress = course.states.getLast();
       require(
-          !course.isEnded()
+          (!course.isEnded() || course.admitsToHiding(write))
               && ScriptStep.id(progress.committed()).equals(write.step())
               && progress.items().size() == write.item(),
           "a write that a step waits for is the current item of a live workflow",

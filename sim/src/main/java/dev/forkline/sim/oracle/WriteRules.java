@@ -232,9 +232,7 @@ final class WriteRules {
             || !passed
             || deed.shown
             || !deed.tookEffect()
-            || (course.wasCancelledWhileParked()
-                && world.mix().has(Fault.WORKFLOW_BUG)
-                && ScriptStep.indexOf(deed.order.id().step()) == course.steps.size()),
+            || course.admitsToHiding(deed.order.id()),
         "rule 5: a write that took effect is shown as applied or in doubt",
         deed);
   }

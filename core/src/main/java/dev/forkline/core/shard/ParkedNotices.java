@@ -1,0 +1,38 @@
+package dev.forkline.core.shard;
+
+import dev.forkline.core.state.Progress.OwedNotice;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+
+/** The notices of a parked workflow. They may be where its bug lies, and are then reported lost. */
+final class ParkedNotices {
+  private final Context context;
+  private final Suspects suspects;
+  private final Prefix prefix;
+  private final WorkflowKey key;
+  private final Notices notices;
+  private boolean muted;
+
+  ParkedNotices(Services services, Prefix prefix, Logbook logbook, Runnable wake) {
+    this.prefix = prefix;
+    context = services.context();
+    suspects = context.node.suspects();
+    key = prefix.submission().key();
+    notices = new Notices(services, prefix, logbook, new Errands(context, key.namespace(), wake));
+    muted = suspects.mutes(key);
+  }
+
+  /** Returns false if the workflow must ask again when it is woken. */
+  boolean send(OwedNotice news) {
+    if (!muted && !suspects.surviving(key, () -> notices.isReady(news), _ -> muted = true)) {
+      return false;
+    }
+    if (!muted) {
+      suspects.blaming(key, null, () -> notices.sendNow(news));
+    } else if (notices.isWanted(news)) {
+      WriteId notice = prefix.writeId(WriteId.NOTICE_PREFIX + context.nextName(), 0);
+      Notices.reportLost(context, notice, "it makes its leader meet a bug");
+    }
+    return true;
+  }
+}
