@@ -2,13 +2,11 @@ package dev.forkline.runbook;
 
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An argument, or a field inside one, that has a value and is in none of its tool's requests.
@@ -18,49 +16,34 @@ import org.jspecify.annotations.Nullable;
  *     spells out. It may have been meant for one of them.
  */
 record UnsentArg(List<String> path, boolean written, Set<String> missing) {
-  /** {@code template} is what gave the arguments, if that is known. */
-  static List<UnsentArg> in(JsonNode args, @Nullable Template template, Tool tool) {
+  /** {@code written} has the names that the step spells out. */
+  static List<UnsentArg> in(JsonNode args, JsonNode written, Tool tool) {
     var found = new ArrayList<UnsentArg>();
-    collect(List.of(), args, template, tool.argsSent(), found);
+    collect(List.of(), args, written, tool.argsSent(), found);
     return found;
   }
 
   private static void collect(
-      List<String> path,
-      JsonNode value,
-      @Nullable Template template,
-      Usage sent,
-      List<UnsentArg> found) {
+      List<String> path, JsonNode value, JsonNode written, Usage sent, List<UnsentArg> found) {
     if (sent.isWhole() || (sent.parts().isEmpty() && !path.isEmpty())) {
       return;
     }
     var missing = new TreeSet<>(sent.parts().keySet());
-    missing.removeIf(name -> value.has(name) || part(template, name) != null);
+    missing.removeIf(name -> value.has(name) || written.has(name));
     value.forEachEntry(
         (name, member) -> {
           if (sent.part(name) == null && !member.isNull()) {
-            found.add(new UnsentArg(extend(path, name), part(template, name) != null, missing));
+            found.add(new UnsentArg(extend(path, name), written.has(name), missing));
           }
         });
     sent.parts()
         .forEach(
             (key, usage) ->
-                collect(extend(path, key), part(value, key), part(template, key), usage, found));
+                collect(extend(path, key), part(value, key), part(written, key), usage, found));
   }
 
   private static JsonNode part(JsonNode value, String key) {
     return value.at(JsonPointer.empty().appendProperty(key));
-  }
-
-  private static @Nullable Template part(@Nullable Template template, String key) {
-    int index = JsonPointer.empty().appendProperty(key).getMatchingIndex();
-    return switch (template) {
-      case Template.Members(var members) -> members.get(key);
-      case Template.Items(var items) when index >= 0 && index < items.size() -> items.get(index);
-      case Template.Literal(var value) when !part(value, key).isMissingNode() ->
-          new Template.Literal(part(value, key));
-      case null, default -> null;
-    };
   }
 
   private static List<String> extend(List<String> path, String key) {

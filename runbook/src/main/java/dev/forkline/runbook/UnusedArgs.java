@@ -2,14 +2,18 @@ package dev.forkline.runbook;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Placeholders;
-import dev.forkline.runbook.expression.Template;
+import dev.forkline.runbook.expression.Variable;
+import dev.forkline.runbook.expression.WrittenNames;
 import dev.forkline.runbook.json.JsonScan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,16 +49,22 @@ public final class UnusedArgs {
    */
   public static @Nullable String ofWrite(
       Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
-    boolean strict =
-        dialect == Dialect.REVISED && (isNamed(step, current) || mayBeMisnamed(current, args));
-    String unused = firstDropped(current, args, name -> strict || uses(pinned, name));
+    boolean revised = dialect == Dialect.REVISED;
+    boolean strict = revised && mayBeMisnamed(current, args);
+    String unused =
+        firstDropped(
+            current,
+            args,
+            name -> strict || uses(pinned, name) || (revised && isNamed(step, current, name)));
     return unused != null ? unused : firstUnsent(step, pinned, current, args, dialect);
   }
 
   /** The same for a notice, which is better sent with a spare argument than lost. */
   public static @Nullable String ofNotice(Tool tool, Json args) {
     String unused = mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
-    return unused != null ? unused : firstUnsent(tool, args, null, arg -> arg.looksMisnamed(tool));
+    return unused != null
+        ? unused
+        : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.looksMisnamed(tool));
   }
 
   /** Whether the tool reads a name that is not given, or can do too much harm to risk it. */
@@ -65,8 +75,12 @@ public final class UnusedArgs {
                 .containsAll(tool.argsUsed().parts().keySet()));
   }
 
-  private static boolean isNamed(Step step, Tool tool) {
-    return !(requireNonNull(step.call()).args() instanceof Template.Value) || usesNone(tool);
+  private static boolean isNamed(Step step, Tool tool, String name) {
+    return writtenIn(step).has(name) || usesNone(tool);
+  }
+
+  private static JsonNode writtenIn(Step step) {
+    return WrittenNames.in(requireNonNull(step.call()).args());
   }
 
   /**
@@ -79,10 +93,12 @@ public final class UnusedArgs {
     if (pinned.equals(current) && dialect == Dialect.ORIGINAL) {
       return null;
     }
-    boolean named = isNamed(step, current);
     String unused =
         firstDropped(
-            current, args, name -> uses(pinned, name) || (named && dialect == Dialect.REVISED));
+            current,
+            args,
+            name ->
+                uses(pinned, name) || (dialect == Dialect.REVISED && isNamed(step, current, name)));
     return unused != null ? unused : firstUnsent(step, pinned, current, args, dialect);
   }
 
@@ -93,18 +109,18 @@ public final class UnusedArgs {
     return firstUnsent(
         current,
         args,
-        requireNonNull(step.call()).args(),
+        () -> writtenIn(step),
         arg ->
             (arg.isIn(pinned.argsSent()) && (write || !current.names(arg.path())))
                 || (dialect == Dialect.REVISED && arg.looksMisnamed(current)));
   }
 
   private static @Nullable String firstUnsent(
-      Tool tool, Json args, @Nullable Template template, Predicate<UnsentArg> matters) {
+      Tool tool, Json args, Supplier<JsonNode> written, Predicate<UnsentArg> matters) {
     if (tool.argsSent().isWhole()) {
       return null;
     }
-    return UnsentArg.in(args.tree(), template, tool).stream()
+    return UnsentArg.in(args.tree(), written.get(), tool).stream()
         .filter(matters)
         .findFirst()
         .map(arg -> neverSends(tool, arg) + ", so the call was not made. " + fix(arg))
@@ -129,17 +145,22 @@ public final class UnusedArgs {
   }
 
   private static void check(Field args, Tool tool) {
-    if (args.node().isObject()) {
-      args.members()
-          .forEach(
-              (name, arg) -> {
-                if (!uses(tool, name)) {
-                  arg.reject(
-                      never(tool) + "the argument " + arg.label() + ", so it would not be sent.",
-                      fix(tool, name));
-                }
-              });
-      checkUnsent(args, tool);
+    if (tool.argsSent().isWhole()) {
+      return;
+    }
+    var reader = new TemplateReader(List.of(Variable.values()), (_, _) -> {});
+    JsonNode written = WrittenNames.in(reader.value(args.checked()));
+    if (written.isObject()) {
+      written.forEachEntry(
+          (name, _) -> {
+            if (!uses(tool, name)) {
+              Field arg = args.get(name);
+              arg.reject(
+                  never(tool) + "the argument " + arg.label() + ", so it would not be sent.",
+                  fix(tool, name));
+            }
+          });
+      checkUnsent(args, written, tool);
     } else if (args.node().asText().contains(Placeholders.OPEN) && usesNone(tool)) {
       args.reject(
           never(tool) + "its arguments, so they would not be sent.",
@@ -147,8 +168,8 @@ public final class UnusedArgs {
     }
   }
 
-  private static void checkUnsent(Field args, Tool tool) {
-    for (UnsentArg arg : UnsentArg.in(args.node(), new Template.Literal(args.node()), tool)) {
+  private static void checkUnsent(Field args, JsonNode written, Tool tool) {
+    for (UnsentArg arg : UnsentArg.in(written, written, tool)) {
       boolean unread = arg.path().size() > 1 && !arg.isIn(tool.argsUsed());
       if (uses(tool, arg.path().getFirst()) && (unread || arg.looksMisnamed(tool))) {
         Field field = args;

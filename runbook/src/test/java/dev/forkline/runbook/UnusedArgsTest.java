@@ -34,6 +34,34 @@ class UnusedArgsTest {
         .contains("never uses the argument \"severty\"", "Change it to \"severity\"");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "input.careful ? {'name': 'a', 'dry_run': true} : input",
+        "cel.bind(n, 'a', {'name': n, 'dry_run': true})",
+        "input.?given.orValue({'name': 'a', 'dry_run': true})"
+      })
+  void aNameThatAnExpressionSpellsOutIsNoSpareOne(String expression) {
+    String fields = "effect: write\nbody: {pod: '${{ args.name }}'}\n" + URL;
+    String steps =
+        "kind: runbook\nname: r\nsteps: [{id: a, tool: t, args: \"${{ " + expression + " }}\"}]";
+    Step step = Runbook.of(Fixtures.stored(steps)).steps().getFirst();
+    Tool tool = tool(fields);
+
+    assertThat(problems("kind: tool\nname: t\n" + fields + "---\n" + steps))
+        .singleElement()
+        .asString()
+        .contains("never uses the argument \"dry_run\"");
+    assertThat(
+            UnusedArgs.ofWrite(
+                step, tool, tool, json("{'name':'a','dry_run':true}"), Dialect.REVISED))
+        .contains("\"dry_run\"");
+    assertThat(
+            UnusedArgs.ofWrite(
+                step, tool, tool, json("{'name':'a','ready':true}"), Dialect.REVISED))
+        .isNull();
+  }
+
   @Test
   void aNoticeIsLostOnlyIfItsSpareArgumentMayBeMisnamed() {
     Tool page = tool("effect: write\nbody: {to: '${{ args.?team }}'}\n" + URL);
