@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.NotGiven;
 import dev.forkline.runbook.expression.Placeholders;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,14 +102,15 @@ final class Inputs {
   }
 
   /** A checked input, with a null for each optional one that was not given. */
-  JsonNode withNullsForAbsent(JsonNode input) {
+  JsonNode withNullsForAbsent(JsonNode input, Dialect dialect) {
     if (input.size() >= inputs.size()) {
       return input;
     }
     ObjectNode all = JsonNodeFactory.instance.objectNode();
     input.forEachEntry(all::set);
-    inputs.keySet().forEach(name -> all.putIfAbsent(name, all.nullNode()));
-    return all;
+    JsonNode absent = dialect == Dialect.REVISED ? NotGiven.INSTANCE : all.nullNode();
+    inputs.keySet().forEach(name -> all.putIfAbsent(name, absent));
+    return KeyOrder.withSortedNames(all);
   }
 
   /** A workflow that has {@code begun} is refused nothing that either dialect accepts. */

@@ -51,7 +51,7 @@ record ScopeBindings(
   @Override
   public JsonNode get(Variable variable) {
     return switch (variable) {
-      case INPUT -> scope.inputs().withNullsForAbsent(inputWithoutAbsent());
+      case INPUT -> scope.inputs().withNullsForAbsent(open(scope.input()), dialect());
       case WORKFLOW -> scope.workflow();
       case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
@@ -68,11 +68,6 @@ record ScopeBindings(
   @Override
   public @Nullable JsonNode member(Variable variable, String key) {
     return variable == Variable.STEPS ? view(outline.indexOf(key)) : null;
-  }
-
-  @Override
-  public JsonNode inputWithoutAbsent() {
-    return open(scope.input());
   }
 
   @Override

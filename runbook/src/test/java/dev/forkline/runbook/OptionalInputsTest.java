@@ -31,6 +31,8 @@ class OptionalInputsTest {
       {'a': input.?n, 'b': input[?'n'], 'c': input[?input.key]} -> {} -> {"a":null,"b":null,"c":null}
       [has(input.n), 'n' in input, input.key in input, 'key' in input] -> [false,false,false,true] -> [true,true,true,true]
       [input.n, input[input.key], input.?n.?deep.orValue(1), has(input.n.deep)] -> [null,null,1,false] -> [null,null,1,false]
+      cel.bind(i, input, [i.?n.orValue(2), has(i.n), 'n' in i, i.n, i['n']]) -> [2,false,false,null,null] -> [null,true,true,null,null]
+      [[input].map(i, i.?n.orValue(2)), has({'k': input.n}.k), input == input] -> [[2],true,true] -> [[null],true,true]
       input -> {"key":"n","n":null} -> {"key":"n","n":null}
       """)
   void onlyTheRevisedDialectFindsItAbsent(String expression, String absent, String given) {

@@ -2,6 +2,7 @@ package dev.forkline.runbook.expression;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.json.Masks;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
@@ -45,9 +46,7 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
     /** Whether it is null. */
     NULLNESS,
     /** Whether it is there. */
-    PRESENCE,
-    /** Whether the input has a member of a computed name, and what that is. */
-    LOOKUP
+    PRESENCE
   }
 
   Access then(Hop hop) {
@@ -67,7 +66,7 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
   public Usage usage() {
     Usage usage =
         switch (purpose) {
-          case VALUE, LOOKUP -> Usage.whole();
+          case VALUE -> Usage.whole();
           case SIZE -> Usage.size();
           case NULLNESS, PRESENCE -> Usage.kind();
         };
@@ -84,15 +83,19 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
   /** The value at the end, or a missing node where a miss is allowed. */
   JsonNode follow(Bindings bindings) {
     JsonNode member = hops.isEmpty() ? null : bindings.member(variable, hops.getFirst().key());
-    JsonNode node = member == null ? root(bindings) : member;
+    JsonNode node = member == null ? bindings.get(variable) : member;
     boolean optional = member != null && hops.getFirst().optional();
     for (int i = member == null ? 0 : 1; i < hops.size(); i++) {
       optional |= hops.get(i).optional();
       JsonNode next = hops.get(i).from(node);
+      boolean asks = optional || (purpose == Purpose.PRESENCE && i == hops.size() - 1);
+      if (next instanceof NotGiven) {
+        next = asks ? null : NullNode.getInstance();
+      }
       if (next == null) {
         Hop hop = hops.get(i);
         boolean absent = node.isNull() || (hop.fits(node) && !hop.mayBeMaskedIn(node));
-        if (absent && (optional || (purpose == Purpose.PRESENCE && i == hops.size() - 1))) {
+        if (absent && asks) {
           return MissingNode.getInstance();
         }
         throw miss(i, node);
@@ -100,17 +103,6 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
       node = next;
     }
     return node;
-  }
-
-  /** An optional input that was not given reads as null, but whoever asks finds it absent. */
-  private JsonNode root(Bindings bindings) {
-    boolean asks =
-        hops.isEmpty()
-            ? purpose == Purpose.LOOKUP
-            : hops.getFirst().optional() || (purpose == Purpose.PRESENCE && hops.size() == 1);
-    return variable == Variable.INPUT && asks && bindings.dialect() == Dialect.REVISED
-        ? bindings.inputWithoutAbsent()
-        : bindings.get(variable);
   }
 
   /** Says nothing of the node but its kind, since a view and a whole output agree on no more. */

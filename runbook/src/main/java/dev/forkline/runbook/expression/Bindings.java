@@ -20,11 +20,6 @@ public interface Bindings {
     return Dialect.ORIGINAL;
   }
 
-  /** The input, less the nulls that stand for optional ones which were not given. */
-  default JsonNode inputWithoutAbsent() {
-    return get(Variable.INPUT);
-  }
-
   /** Whether what this reads may be an error that quotes a reply from which a secret was taken. */
   default boolean quotesMask(Access access) {
     return false;

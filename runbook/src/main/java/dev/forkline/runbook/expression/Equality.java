@@ -62,7 +62,8 @@ enum Equality {
 
   boolean contains(Object container, Object value) {
     return switch (Masked.refuse(plain(container))) {
-      case Map<?, ?> map -> Selections.member(map, plain(value)).isPresent();
+      case Map<?, ?> map ->
+          !Values.isNotGiven(map, plain(value)) && Selections.member(map, plain(value)).isPresent();
       // An item that is equal settles it, whatever the masked ones are.
       case Collection<?> items ->
           items.stream().anyMatch(item -> !(item instanceof Masked) && equal(item, value))

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Hoisting {
   private static final String SLOT_PREFIX = "@";
-  private static final Access WHOLE_INPUT = new Access(Variable.INPUT, List.of(), Purpose.VALUE);
 
   private final List<Access> accesses = new ArrayList<>();
   private final Map<Long, Access> places = new HashMap<>();
@@ -105,15 +104,7 @@ final class Hoisting {
                 .anyMatch(arg -> is(withoutDyn(arg), CelConstant.Kind.NULL_VALUE));
     Purpose purpose = call.function().equals("size") ? Purpose.SIZE : Purpose.VALUE;
     call.target().ifPresent(target -> visit(target, locals, purpose));
-    for (int i = 0; i < call.args().size(); i++) {
-      CelMutableExpr arg = call.args().get(i);
-      boolean searched = call.function().equals(i == 0 ? "_[?_]" : "@in");
-      if (searched && WHOLE_INPUT.equals(access(arg, locals))) {
-        visit(arg, locals, Purpose.LOOKUP);
-      } else {
-        visit(arg, locals, nullTest ? Purpose.NULLNESS : purpose);
-      }
-    }
+    call.args().forEach(arg -> visit(arg, locals, nullTest ? Purpose.NULLNESS : purpose));
   }
 
   private void visitLoop(CelMutableComprehension loop, Set<String> locals) {

@@ -18,6 +18,9 @@ final class Selections {
     if (container instanceof Optional) {
       return find(container, key);
     }
+    if (Values.isNotGiven(container, key)) {
+      return NullValue.NULL_VALUE;
+    }
     return find(container, key).orElseThrow(() -> miss(container, key));
   }
 
@@ -27,6 +30,7 @@ final class Selections {
     return switch (Masked.refuse(container)) {
       case Optional<?> maybe -> maybe.flatMap(value -> find(value, key));
       case NullValue _ -> Optional.empty();
+      case Map<?, ?> map when Values.isNotGiven(map, key) -> Optional.empty();
       case Map<?, ?> map when key instanceof String || !hasTextKeys(map) -> member(map, key);
       case List<?> items when Numbers.isNumber(key) -> item(items, key);
       default -> throw miss(container, key);

@@ -69,6 +69,13 @@ final class Values {
     };
   }
 
+  /** Whether this member of an object is an input that was {@link NotGiven}. */
+  static boolean isNotGiven(Object container, Object key) {
+    return container instanceof Sorted sorted
+        && key instanceof String name
+        && sorted.object.get(name) instanceof NotGiven;
+  }
+
   private static Object number(JsonNode node) {
     if (!node.isIntegralNumber()) {
       return node.doubleValue();
