@@ -12,8 +12,8 @@ import java.util.TreeSet;
  * An argument, or a field inside one, that has a value and is in none of its tool's requests.
  *
  * @param written whether its step spells out its name, which else comes with a computed object
- * @param missing the names beside it that a request reads, and that the step neither gives nor
- *     spells out. It may have been meant for one of them.
+ * @param missing the names beside it that a request reads, and that it may have been meant for:
+ *     none that is given, or is written beside it
  */
 record UnsentArg(List<String> path, boolean written, Set<String> missing) {
   /** {@code written} has the names that the step spells out. */
@@ -29,11 +29,14 @@ record UnsentArg(List<String> path, boolean written, Set<String> missing) {
       return;
     }
     var missing = new TreeSet<>(sent.parts().keySet());
-    missing.removeIf(name -> value.has(name) || written.has(name));
+    missing.removeIf(value::has);
+    var unnamed = new TreeSet<>(missing);
+    unnamed.removeIf(written::has);
     value.forEachEntry(
         (name, member) -> {
           if (sent.part(name) == null && !member.isNull()) {
-            found.add(new UnsentArg(extend(path, name), written.has(name), missing));
+            boolean spelt = written.has(name);
+            found.add(new UnsentArg(extend(path, name), spelt, spelt ? unnamed : missing));
           }
         });
     sent.parts()

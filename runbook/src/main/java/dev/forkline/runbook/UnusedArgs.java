@@ -150,7 +150,7 @@ public final class UnusedArgs {
     }
     var reader = new TemplateReader(List.of(Variable.values()), (_, _) -> {});
     JsonNode written = WrittenNames.in(reader.value(args.checked()));
-    if (written.isObject()) {
+    if (written.isObject() && !written.isEmpty()) {
       written.forEachEntry(
           (name, _) -> {
             if (!uses(tool, name)) {

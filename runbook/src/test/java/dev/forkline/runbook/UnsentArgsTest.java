@@ -52,6 +52,7 @@ class UnsentArgsTest {
       method: DELETE; query: {s: <args.?selector>}; max_rate: 5; max_rate_per: app | {app: a} | app | new ones refused | stored ones fail
       body: {s: <args.f.?selector>} | {f: {app: a}} | f.app | new ones refused | stored ones fail
       body: {s: <args.f.?selector>} | {f: <input.slip>} | f.selecter | accepted | stored ones fail
+      body: {s: <args.f.?selector>} | {f: <input.?slip.orValue({"selector": 1})>} | f.selecter | accepted | stored ones fail
       body: {s: <args.f[0].?selector>} | {f: [{app: <input.pod.name>}]} | f.0.app | new ones refused | stored ones fail
       method: DELETE; query: {s: <args.f.?selector>} | {f: <input.other>} | f.app | accepted | stored ones fail
       method: GET; query: {s: <args.f.?selector>} | {f: {selecter: a}} | f.selecter | new ones refused | stored ones fail
