@@ -172,6 +172,31 @@ A further script hung a read tool past its `timeout` of 2 s, under 400 workflows
 - The cancel rule blamed the resent notice of a workflow that had failed before the cancel came. An ended workflow is unchanged, and owes that notice.
 - On two cores the run deadlocked. Its backup blocked the common pool's only thread, on which the JDK's HTTP client completes every answer.
 
+## Excuses that the documents did not make
+
+A review by a model listed six. `ExcusesTest` shows each as it is now.
+
+| Rule | Was excused by | Is excused by |
+| --- | --- | --- |
+| A write's `Retry-After` | Any fault that moves leaders | A lost worker or starved tools, since the 429 may not have been heard; a new leader in an older format |
+| A serial read's `Retry-After` | It was not judged | The same, a cut, or an older format |
+| A rate | 5 s of calls, always | 2 s, for the way through a young worker; 5 s only where messages can be held up |
+| A doubt | Any lost worker | The loss of the worker that it names |
+| A write during a hold | A fault in its first second, for all of it | The same for 4 s after a kill, and 64 s after a pause or a cut |
+| An abandoned job | Any cut or lost worker | A dead or paused worker, or starved tools |
+| A shared reply's age | Any fault | A fault that can hold up a message, or an older format |
+
+Four runs were made with these rules, at 20 workflows a second on three cores, and none broke one of them. Outside those faults, the rate was at most 6.5 calls ahead, where 25 are allowed.
+
+| Run | Result |
+| --- | --- |
+| 60 s, while twelve Raft stories and a build shared the cores | Failed, with 70 stalls |
+| 100 s with `--partitions` | Failed, by a mistake of the restore drill: [F106](bugs/F106.md) |
+| 90 s from db653faf | Passed |
+| 60 s | Passed |
+
+The excuses for an older format were widened before the last. No run was made from the first release.
+
 ## What it cannot see
 
 This is about `forkline faults`. The [second check](#a-second-check-of-what-the-rig-leaves-out) covered some of it, but is not part of any repeated run.
@@ -187,5 +212,7 @@ This is about `forkline faults`. The [second check](#a-second-check-of-what-the-
 - "Never refused to make room" is seen only as every workflow ending, with no false failure. "Catches up before it votes" is seen only through answers.
 - A seed does not always replay its faults: two runs of one seed drew different ones. `--only` with one kind did repeat.
 - A resumed workflow's first turn has no known start, so any earlier loss of a worker excuses a doubt there.
-- A rate that is exceeded by less than 5 s of calls passes.
+- A rate that is exceeded by less than 2 s of calls passes, or by 5 s around a fault that can hold calls up.
+- A tool cannot see which worker calls it. So a doubt whose reason names no worker is excused by the loss of any.
+- `Retry-After` is judged for writes and for serial reads. A job is called abandoned 5 s after its time-out, so a worker's pause excuses that.
 - A restored cluster's hold is never released, so its open workflows are not seen to finish.

@@ -101,7 +101,8 @@ public final class Checker {
       new ReadRules(history, run, faults).check();
       preparations.check(history, run);
       new SharingRules(history, cohort, run, faults).check();
-      new WriteRules(history, cohort, run, faults).check();
+      new WriteRules(history, cohort, run).check();
+      new RetryAfterRule(history, faults).check();
       new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();
       new DoubtRules(history, cohort, run, faults).check();

@@ -11,9 +11,12 @@ import dev.forkline.faults.workload.Tool;
 import dev.forkline.faults.workload.ToolStep;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** A write is in doubt only if its tool or its worker left no way to know. */
 record DoubtRules(History history, Cohort cohort, SerialRun run, List<Fault> faults) {
+  private static final Pattern BLAME = Pattern.compile("worker (\\S+) ");
+
   void check() {
     for (Turn turn : run.own()) {
       if (turn.step() instanceof ToolStep step && step.tool().writes()) {
@@ -26,8 +29,14 @@ record DoubtRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
             resolve -> history.check(Rule.RESOLVE_IS_FENCED, resolve.status() == 409, resolve));
   }
 
-  private static boolean isBlamedOnWorker(JsonNode doubt) {
-    return doubt.path("reason").asText(doubt.path("error").asText()).startsWith("worker");
+  /** A tool cannot see which worker calls it, so only the doubt's reason can name the sender. */
+  private static Optional<String> blamedWorker(JsonNode doubt) {
+    var reason = BLAME.matcher(doubt.path("reason").asText(doubt.path("error").asText()));
+    return reason.lookingAt() ? Optional.of(reason.group(1)) : Optional.empty();
+  }
+
+  private static boolean explains(Fault fault, JsonNode doubt) {
+    return blamedWorker(doubt).map(fault::loses).orElse(fault.slowsTools() || fault.losesWorkers());
   }
 
   private void checkWrite(Turn turn, ToolStep step) {
@@ -61,10 +70,7 @@ record DoubtRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
                 call ->
                     call.ambiguous()
                         || call.replied() - call.arrived() >= Clock.micros(Tool.TIMEOUT));
-    boolean excused =
-        byTool
-            || (during.stream().anyMatch(Fault::slowsTools) && !isBlamedOnWorker(details))
-            || during.stream().anyMatch(Fault::losesWorkers);
+    boolean excused = byTool || during.stream().anyMatch(fault -> explains(fault, details));
     if (doubt.isPresent()) {
       history
           .verdict()

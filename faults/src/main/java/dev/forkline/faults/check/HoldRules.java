@@ -31,20 +31,33 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
   private void checkWasOnItsWay(Call attempt) {
     for (Hold hold : holds) {
       if (hold.covers(attempt.tool(), attempt.arrived())) {
-        boolean delayed =
-            faults.stream()
-                .anyMatch(
-                    fault ->
-                        (fault.delaysCalls() || fault.kind().equals(Fault.OLDER_LEADERS))
-                            && fault.overlaps(hold.began(), hold.began() + WAY_MICROS));
         history.check(
             Rule.HOLD_STOPS_WRITES,
-            delayed || attempt.arrived() <= hold.began() + WAY_MICROS,
+            attempt.arrived() - hold.began() - WAY_MICROS <= delayAfter(hold),
             attempt,
             "arrived long after the answer to",
             hold);
       }
     }
+  }
+
+  private long delayAfter(Hold hold) {
+    return faults.stream()
+        .filter(fault -> fault.overlaps(hold.began(), hold.began() + WAY_MICROS))
+        .mapToLong(HoldRules::delayBy)
+        .max()
+        .orElse(0);
+  }
+
+  /** A worker sends within 4 s or never. Only attempts that were held up get longer. */
+  private static long delayBy(Fault fault) {
+    if (fault.kind().equals(Fault.OLDER_LEADERS)) {
+      return Long.MAX_VALUE;
+    }
+    if (fault.kind().equals("KILL_WORKER") || fault.kind().equals("KILL_ALL")) {
+      return 4_000_000;
+    }
+    return fault.delaysCalls() ? 64_000_000 : 0;
   }
 
   private void checkWasReleasable(Call attempt, long releasable) {

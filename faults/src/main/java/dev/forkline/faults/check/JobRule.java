@@ -15,8 +15,14 @@ record JobRule(List<JobEnd> jobs, List<Fault> faults, Verdict verdict) {
           job.how() != JobEnd.How.ABANDONED
               || faults.stream()
                   .anyMatch(
-                      fault -> fault.delaysCalls() && fault.overlaps(job.submitted(), job.at())),
+                      fault ->
+                          partsWorkerFromTool(fault) && fault.overlaps(job.submitted(), job.at())),
           job::toString);
     }
+  }
+
+  /** No cut here is between the two. A pause can lose the reply that has the job's id. */
+  private static boolean partsWorkerFromTool(Fault fault) {
+    return fault.slowsTools() || (fault.losesWorkers() && !fault.kind().equals("ISOLATE_WORKER"));
   }
 }

@@ -36,7 +36,11 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
   private void check(Call call) {
     long wanted = history.firstAsked();
     long slack =
-        faults.stream().anyMatch(fault -> fault.overlaps(call.arrived(), wanted))
+        faults.stream()
+                .anyMatch(
+                    fault ->
+                        (fault.delaysMessages() || fault.meansOlderFormat())
+                            && fault.overlaps(call.arrived(), wanted))
             ? Clock.micros(Tool.TIMEOUT)
             : DELIVERY_MICROS;
     history.check(

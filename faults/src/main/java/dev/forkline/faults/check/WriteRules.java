@@ -3,7 +3,6 @@ package dev.forkline.faults.check;
 import dev.forkline.faults.record.Ask;
 import dev.forkline.faults.record.Call;
 import dev.forkline.faults.record.Exchange;
-import dev.forkline.faults.record.Fault;
 import dev.forkline.faults.record.Rule;
 import dev.forkline.faults.workload.Step;
 import dev.forkline.faults.workload.Tool;
@@ -12,9 +11,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Promise 2: a write is sent in its turn, and takes effect at most once. */
-record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> faults) {
-  private static final long RETRY_AFTER_MICROS = 998_000;
-
+record WriteRules(History history, Cohort cohort, SerialRun run) {
   void check() {
     List<Step> steps = history.runbook().steps();
     for (int index = 0; index < steps.size(); index++) {
@@ -83,18 +80,7 @@ record WriteRules(History history, Cohort cohort, SerialRun run, List<Fault> fau
     for (int i = 1; i < attempts.size(); i++) {
       Call earlier = attempts.get(i - 1);
       Call later = attempts.get(i);
-      if (earlier.status() == 429) {
-        // A new leader knows that an attempt was refused, but not what the refusal said.
-        if (faults.stream()
-            .filter(Fault::movesLeaders)
-            .noneMatch(fault -> fault.overlaps(earlier.arrived(), later.arrived()))) {
-          history.check(
-              Rule.RETRY_AFTER,
-              later.arrived() - earlier.replied() >= RETRY_AFTER_MICROS,
-              earlier,
-              later);
-        }
-      } else if (!step.tool().deduplicates()) {
+      if (earlier.status() != 429 && !step.tool().deduplicates()) {
         boolean resolved =
             cohort.resolves(history.id(), step.id(), "not_applied").stream()
                 .anyMatch(

@@ -61,6 +61,7 @@ public final class RollingUpgrade {
       restart(worker, launcher);
     }
     check(Clock.await(LIMIT, () -> format() > olderFormat), "the format rises by itself");
+    recorder.add(new Fault(Fault.OLDER_FORMAT, "any", 0, Clock.now(), false, false));
     cluster.launchWith(launcher);
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }

@@ -16,6 +16,13 @@ public record Fault(
   /** While release 0.1 may lead, which lets a write leave whose intent commits during a hold. */
   public static final String OLDER_LEADERS = "OLDER_LEADERS";
 
+  /** Until an upgrade has raised the format, neither a read's pause nor a token is logged. */
+  public static final String OLDER_FORMAT = "OLDER_FORMAT";
+
+  public boolean meansOlderFormat() {
+    return kind.equals(OLDER_FORMAT);
+  }
+
   public boolean slowsTools() {
     return kind.equals(SLOW_TOOLS);
   }
@@ -23,6 +30,16 @@ public record Fault(
   /** Whether it can keep a call that has left its leader from its tool. */
   public boolean delaysCalls() {
     return losesWorkers || slowsTools() || kind.endsWith("PARTITION") || kind.startsWith("ISOLATE");
+  }
+
+  /** The same, or it can freeze a coordinator with an order or a reply in hand. */
+  public boolean delaysMessages() {
+    return delaysCalls() || kind.equals("PAUSE_COORDINATOR") || kind.equals("STARVED_CPU");
+  }
+
+  /** Whether it may have lost the worker of this name. */
+  public boolean loses(String worker) {
+    return losesWorkers && (!kind.endsWith("_WORKER") || node.equals(worker));
   }
 
   public boolean overlaps(long from, long to) {

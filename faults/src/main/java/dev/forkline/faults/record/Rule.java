@@ -65,7 +65,7 @@ public enum Rule {
   RATE_LIMIT("5", "A tool's calls never get far ahead of max_rate"),
   NOTICE_IS_SENT("-", "A failed workflow sends its notice"),
   DOUBT_NOTICE_IS_SENT("-", "A write in doubt sends its notice"),
-  RETRY_AFTER("-", "A write's retry waits for Retry-After"),
+  RETRY_AFTER("-", "A write's retry, or a serial read's, waits for Retry-After"),
   WAIT_IS_KEPT("-", "A waiting read does not return early with no news"),
   KNOWN_ANSWERS("-", "Only documented statuses, and Retry-After with 429 and 503"),
   ALL_ARE_READ("-", "After the faults, every workflow can be read"),

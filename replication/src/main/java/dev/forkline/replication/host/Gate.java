@@ -73,7 +73,10 @@ final class Gate {
     steps.spare(standing());
   }
 
-  /** From now on the replica promises nothing more, and takes no file. Returns whether it had forgotten nothing. */
+  /**
+   * From now on the replica promises nothing more, and takes no file. Returns whether it had
+   * forgotten nothing.
+   */
   synchronized boolean shut() {
     boolean whole = !stale && trust() instanceof Trust.Whole;
     shut = true;

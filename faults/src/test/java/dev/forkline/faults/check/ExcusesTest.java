@@ -1,0 +1,138 @@
+package dev.forkline.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.faults.record.Ask;
+import dev.forkline.faults.record.Fault;
+import dev.forkline.faults.record.Hold;
+import dev.forkline.faults.record.JobEnd;
+import dev.forkline.faults.record.Metered;
+import dev.forkline.faults.record.Rule;
+import dev.forkline.faults.workload.Flood;
+import dev.forkline.faults.workload.Tool;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A fault excuses only what the documents say that it can cause. */
+class ExcusesTest {
+  private static final long SECOND = 1_000_000;
+
+  private Doctored record = new Doctored();
+
+  private static Fault ofCoordinator(String kind) {
+    return new Fault(kind, "c0", 0, Long.MAX_VALUE, false, true);
+  }
+
+  private static Fault ofWorker(String kind, String worker) {
+    return new Fault(kind, worker, 0, Long.MAX_VALUE, true, false);
+  }
+
+  private void onlyTheSecondExcuses(Rule rule, Fault first, Fault second) {
+    record.add(first);
+    assertThat(record.verdict().violations(rule)).as(first.toString()).isPositive();
+    record.add(second);
+    assertThat(record.verdict().violations(rule)).as(second.toString()).isZero();
+  }
+
+  private static void shift(ObjectNode line, String time, long micros) {
+    line.put(time, line.path(time).asLong() + micros);
+  }
+
+  @Test
+  void aWriteThatIsRetriedEarly() {
+    record
+        .calls("bounce")
+        .filter(call -> call.path("status").asInt() == 429)
+        .forEach(call -> shift(call, "replied", SECOND));
+
+    onlyTheSecondExcuses(
+        Rule.RETRY_AFTER, ofCoordinator("KILL_COORDINATOR"), ofWorker("KILL_WORKER", "w0"));
+  }
+
+  @Test
+  void aSerialReadThatIsRetriedEarly() {
+    record.copy(
+        record.calls("errors"),
+        call -> {
+          shift(call, "arrived", -SECOND / 2);
+          call.put("status", 429).put("replied", call.path("arrived").asLong());
+        });
+
+    onlyTheSecondExcuses(
+        Rule.RETRY_AFTER, ofCoordinator("KILL_COORDINATOR"), ofCoordinator("LINK_PARTITION"));
+  }
+
+  @Test
+  void aDoubtThatIsBlamedOnAWorker() {
+    Stream.of("bounce", "remark", "again")
+        .flatMap(record::calls)
+        .forEach(call -> call.put("status", 200));
+    record
+        .states()
+        .filter(state -> state.has("in_doubt"))
+        .forEach(
+            state ->
+                state
+                    .withObjectProperty("in_doubt")
+                    .put("reason", "worker w1 died with the write in hand"));
+
+    onlyTheSecondExcuses(
+        Rule.COORDINATOR_LOSS_NO_DOUBT,
+        ofWorker("KILL_WORKER", "w0"),
+        ofWorker("KILL_WORKER", "w1"));
+  }
+
+  @Test
+  void aWriteThatArrivesSixSecondsIntoAHold() {
+    arriveIntoAHold(6 * SECOND);
+
+    onlyTheSecondExcuses(
+        Rule.HOLD_STOPS_WRITES, ofWorker("KILL_WORKER", "w0"), ofWorker("PAUSE_WORKER", "w0"));
+  }
+
+  @Test
+  void aWriteThatArrivesSeventySecondsIntoAHold() {
+    arriveIntoAHold(70 * SECOND);
+
+    onlyTheSecondExcuses(
+        Rule.HOLD_STOPS_WRITES, ofWorker("PAUSE_WORKER", "w0"), ofCoordinator(Fault.OLDER_LEADERS));
+  }
+
+  private void arriveIntoAHold(long micros) {
+    var call = record.calls("bounce").findFirst().orElseThrow();
+    long answered = call.path("arrived").asLong() + 1_000 * SECOND;
+    call.put("arrived", answered + micros).put("replied", answered + micros + 1);
+    record.add(new Hold(Tool.RESTART.id(), answered, Long.MAX_VALUE));
+  }
+
+  @Test
+  void anAbandonedJob() {
+    record.add(new JobEnd("w", "hosts", 1, 9, JobEnd.How.ABANDONED));
+    record.add(ofCoordinator("ONE_WAY_PARTITION"));
+
+    onlyTheSecondExcuses(
+        Rule.JOB_IS_FOLLOWED, ofWorker("ISOLATE_WORKER", "w0"), ofWorker("KILL_WORKER", "w0"));
+  }
+
+  @Test
+  void threeSecondsOfCallsAtOnce() {
+    for (int call = 0; call < Flood.BURST + 3 * Flood.RATE; call++) {
+      record.add(new Metered(SECOND));
+    }
+
+    onlyTheSecondExcuses(
+        Rule.RATE_LIMIT, ofCoordinator("KILL_COORDINATOR"), ofWorker("PAUSE_WORKER", "w0"));
+  }
+
+  @Test
+  void aSharedReplyThatIsTwoSecondsTooOld() {
+    record = new Doctored("shared-record");
+    record.answers(Ask.SUBMIT).forEach(submission -> shift(submission, "asked", 3 * SECOND));
+
+    onlyTheSecondExcuses(
+        Rule.SHARED_READ_IS_ALLOWED,
+        ofCoordinator("KILL_COORDINATOR"),
+        ofWorker("PAUSE_WORKER", "w0"));
+  }
+}
