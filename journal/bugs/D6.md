@@ -4,7 +4,7 @@ Found by the tester of disks.
 
 - **How it showed.** With one node dead after a power cut, a clock that was a day slow won. A page was swallowed, and a later one repeated.
 - **Cause.** Of two clocks that disagreed, the earlier was always taken.
-- **Fix.** Each node saves the agreed time every 5 s. The earlier clock now loses if it is before that time and the later one is not. A node with no saved time waits twice as long, so that the other decides. The tie is logged with the difference.
-- **Test.** `ClusterClockTest`. It fails with the fix taken out.
-- **Case.** `slow-clock-after-a-power-cut` holds, and so does `fast`, 1 run each.
-- **Cost.** One small synced write every 5 s. A clock that is slow by less than the outage still wins a tie of two: it looks exactly like a shorter outage beside a fast clock. Waiting for the dead node would leave `recover` without effect.
+- **Fix.** A tie is never guessed. Each node saves the agreed time every 5 s, and a clock that is before that loses. A node with no saved time waits twice as long, so that the other decides. Otherwise the workers' clocks decide, which their heartbeats now carry. With no witness the cluster waits, says why, and reads its wall clocks again, so setting the wrong one needs no restart.
+- **What was not enough.** The saved time alone: a clock that is slow by less than the outage looks exactly like a shorter outage beside a fast clock. Taking the later clock would trade the swallowed page for waits cut short and keys freed early.
+- **Test.** `ClusterClockTest`, `WorkerClocksTest`.
+- **Cost.** One small synced write every 5 s, and 8 bytes and a name in each heartbeat. Two coordinators that are over 0.4 s apart serve nothing until a clock is set, or a third machine answers. Workers in containers cannot be seen to share a coordinator's machine, so they count.

@@ -13,6 +13,7 @@ import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.coordinator.clock.TimeFile;
+import dev.forkline.coordinator.clock.WorkerClocks;
 import dev.forkline.coordinator.deletion.Erasure;
 import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
@@ -99,6 +100,7 @@ final class Parts {
   private static final long STATUS_MILLIS = 1_500;
 
   final NodeConfig config;
+  private final Network network;
   private final Deque<AutoCloseable> started;
   private final long startedAt = ClusterClock.monotonicMillis();
   final ClusterClock clock = ClusterClock.ofThisMachine();
@@ -153,7 +155,7 @@ final class Parts {
 
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
-    Network network = own(network(config));
+    network = own(network(config));
     format = new ClusterFormat(data.format(), network);
     own(new TimeFile(clock, data.time()));
     preloader = own(new Preloader());
@@ -363,6 +365,12 @@ final class Parts {
   private void alignClock() {
     Topology topology = metadata.topology();
     if (topology != null) {
+      if (!clock.isAgreed()) {
+        List<Long> others =
+            WorkerClocks.independent(
+                shards.workers().wallClocks(), network.self(), network.peers());
+        clock.witness(System.currentTimeMillis(), others);
+      }
       clock.align(Mesh.holdersIn(topology).size());
     }
   }

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * the start; from then on time is monotonic, and is drawn towards the peers' median.
  *
  * <p>A node that starts takes the time of the running cluster. When all start together, they take
- * the median of their wall clocks. Either way, one wrong clock among three changes nothing.
+ * the median of their wall clocks. Either way, one wrong clock among three changes nothing. Two
+ * alone that disagree need a witness: the time that they last saved, or their workers' clocks.
  *
  * <p>A clock that is proved to be behind runs a little fast, or jumps if it is far behind. One that
  * is proved to be ahead stands still until the others reach it, and decides nothing while they are
@@ -63,6 +64,11 @@ public final class ClusterClock {
   private long slewedAt;
   private long waitingSince = Long.MAX_VALUE;
   private @Nullable Long recalled;
+  private List<Long> witnesses = List.of();
+
+  /** How far apart the only two clocks are, while nothing tells which of them is right. */
+  private volatile @Nullable Long tieMillis;
+
   private volatile long standsAt = Long.MIN_VALUE;
 
   public ClusterClock(long wallMillis, LongSupplier monotonicMillis) {
@@ -94,10 +100,15 @@ public final class ClusterClock {
 
   /** In words for an operator, while {@link #isAgreed} is false. */
   public String whyNotAgreed() {
-    return agreed
-        ? "Its clock is %d ms ahead of its peers', and waits for them. A restart takes their time at once."
-            .formatted(leadMillis())
-        : "The coordinators have not agreed on the time yet. Start those that are down.";
+    Long tie = tieMillis;
+    if (agreed) {
+      return "Its clock is %d ms ahead of its peers', and waits for them. A restart takes their time at once."
+          .formatted(leadMillis());
+    }
+    return tie == null
+        ? "The coordinators have not agreed on the time yet. Start those that are down."
+        : "Only two coordinators answer, and their clocks differ by %d ms. Set the wrong one, or start a coordinator or a worker on a third machine."
+            .formatted(tie);
   }
 
   public synchronized Reading read() {
@@ -151,6 +162,20 @@ public final class ClusterClock {
   }
 
   /**
+   * Takes what the wall clocks say now, which counts only for a tie.
+   *
+   * @param own this machine's, which may have been set since the start
+   * @param others those of workers
+   */
+  public synchronized void witness(long own, List<Long> others) {
+    long at = monotonicMillis.getAsLong();
+    witnesses = others.stream().map(millis -> millis - at).toList();
+    if (!agreed && tieMillis != null && Math.abs(own - at - offset) > NEAR_MILLIS) {
+      offset = own - at;
+    }
+  }
+
+  /**
    * Called several times a second.
    *
    * @param coordinators how many hold replicas, and so are worth waiting for
@@ -187,14 +212,25 @@ public final class ClusterClock {
     }
   }
 
-  /** The earlier one, since a fast clock frees keys early, unless it is known to be in the past. */
+  /** It is never guessed: a slow clock swallows pages, and a fast one repeats them. */
   private void settleTie(long at, long earlier, long later) {
+    long forLater = witnesses.stream().filter(seen -> seen - earlier > later - seen).count();
+    long forEarlier = witnesses.size() - forLater;
     boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
-    LOG.warn(
-        "Only two coordinators answer, and their clocks differ by {} ms. The cluster takes the {} one. If that is wrong, mend it, and restart all coordinators together.",
-        later - earlier,
-        past ? "later" : "earlier");
-    agreeOn(past ? later : earlier);
+    if (past || forLater != forEarlier || later - earlier <= MAX_SKEW_MILLIS) {
+      boolean takesLater = past || forLater > forEarlier;
+      LOG.warn(
+          "Only two coordinators answer, and their clocks differ by {} ms. The cluster takes the {} one. Set the other.",
+          later - earlier,
+          takesLater ? "later" : "earlier");
+      agreeOn(takesLater ? later : earlier);
+      return;
+    }
+    boolean news = tieMillis == null;
+    tieMillis = later - earlier;
+    if (news) {
+      LOG.error("The cluster waits. {}", whyNotAgreed());
+    }
   }
 
   private void agreeOn(long theirs) {

@@ -29,6 +29,7 @@ final class WorkerLink {
   final AtomicInteger load = new AtomicInteger();
 
   volatile Uplink.Heartbeat heartbeat = new Uplink.Heartbeat(0, false, 0, null);
+  volatile long heartbeatAt;
   volatile boolean up;
 
   /** Of its last heartbeat, on its own clock, so that a pause of this node does not count. */

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.workers;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
@@ -19,6 +20,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -198,6 +200,18 @@ public final class WorkerPool implements Workers, Link.Handler {
         .toList();
   }
 
+  /** The time of day on each worker that is up, and tells it. */
+  public Map<WorkerId, Long> wallClocks() {
+    var clocks = new HashMap<WorkerId, Long>();
+    for (WorkerLink worker : byId.values()) {
+      Long told = worker.heartbeat.wallMillis();
+      if (worker.up && told != null) {
+        clocks.put(worker.id, told + ClusterClock.monotonicMillis() - worker.heartbeatAt);
+      }
+    }
+    return clocks;
+  }
+
   /** Called at every pulse. */
   public void check() {
     for (WorkerLink worker : byId.values()) {
@@ -273,6 +287,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       long gapMillis = heartbeat.clockMillis() - worker.heartbeat.clockMillis();
       worker.lateMillis = Math.max(0, gapMillis - Uplink.HEARTBEAT_MILLIS);
     }
+    worker.heartbeatAt = ClusterClock.monotonicMillis();
     worker.heartbeat = heartbeat;
     worker.largeOrders.reportDelays();
     worker.callsPerBeat.renew(heartbeat.strain(), worker.lateMillis, usualLateMillis);

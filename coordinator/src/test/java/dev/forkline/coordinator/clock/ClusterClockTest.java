@@ -2,11 +2,12 @@ package dev.forkline.coordinator.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
   private static final long NOON = 1_800_000_000_000L;
@@ -145,27 +146,59 @@ class ClusterClockTest {
   }
 
   @Test
-  void ofTwoThatDisagreeTheOneBeforeTheLastRunLosesAndOtherwiseTheFastOne() {
-    for (long error : new long[] {DAY, -DAY}) {
-      ClusterClock wrongAndWiped = start(error);
-      ClusterClock right = start(0);
-      right.recall(NOON + elapsed - 60_000);
+  void ofTwoThatDisagreeTheOneBeforeTheLastRunLoses() {
+    ClusterClock slowAndWiped = start(-DAY);
+    ClusterClock right = start(0);
+    right.recall(NOON - 60_000);
 
-      run(30_000, List.of(wrongAndWiped, right));
+    run(30_000, List.of(slowAndWiped, right));
 
-      List.of(wrongAndWiped, right).forEach(this::assertRight);
-    }
+    List.of(slowAndWiped, right).forEach(this::assertRight);
   }
 
-  @Test
-  @KnownBug("D6")
-  void ofTwoThatDisagreeOneThatIsSlowByLessThanTheOutageLosesToo() {
-    List<ClusterClock> two = List.of(start(-DAY), start(0));
-    two.forEach(clock -> clock.recall(NOON - 2 * DAY));
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, -DAY, 1_000, -1_000})
+  void ofTwoThatDisagreeTheOneThatMostWorkersAreNearWins(long error) {
+    List<ClusterClock> two = afterALongOutage(error);
+    List<Long> workers = List.of(NOON + error, NOON - 30, NOON + 30);
+    two.getFirst().witness(NOON + error, workers);
+    two.getLast().witness(NOON, workers);
 
-    run(30_000, two);
+    run(11_000, two);
 
     two.forEach(this::assertRight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, -DAY})
+  void twoThatDisagreeWithNoWitnessDecideNothingUntilAThirdComes(long error) {
+    List<ClusterClock> two = afterALongOutage(error);
+    run(600_000, two);
+    assertThat(two).noneMatch(ClusterClock::isAgreed);
+    assertThat(two.getLast().whyNotAgreed()).contains("clocks differ by 86");
+
+    run(1_000, List.of(two.getFirst(), two.getLast(), start(0)));
+
+    two.forEach(this::assertRight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, -DAY})
+  void twoThatDisagreeGoOnOnceTheWrongClockIsSet(long error) {
+    List<ClusterClock> two = afterALongOutage(error);
+    run(30_000, two);
+
+    two.getFirst().witness(NOON + elapsed, List.of());
+    run(1_000, two);
+
+    two.forEach(this::assertRight);
+  }
+
+  /** Neither clock is before the time that they saved. */
+  private List<ClusterClock> afterALongOutage(long errorOfFirst) {
+    List<ClusterClock> two = List.of(start(errorOfFirst), start(0));
+    two.forEach(clock -> clock.recall(NOON - 2 * DAY));
+    return two;
   }
 
   @Test

@@ -20,13 +20,19 @@ public sealed interface Uplink {
    *
    * @param clockMillis the worker's monotonic clock
    * @param strain how full it is: at 1, further calls are better given to another worker
+   * @param wallMillis its time of day, which only settles a tie between two coordinators' clocks
    */
   record Heartbeat(
       long clockMillis,
       boolean draining,
       int openCalls,
-      @Since(Formats.SECOND) @Nullable Float strain)
-      implements Uplink {}
+      @Since(Formats.SECOND) @Nullable Float strain,
+      @Since(Formats.THIRD) @Nullable Long wallMillis)
+      implements Uplink {
+    public Heartbeat(long clockMillis, boolean draining, int openCalls, @Nullable Float strain) {
+      this(clockMillis, draining, openCalls, strain, null);
+    }
+  }
 
   /** For the leader of {@code message.shard()}. */
   record Report(FromWorker message) implements Uplink {}
