@@ -67,12 +67,13 @@ final class Coordinators {
   }
 
   void follow(Downlink.Coordinators list) {
-    if (list.revision() < revision || list.addresses().isEmpty()) {
+    List<Address> addresses = list.addresses().stream().map(Address::parse).toList();
+    // Even those of a list that seems older: a metadata group that has lost entries counts again.
+    addresses.forEach(this::dial);
+    if (list.revision() < revision || addresses.isEmpty()) {
       return;
     }
     revision = list.revision();
-    List<Address> addresses = list.addresses().stream().map(Address::parse).toList();
-    addresses.forEach(this::dial);
     for (Address dialled : List.copyOf(dialers.keySet())) {
       if (!addresses.contains(dialled)) {
         dialers.remove(dialled).close();

@@ -23,6 +23,18 @@ import org.junit.jupiter.api.condition.OS;
 
 class WorkerLifeTest extends Rig {
   @Test
+  void aWorkerDialsANewcomerOfAClusterWhoseRevisionsHaveGoneBack() throws Exception {
+    try (var next = new StandInLeader("c1")) {
+      String old = leader.address.toString();
+      leader.send(new Downlink.Coordinators(9, List.of(old)));
+
+      leader.send(new Downlink.Coordinators(5, List.of(old, next.address.toString())));
+
+      until(next.link::isDone);
+    }
+  }
+
+  @Test
   void aWorkerFollowsTheListOfCoordinatorsAndReportsToWhoeverAdopts() throws Exception {
     var answer = holdReplies();
     try (var next = new StandInLeader("c1")) {

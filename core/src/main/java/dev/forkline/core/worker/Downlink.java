@@ -31,7 +31,7 @@ public sealed interface Downlink {
 
   /**
    * Every coordinator's advertised {@code host:port}, sent when a link opens and when they change.
-   * A worker follows the list with the highest revision.
+   * A worker dials all that any list names, and drops those that the highest revision lacks.
    *
    * @param cluster the id of their cluster, if it is known
    */
