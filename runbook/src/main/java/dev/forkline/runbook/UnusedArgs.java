@@ -67,12 +67,12 @@ public final class UnusedArgs {
         : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.looksMisnamed(tool));
   }
 
-  /** Whether the tool reads a name that is not given, or can do too much harm to risk it. */
+  /** Whether a request reads a name that is not given, or can do too much harm to risk it. */
   private static boolean mayBeMisnamed(Tool tool, Json args) {
     return tool.deletes()
-        || (!tool.argsUsed().isWhole()
+        || (!tool.argsSent().isWhole()
             && !JsonScan.keys(args.bytes(), /* withNulls= */ true)
-                .containsAll(tool.argsUsed().parts().keySet()));
+                .containsAll(tool.argsSent().parts().keySet()));
   }
 
   private static boolean isNamed(Step step, Tool tool, String name) {

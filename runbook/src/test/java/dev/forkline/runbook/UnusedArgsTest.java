@@ -71,6 +71,13 @@ class UnusedArgsTest {
   }
 
   @Test
+  void aNameThatOnlyTheOutputMissesMakesNoSpareArgumentSuspect() {
+    Tool page = tool("effect: write\nbody: {to: '${{ args.team }}'}\noutput: args.?label\n" + URL);
+
+    assertThat(UnusedArgs.ofNotice(page, json("{'team':'a','severity':1}"))).isNull();
+  }
+
+  @Test
   void aDeletionMustUseEachArgumentThatHasAValue() {
     Tool purge = tool("effect: write\nmethod: DELETE\nquery: {s: '${{ args.?selector }}'}\n" + URL);
 
