@@ -8,18 +8,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.KeyOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Makes the tree of a JSON body, once it has seen that the tree will be within the limits. */
 final class BodyTree {
-  /** The one field of a body that may be large. It is kept as canonical text. */
+  /** The one field of a body that may be large. It is kept as text. */
   record Value(String name, int maxBytes) {
     static final Value NONE = new Value("", ApiLimits.MAX_SMALL_BODY_BYTES);
 
     Json of(JsonNode tree) {
       try {
-        return Json.of(tree, maxBytes);
+        return KeyOrder.ofNamed(tree, maxBytes);
       } catch (IllegalArgumentException e) {
         throw tooLarge();
       }
