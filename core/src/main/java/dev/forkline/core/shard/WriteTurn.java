@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,14 +115,23 @@ final class WriteTurn implements Turn {
     return retrying;
   }
 
-  /** Null unless it has a {@code for_each}. */
+  /** Those that have a call. Null unless it has a {@code for_each}. */
   @Nullable Integer items() {
     return step.isForEach() && !diverged ? Integer.valueOf(items) : null;
   }
 
+  /** Its items, with those that have no call. */
+  int rows() {
+    return items + uncalled.length;
+  }
+
   /** The place in the step's output of the item whose turn it is. */
   int row() {
-    int row = done().size();
+    return rowOf(done().size());
+  }
+
+  private int rowOf(int call) {
+    int row = call;
     for (int place : uncalled) {
       row += place <= row ? 1 : 0;
     }
@@ -176,7 +187,7 @@ final class WriteTurn implements Turn {
         return ending(demand, STOPPED);
       }
       if (item.result() == StepRecord.Result.FAILED && !step.continuesPerItem()) {
-        return all(demand, StepRecord.Result.FAILED, item.error());
+        return all(demand, StepRecord.Result.FAILED, item.error(), item);
       }
       finishItem();
       run.logbook().addItem(item);
@@ -378,24 +389,30 @@ final class WriteTurn implements Turn {
     sentAt = 0;
   }
 
-  /** A {@code for_each} step's record. Its output shows the writes made, even if it failed. */
   private Verdict.Confirmed all(
       Demand.Calls demand, StepRecord.Result result, @Nullable String error) {
+    return all(demand, result, error, null);
+  }
+
+  /**
+   * A {@code for_each} step's record. Its output shows the writes made, even if it failed.
+   *
+   * @param failed the item that fails it, which is not logged, so that a resume sends it again
+   */
+  private Verdict.Confirmed all(
+      Demand.Calls demand,
+      StepRecord.Result result,
+      @Nullable String error,
+      @Nullable StepRecord failed) {
     var args = new ArrayList<>(demand.items().stream().map(Invocation::args).toList());
     var outputs = new ArrayList<Json>();
     String sharedFrom = null;
-    Resolution resolved = null;
-    int attempts = 0;
-    long toolMillis = 0;
     List<StepRecord> finished = run.prefix().stored().load(done());
     for (StepRecord item : finished) {
       args.set(outputs.size(), requireNonNull(item.args()));
       outputs.add(Objects.requireNonNullElse(item.output(), Json.NULL));
       sharedFrom = sharedFrom != null ? sharedFrom : item.sharedFrom();
-      resolved = resolved != null ? resolved : item.resolved();
       error = error != null ? error : item.error();
-      attempts += item.timing().attempts();
-      toolMillis += item.timing().toolMillis();
     }
     Roster roster = demand.roster();
     List<Roster.Row> rows = finished.stream().map(WriteTurn::row).toList();
@@ -408,12 +425,31 @@ final class WriteTurn implements Turn {
     }
     Json output = roster == null ? Json.array(outputs) : roster.output(rows);
     long now = entry.context().now();
+    List<StepRecord> tried = Stream.concat(finished.stream(), Stream.ofNullable(failed)).toList();
+    int attempts = tried.stream().mapToInt(item -> item.timing().attempts()).sum();
+    long toolMillis = tried.stream().mapToLong(item -> item.timing().toolMillis()).sum();
     // Items that a resumed workflow inherits were sent before its start.
     long firstAt =
-        done().isEmpty() ? now : Math.max(entry.readyAt(), done().getFirst().timing().sentAt());
+        tried.isEmpty() ? now : Math.max(entry.readyAt(), tried.getFirst().timing().sentAt());
     var timing = entry.timing(firstAt, now, attempts, false, new StepRecord.Sums(toolMillis, 0));
     return new Verdict.Confirmed(
-        entry.of(result, demand.args(args), output, error, sharedFrom, resolved, timing));
+        entry.of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing));
+  }
+
+  /** The first, which lists them all once every replica can read that. */
+  private @Nullable Resolution resolutions(List<StepRecord> tried) {
+    Resolution first = null;
+    var all = new ArrayList<Resolution.Item>();
+    for (int call = 0; call < tried.size(); call++) {
+      Resolution word = tried.get(call).resolved();
+      if (word != null) {
+        first = first != null ? first : word;
+        all.add(word.ofItem(rowOf(call)));
+      }
+    }
+    return first != null && entry.context().hasFormat(Formats.THIRD)
+        ? first.withItems(List.copyOf(all))
+        : first;
   }
 
   /** A failed step's status no longer says that items are in doubt, and nor do their outputs. */

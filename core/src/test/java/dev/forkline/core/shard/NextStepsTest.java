@@ -40,7 +40,6 @@ class NextStepsTest {
   }
 
   @Test
-  @KnownBug("B4")
   void theCallOfAnItemThatFailsIsCounted() {
     var story = new Story("steps: [{id: w, tool: page, for_each: [1, 2]}]");
     story.submit("a");
