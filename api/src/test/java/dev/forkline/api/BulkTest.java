@@ -79,6 +79,26 @@ class BulkTest {
   }
 
   @Test
+  void aSenderThatHasCarriedOnIsJudgedWithItsSharers() {
+    team.put(
+            "/runbooks/goes-on",
+            "steps: [%s]".formatted(SHARED.replace("}", ", on_doubt: continue}")))
+        .expect(201);
+    team.put("/runbooks/tells", "steps: [%s]\noutput: ${{ steps.wake.incident }}".formatted(SHARED))
+        .expect(201);
+    team.run("sender", "goes-on");
+    team.run("sharer", "tells");
+    JsonNode listed = team.post("/bulk/resolve", "{}").expect(200).get("workflows");
+
+    JsonNode answer =
+        team.post("/bulk/resolve", "{'outcome': 'applied', 'workflows': %s}".formatted(listed))
+            .expect(200);
+
+    assertThat(answer.findValuesAsText("error")).hasSize(2).allMatch(it -> it.contains("lacks"));
+    assertThat(status("sharer")).isEqualTo("in_doubt");
+  }
+
+  @Test
   void sharersGetTheirSendersAnswer() {
     List<String> ids = List.of("a", "b", "c", "d");
     ids.forEach(id -> team.run(id, "wakes"));
