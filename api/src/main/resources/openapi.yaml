@@ -1305,7 +1305,7 @@ components:
             id: {type: string}
             tool: {$ref: "#/components/schemas/Name"}
             blocked_by: {enum: [no_worker, shared_key], description: Why its call is not sent.}
-            items: {type: integer, description: How many writes its for_each has.}
+            items: {type: integer, description: "How many items its for_each has, with any whose arguments cannot be evaluated."}
             items_done: {type: integer, description: "How many of those are over, and are never sent again."}
             idempotency_key: {type: string, description: The Idempotency-Key header of its write.}
             shared_key: {type: string, description: The idempotency_key that the runbook gives its write.}
@@ -1378,6 +1378,18 @@ components:
             at: {$ref: "#/components/schemas/Time"}
             outcome: {enum: [applied, not_applied]}
             forced: {type: boolean}
+            items:
+              description: Of a for_each, every item that was resolved. The fields above are the first one's.
+              type: array
+              items:
+                type: object
+                required: [index, by, at, outcome, forced]
+                properties:
+                  index: {type: integer}
+                  by: {type: string}
+                  at: {$ref: "#/components/schemas/Time"}
+                  outcome: {enum: [applied, not_applied]}
+                  forced: {type: boolean}
     Resolve:
       type: object
       required: [step, attempt, outcome]
@@ -1817,6 +1829,7 @@ components:
         disk_free_bytes: {type: integer}
         disk_total_bytes: {type: integer}
         store_bytes: {type: integer}
+        data_bytes: {type: integer, description: "All of its data directory, with the logs and snapshots."}
     Group:
       description: A shard, or the metadata group.
       type: object

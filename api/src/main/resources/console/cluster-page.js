@@ -85,7 +85,7 @@ function coordinators({ coordinators }) {
     ["Leads", (node) => count(node.leads), "number"],
     ["Replicas", (node) => count(node.replicas), "number"],
     ["Up for", (node) => duration(node.uptime_ms), "number"],
-    ["Flushed data", (node) => bytes(node.store_bytes), "number"],
+    ["Data", (node) => bytes(node.data_bytes), "number"],
     ["Disk", ({ disk_free_bytes: free = 0, disk_total_bytes: total = 0 }) => gauge(total - free, total), "gauge"],
     ["Heap", (node) => gauge(node.heap_used_bytes ?? 0, node.heap_max_bytes ?? 0), "gauge"],
   ]);

@@ -62,7 +62,8 @@ export function situation(visit, workflow) {
 /** What has left before a held write. @param {NextStep} [next] */
 function sentSoFar(next) {
   return [
-    Boolean(next?.items_done) && `${next?.items_done} of the step's ${next?.items} items have already been sent. `,
+    Boolean(next?.items_done) &&
+      `${next?.items_done} of the step's ${next?.items} items have already been sent or have failed. `,
     next?.sent_at && `An attempt at this write left on ${dateAndClock(next.sent_at)}, and may have taken effect. `,
   ];
 }

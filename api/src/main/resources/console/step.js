@@ -24,6 +24,12 @@ export function stepEntry(namespace, step) {
   return h("li", {}, entry);
 }
 
+/** @param {Resolution} resolution */
+function whoResolved({ index, by, at, outcome, forced }) {
+  const what = index === undefined ? "it" : `item ${index + 1}`;
+  return `${by} resolved ${what} as ${outcome.replace("_", " ")}${forced ? ", by force," : ""} on ${dateAndClock(at)}.`;
+}
+
 /** @param {string} namespace @param {Step} step */
 function contents(namespace, { id, status, args, output, error, resolved, shared_from, carried_on }) {
   const remarks = [
@@ -34,8 +40,7 @@ function contents(namespace, { id, status, args, output, error, resolved, shared
       link(workflowLink(namespace, shared_from), shared_from),
       ", which has the same key.",
     ],
-    resolved &&
-      `${resolved.by} resolved it as ${resolved.outcome.replace("_", " ")}${resolved.forced ? ", by force," : ""} on ${dateAndClock(resolved.at)}.`,
+    ...(resolved ? (resolved.items ?? [resolved]).map(whoResolved) : []),
   ];
   return h(
     "div",

@@ -76,6 +76,14 @@ interface Workflow extends Summary {
   error?: string;
   would_write?: Payload;
 }
+interface Resolution {
+  index?: number;
+  by: string;
+  at: string;
+  outcome: "applied" | "not_applied";
+  forced: boolean;
+}
+
 interface Step {
   id: string;
   status: StepStatus;
@@ -84,7 +92,7 @@ interface Step {
   error?: string;
   shared_from?: string;
   carried_on?: true;
-  resolved?: { by: string; at: string; outcome: "applied" | "not_applied"; forced: boolean };
+  resolved?: Resolution & { items?: Resolution[] };
 }
 
 interface NextStep {
@@ -204,7 +212,7 @@ interface Coordinator {
   heap_max_bytes?: number;
   disk_free_bytes?: number;
   disk_total_bytes?: number;
-  store_bytes?: number;
+  data_bytes?: number;
 }
 interface Group {
   group: number;

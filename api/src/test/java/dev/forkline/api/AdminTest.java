@@ -130,6 +130,9 @@ class AdminTest {
     JsonNode cluster = RIG.root.get("/v1/cluster").expect(200);
 
     assertThat(cluster.at("/coordinators/0/state").asText()).isEqualTo("ready");
+    Rig.until(
+        () ->
+            RIG.root.get("/v1/cluster").expect(200).at("/coordinators/0/data_bytes").asLong() > 0);
     assertThat(cluster.get("shards").findValuesAsText("leader")).containsExactly("c0", "c0");
     assertThat(cluster.at("/workers/0/id").asText()).isEqualTo("w0");
     RIG.root.with(null).get("/readyz").expect(200);

@@ -61,7 +61,8 @@ record ClusterView(
       long heapMaxBytes,
       long diskFreeBytes,
       long diskTotalBytes,
-      long storeBytes) {
+      long storeBytes,
+      @Nullable Long dataBytes) {
 
     static Vitals of(NodeStatus status) {
       return new Vitals(
@@ -79,7 +80,8 @@ record ClusterView(
           status.heapMaxBytes(),
           status.diskFreeBytes(),
           status.diskTotalBytes(),
-          status.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum());
+          status.replicas().stream().mapToLong(NodeStatus.Replica::storeBytes).sum(),
+          status.dataBytes());
     }
   }
 

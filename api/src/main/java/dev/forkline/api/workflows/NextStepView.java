@@ -1,5 +1,7 @@
 package dev.forkline.api.workflows;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import java.time.Instant;
@@ -30,7 +32,9 @@ record NextStepView(
         next.tool(),
         next.obstacle(),
         next.items(),
-        next.items() == null ? null : Integer.valueOf(found.progress().items().size()),
+        next.items() == null
+            ? null
+            : requireNonNullElse(next.itemsOver(), found.progress().items().size()),
         write == null ? null : write.idempotencyKey(),
         write == null ? null : write.sharedKey(),
         write == null || write.sentAt() == 0 ? null : Instant.ofEpochMilli(write.sentAt()),

@@ -4,6 +4,7 @@ import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A committed step, as clients see it. */
@@ -18,14 +19,36 @@ record StepView(
     @Nullable Resolved resolved,
     @Nullable Boolean carriedOn) {
 
-  record Resolved(String by, Instant at, Settlement.Outcome outcome, boolean forced) {
+  record Resolved(
+      String by,
+      Instant at,
+      Settlement.Outcome outcome,
+      boolean forced,
+      @Nullable List<ResolvedItem> items) {
     static Resolved of(Resolution word) {
       return new Resolved(
           word.by(),
           Instant.ofEpochMilli(word.at()),
-          word.applied() ? Settlement.Outcome.APPLIED : Settlement.Outcome.NOT_APPLIED,
+          outcomeOf(word.applied()),
+          word.forced(),
+          word.items() == null ? null : word.items().stream().map(ResolvedItem::of).toList());
+    }
+  }
+
+  record ResolvedItem(
+      int index, String by, Instant at, Settlement.Outcome outcome, boolean forced) {
+    static ResolvedItem of(Resolution.Item word) {
+      return new ResolvedItem(
+          word.index(),
+          word.by(),
+          Instant.ofEpochMilli(word.at()),
+          outcomeOf(word.applied()),
           word.forced());
     }
+  }
+
+  private static Settlement.Outcome outcomeOf(boolean applied) {
+    return applied ? Settlement.Outcome.APPLIED : Settlement.Outcome.NOT_APPLIED;
   }
 
   static StepView of(StepRecord step) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Shows a workflow to a person. Given later states of it, it adds only what is new. */
@@ -70,7 +71,7 @@ final class WorkflowView {
   private static String sentSoFar(JsonNode next) {
     return (next.path("items_done").asInt() == 0
             ? ""
-            : "; %s of its %s items have been sent"
+            : "; %s of its %s items have been sent or have failed"
                 .formatted(text(next, "items_done"), text(next, "items")))
         + (next.has("sent_at") ? "; an earlier attempt may have taken effect" : "");
   }
@@ -119,8 +120,11 @@ final class WorkflowView {
     String sharedRead = step.path("shared").asBoolean() ? " (shared)" : "";
     String sharing =
         step.has("shared_from") ? " (sent by " + text(step, "shared_from") + ")" : sharedRead;
-    String resolving =
-        step.has("resolved") ? " (resolved by " + text(step.path("resolved"), "by") + ")" : "";
+    String resolvers =
+        step.path("resolved").findValuesAsText("by").stream()
+            .distinct()
+            .collect(Collectors.joining(", "));
+    String resolving = resolvers.isEmpty() ? "" : " (resolved by " + resolvers + ")";
     terminal.line(
         "  %-9s  %-16s  %s%s%s"
             .formatted(text(step, "status"), text(step, "id"), detail, sharing, resolving)

@@ -30,18 +30,25 @@ final class NextSteps {
     // After a restore, the key and the time that matter are the old cluster's, which are not known.
     Doubt doubt = committed.doubt();
     boolean restored = doubt != null && doubt.restored() != null;
+    Integer items = write == null ? null : write.items();
+    Integer over = null;
+    // An older node would count the logged items against this, and those all have a call.
+    if (write != null && items != null && context.hasFormat(Formats.THIRD)) {
+      items = write.rows();
+      over = write.row();
+    }
     return tool == null
         ? null
         : new NextStep(
             step.id(),
             tool,
             committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
-            write == null ? null : write.items(),
+            items,
             write == null || restored ? null : write.sending(),
             committed.status() == Status.IN_DOUBT
                 ? step.neededOutput(write == null ? committed.items().size() : write.row())
                 : List.of(),
-            null);
+            over);
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {
