@@ -151,6 +151,8 @@ final class DataDirectory implements AutoCloseable {
           old.clusterId()
               + manifest.takenAt()
               + founders.stream().map(Contact::toString).sorted().toList()
+              + Founding.replicasOf(config)
+              + "@"
               + now;
       String id = UUID.nameUUIDFromBytes(seed.getBytes(UTF_8)).toString();
       Topology topology =
@@ -205,7 +207,7 @@ final class DataDirectory implements AutoCloseable {
     long free = root.toFile().getUsableSpace();
     if (bytes > free) {
       throw new IOException(
-          "The restore needs %d MiB in %s, which has %d MiB free. A founder holds its shards of the backup until they have spread."
+          "The restore needs %d MiB in %s, which has %d MiB free. Name more founders with --with, and each takes only its own shards."
               .formatted(Math.ceilDiv(bytes, 1 << 20), root, free >> 20));
     }
   }

@@ -57,11 +57,11 @@ public final class Founder {
     return config;
   }
 
-  private static List<Contact> contacts(List<NodeConfig> founders) {
+  static List<Contact> contacts(List<NodeConfig> founders) {
     return founders.stream().map(Contact::of).toList();
   }
 
-  private static NodeConfig.Coordinator duties(NodeConfig config) {
+  static NodeConfig.Coordinator duties(NodeConfig config) {
     if (config.duties() instanceof NodeConfig.Coordinator duties) {
       return duties;
     }

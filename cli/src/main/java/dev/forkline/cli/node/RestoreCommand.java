@@ -2,12 +2,17 @@ package dev.forkline.cli.node;
 
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
+import dev.forkline.coordinator.Coordinator;
+import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -19,21 +24,55 @@ import picocli.CommandLine.Parameters;
       "For a cluster on this machine, use `up --restore`."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  private static final Duration ROLL_CALL = Duration.ofSeconds(3);
+
   @Parameters(index = "0", paramLabel = "BACKUP", description = "A file from `forkline backup`.")
   Path backup;
 
   @Parameters(
       index = "1",
       paramLabel = "CONFIG",
-      description = "The first coordinator's config file.")
+      description = "This machine's coordinator's config file.")
   Path file;
+
+  @Option(
+      names = "--with",
+      paramLabel = "CONFIG",
+      arity = "1..*",
+      description =
+          "Copies of the other coordinators' config files. Each coordinator then needs room for only its own shards.")
+  List<Path> others = List.of();
+
+  @Option(
+      names = "--plan",
+      paramLabel = "PLAN",
+      description = "On each of those others: what the run with --with has printed.")
+  @Nullable String planned;
 
   @Mixin Terminal terminal;
 
   @Override
   public Integer call() throws IOException {
-    Founder.restore(List.of(Founder.readLoneFounder(file)), backup);
+    if (planned != null && !others.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Give --with on the first machine, and --plan on the others.");
+    }
+    NodeConfig config =
+        planned == null && others.isEmpty() ? Founder.readLoneFounder(file) : NodeConfig.read(file);
+    RestorePlan plan =
+        planned == null
+            ? RestorePlan.of(config, others.stream().map(NodeConfig::readRemote).toList(), backup)
+            : RestorePlan.parse(planned);
+    plan.requireFits(config, backup);
+    // That nobody answers is what is hoped for.
+    System.setProperty("org.slf4j.simpleLogger.log.dev.forkline.transport", "error");
+    Coordinator.requireStopped(config, backup, ROLL_CALL);
+    Coordinator.restore(config, plan.founders(), backup, plan.at());
     terminal.line("Restored, with every write held. The old cluster may have made some of them.");
+    if (!others.isEmpty()) {
+      terminal.line("Before any node starts, run this on each other founder, with its own config:");
+      terminal.line("  forkline restore " + backup.getFileName() + " CONFIG --plan " + plan.text());
+    }
     terminal.line(Founder.NEXT);
     terminal.line("Then `forkline release cluster` lets new work through, and repeats no write.");
     terminal.line("`forkline list --status in_doubt` then shows what you must decide.");

@@ -25,13 +25,16 @@ final class ConfigReader {
   private static final Address DEFAULT_LISTEN = Address.parse("7401");
 
   private final Path file;
+  private final boolean local;
   private final JsonNode root;
   private final Set<String> known = new LinkedHashSet<>();
   private final List<String> mistakes = new ArrayList<>();
   private final Set<Address> exposed = new LinkedHashSet<>();
 
-  ConfigReader(Path file) {
+  /** The files that a config names are looked at only if it is {@code local}. */
+  ConfigReader(Path file, boolean local) {
     this.file = file;
+    this.local = local;
     try {
       root = Documents.readValue(new SourceFile(file.toString(), Files.readAllBytes(file))).tree();
     } catch (IOException e) {
@@ -153,7 +156,7 @@ final class ConfigReader {
     String tokenFile = text("token_file", "");
     if (token.isBlank() == tokenFile.isEmpty()) {
       mistake("token", "or \"token_file\" must be given, and not both");
-    } else if (!tokenFile.isEmpty()) {
+    } else if (local && !tokenFile.isEmpty()) {
       try {
         token = Files.readString(path(tokenFile)).replace("\uFEFF", "").strip();
         if (token.isEmpty()) {
@@ -181,7 +184,7 @@ final class ConfigReader {
     Path pem = path(tls.path(name).asText());
     if (!tls.path(name).isTextual()) {
       mistake("tls." + name, "must name a PEM file");
-    } else if (!Files.isRegularFile(pem) || !Files.isReadable(pem)) {
+    } else if (local && !(Files.isRegularFile(pem) && Files.isReadable(pem))) {
       mistake("tls." + name, "names " + pem + ", which cannot be read");
     }
     return pem;

@@ -70,7 +70,12 @@ public record NodeConfig(
    * @throws IllegalArgumentException with a line for each mistake
    */
   public static NodeConfig read(Path file) {
-    return new ConfigReader(file).read();
+    return new ConfigReader(file, true).read();
+  }
+
+  /** The same for another machine's config, whose token and keys are not here. */
+  public static NodeConfig readRemote(Path file) {
+    return new ConfigReader(file, false).read();
   }
 
   public Role role() {
