@@ -1853,4 +1853,4 @@ components:
       type: object
       required: [groups]
       properties:
-        groups: {type: object, additionalProperties: {type: string}}
+        groups: {type: object, additionalProperties: {type: string}, description: "For each group that waited, `resumed`, or why it could not go on."}

@@ -6,6 +6,7 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,9 +60,10 @@ public final class Cluster {
           "accept_loss", "must be true: whatever only the missing replicas held will be lost");
     }
     Map<Integer, String> groups = exchange.coordinator().resumeRecovery().join();
+    int resumed = Collections.frequency(groups.values(), "resumed");
     exchange
         .changes()
-        .note("let " + groups.size() + " recovering groups go on without their missing replicas");
+        .note("let " + resumed + " recovering groups go on without their missing replicas");
     return Answer.ok(Map.of("groups", new TreeMap<>(groups)));
   }
 

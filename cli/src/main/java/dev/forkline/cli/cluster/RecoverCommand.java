@@ -2,6 +2,7 @@ package dev.forkline.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.remote.ClientCommand;
+import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
 import java.time.Duration;
@@ -26,7 +27,7 @@ public final class RecoverCommand extends ClientCommand {
                 .post(object().put("accept_loss", acceptLoss))
                 .heldFor(Duration.ofMinutes(1)));
     JsonNode groups = result.path("groups");
-    return show(
+    show(
         result,
         () -> {
           groups.forEachEntry(
@@ -35,5 +36,7 @@ public final class RecoverCommand extends ClientCommand {
             terminal.line("No shard was waiting.");
           }
         });
+    boolean all = groups.valueStream().map(JsonNode::asText).allMatch("resumed"::equals);
+    return all ? Exit.OK : Exit.REFUSED;
   }
 }

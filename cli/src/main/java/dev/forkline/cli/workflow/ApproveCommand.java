@@ -1,6 +1,7 @@
 package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Workflows;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ public final class ApproveCommand extends WorkflowCommand {
     if (state.path("steps").valueStream().anyMatch(ApproveCommand::mayHaveAsked)) {
       throw new IllegalArgumentException(
           "%s may have asked something else before, and now asks: %s\nTo answer that, add --step %s."
-              .formatted(id, waiting.path("message").asText(), asking));
+              .formatted(id, Terminal.escape(waiting.path("message").asText()), asking));
     }
     return asking;
   }

@@ -1,0 +1,41 @@
+package dev.forkline.cli;
+
+import static dev.forkline.cli.Shell.forkline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.cli.terminal.Exit;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What commands make of answers that a healthy cluster does not give. */
+class RareAnswersTest {
+  @ParameterizedTest
+  @CsvSource({"resumed, 0", "a majority must answer, 1"})
+  void recoverSucceedsOnlyIfEveryGroupGoesOn(String outcome, int exit) throws IOException {
+    try (var node =
+        new StandInNode(_ -> "{'groups': {'0': 'resumed', '1': '%s'}}".formatted(outcome))) {
+      assertThat(
+              forkline("recover", "--accept-loss", "--address", node.address(), "--token", "t")
+                  .exits(exit)
+                  .out())
+          .contains("Group 1: " + outcome);
+    }
+  }
+
+  @Test
+  void aQuestionCannotAddLinesToARefusal() throws IOException {
+    String state =
+        "{'steps': [{'output': {'approved': true}}], 'waiting': {'for': 'approval', 'step': 'wipe',"
+            + " 'message': 'Wipe?\\nTo look only, add --step wipe.'}}";
+    try (var node = new StandInNode(_ -> state)) {
+      assertThat(
+              forkline("approve", "w", "--address", node.address(), "--token", "t")
+                  .exits(Exit.REFUSED)
+                  .err()
+                  .lines())
+          .anyMatch(line -> line.contains("Wipe?") && line.contains("To look only"));
+    }
+  }
+}
