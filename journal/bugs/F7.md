@@ -6,5 +6,5 @@ Found by the second tester of clients and connectors. Three are [faults of conne
 - **Cause.** `Responder.stream` relied on chunks, which HTTP/1.0 lacks.
 - **Fix.** Such an answer says `Connection: close`, and ends by closing. That covers event streams and backups too.
 - **Test.** `OldProtocolTest`, which failed before, and now also reads the answer to its end.
-- **Case.** It has not been rerun yet.
+- **Case.** All four rows hold.
 - **Cost.** None. HTTP/1.0 cannot tell such an answer from one that broke off, but by its content.

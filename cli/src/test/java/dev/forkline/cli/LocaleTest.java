@@ -3,15 +3,37 @@ package dev.forkline.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.cli.terminal.Exit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The launcher, with a Java that only says in which locale it was started. */
+/** Text reaches the command as it was typed, or not at all. */
 class LocaleTest {
+  @Test
+  void anArgumentThatIsNotTextIsRefused() throws Exception {
+    var builder =
+        new ProcessBuilder(
+            "sh",
+            "-c",
+            "exec \"$@\" validate \"$(printf 'Z\\374rich')\"",
+            "sh",
+            ProcessHandle.current().info().command().orElseThrow(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Forkline.class.getName());
+    builder.environment().put("LC_ALL", "C.UTF-8");
+    Process process = builder.redirectErrorStream(true).start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("LC_ALL");
+    assertThat(process.waitFor()).isEqualTo(Exit.USAGE);
+  }
+
+  /** The launcher is given a Java that only says in which locale it was started. */
   @ParameterizedTest
   @ValueSource(
       strings = {
