@@ -57,6 +57,11 @@ public final class Cluster implements AutoCloseable {
   /** What each node still gets once patience has run out, since one of them may be well. */
   private static final Duration LAST_ANSWER_TIME = Duration.ofSeconds(2);
 
+  private static final long SLOW_BYTES_PER_SECOND = 64 << 10;
+
+  /** A coordinator waits no longer for a body. */
+  private static final long MAX_UPLOAD_SECONDS = 30;
+
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final long LONGEST_PAUSE_MILLIS = 2_000;
 
@@ -276,15 +281,16 @@ public final class Cluster implements AutoCloseable {
       throws Setback, InterruptedException {
     URI node = nodes.get(index);
     Request request = errand.request;
+    HttpRequest message = message(node, errand);
     var attempt =
         new Attempt(
-            errand.answerTime().plus(request.held()),
+            errand.answerTime().plus(request.held()).plus(uploadTime(message)),
             errand.file == null ? ANSWER_TIME : ANSWER_TIME.plus(request.held()),
             errand.file);
     try {
       return attempt.make(
           http,
-          message(node, errand),
+          message,
           () -> request.repeatable() && nodes.size() > 1 && health.hasStalled(index));
     } catch (TimeoutException e) {
       throw unknownOutcome(errand, node + ": no answer in time", e);
@@ -297,6 +303,12 @@ public final class Cluster implements AutoCloseable {
         case null, default -> unknownOutcome(errand, node + ": the connection broke", e);
       };
     }
+  }
+
+  /** Sockets take megabytes at once, so a client cannot see how far its body has come. */
+  private static Duration uploadTime(HttpRequest message) {
+    long bytes = message.bodyPublisher().orElseThrow().contentLength();
+    return Duration.ofSeconds(Math.min(bytes / SLOW_BYTES_PER_SECOND, MAX_UPLOAD_SECONDS));
   }
 
   private HttpRequest message(URI node, Errand errand) {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -191,6 +192,29 @@ class ClusterTest {
     assertThat(seen).containsExactly("a GET /v1/namespaces/ops/workflows/x%2Fcancel%3Fy%20%23");
   }
 
+  @Test
+  @Timeout(60)
+  void aLargeBodyGetsTimeToArrive() throws Exception {
+    URI busy = node("a", 503);
+    URI far = node("b", 201);
+    servers
+        .getLast()
+        .createContext(
+            "/v1",
+            exchange -> {
+              try (exchange) {
+                LockSupport.parkNanos(Duration.ofMillis(2500).toNanos()); // Past a last try's time.
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(204, -1);
+              }
+            });
+    Request large = Request.to("tokens").post(empty.put("a", "x".repeat(2 << 20))).safeToRepeat();
+
+    try (var cluster = new Cluster(List.of(busy, far), "secret", Duration.ZERO, null)) {
+      assertThat(cluster.send(large).isMissingNode()).isTrue();
+    }
+  }
+
   private static Cluster cluster(URI... nodes) {
     return new Cluster(List.of(nodes), "secret", Duration.ofSeconds(20), null);
   }
@@ -228,6 +252,7 @@ class ClusterTest {
             exchange.sendResponseHeaders(200, -1);
           }
         });
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());

@@ -87,9 +87,11 @@ final class ClusterDirectory implements AutoCloseable {
   /** Adds the nodes that the shape has and the cluster lacks. They join when they start. */
   void grow(Shape shape) throws IOException, InterruptedException {
     List<LocalNode> nodes = nodes();
-    int port = requireNonNull(nodes.getFirst().coordinator()).api().port();
     int coordinators = requireNonNullElse(shape.coordinators, 0);
     LocalNode founder = nodes.getFirst();
+    // The config of c0 may have been deleted, along with its node.
+    int number = Integer.parseInt(founder.file().getFileName().toString().replaceAll("\\D", ""));
+    int port = requireNonNull(founder.coordinator()).api().port() - PORTS_EACH * number;
     if (coordinators > 1 && founder.config().coordinators().size() == 1) {
       // A founder's first peers must be in the config that it started with.
       Processes.stop(Processes.running(List.of(founder.file())), Processes.COORDINATOR_GRACE);

@@ -34,7 +34,11 @@ final class Recording {
     recording.put(0, "definitions", new ObjectMapper().valueToTree(definitions));
     recording.line(0, "tests:");
     recording.put(1, "- name", TextNode.valueOf("as recorded from " + state.path("id").asText()));
-    recording.copy(2, state, "id", "started_at", "input");
+    recording.copy(2, state, "id");
+    // This is the time that its expressions saw.
+    recording.put(
+        2, "started_at", state.path(state.has("prepared_at") ? "prepared_at" : "started_at"));
+    recording.copy(2, state, "input");
     recording.replies();
     recording.expectation();
     return recording.text.toString();
