@@ -6,10 +6,11 @@
  * or not its own names the candidate. A leader sends its last entry before it has synced it,
  * and so may lose it in a crash. Otherwise every disk is kept: recovery.pml loses them.
  *
+ * A candidate may give up, and a vote may fall between the check of a leader's entries and their append.
  * A leader sends any part of its log, and each term starts with an entry that names the members.
  * Beside safety, no state may be stuck: among any live majority of the members, one can be elected.
  */
-#ifdef BUG_LEAVER_HEARS_FIRST
+#if defined(BUG_LEAVER_HEARS_FIRST) || defined(BUG_ACKNOWLEDGE_AFTER_A_VOTE)
 #define LEAVE
 #endif
 #ifdef LEAVE
@@ -105,6 +106,7 @@ end:
   do
   :: d_step { role[me] != LEADER && STANDS(me) && term[me] < TERMS && LENGTH(entries[me]) < ENTRIES ->
        term[me]++; voted[me] = true; role[me] = CANDIDATE; backers[me] = BIT(me) }
+  :: d_step { role[me] == CANDIDATE -> stand_down(me) }
   :: d_step { role[me] == CANDIDATE && QUORUM(backers[me], members[me]) ->
        assert(!(ledTerms & BIT(term[me])));
        assert(term[me] < committedIn || STARTS(entries[me], committed));
@@ -151,6 +153,18 @@ inline deliver(count) {
 
 #define SENDS (role[from] == LEADER && term[from] >= term[to] && MAY_HEAR(from, to))
 
+#define ASKS(c) (role[c] == CANDIDATE && term[c] > term[from] && WOULD_VOTE(to, c))
+#define OVERTAKES(c) (SENDS && STARTS(entries[from], entries[to]) && ASKS(c))
+
+inline vote_then_append(c) {
+  see(to, term[c]); voted[to] = true; backers[c] = backers[c] | BIT(to);
+  entries[to] = entries[from]; members[to] = NAMED(entries[to]);
+#ifdef BUG_ACKNOWLEDGE_AFTER_A_VOTE
+  backers[from] = backers[from] | BIT(to);
+#endif
+  check_progress()
+}
+
 proctype link(byte from, to) {
 end:
   do
@@ -167,6 +181,12 @@ end:
        backers[from] = backers[from] | BIT(to) }
   :: d_step { SENDS -> deliver(LENGTH(entries[from])) }
   :: d_step { SENDS && LENGTH(entries[from]) > 1 && (CURRENT(members[from]) & BIT(to)) -> deliver(LENGTH(entries[from]) - 1) }
+  :: d_step { OVERTAKES(0) -> vote_then_append(0) }
+  :: d_step { OVERTAKES(1) -> vote_then_append(1) }
+  :: d_step { OVERTAKES(2) -> vote_then_append(2) }
+#if N > 3
+  :: d_step { OVERTAKES(3) -> vote_then_append(3) }
+#endif
   :: d_step { term[to] > term[from] -> see(from, term[to]) }
   od
 }

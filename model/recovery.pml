@@ -7,6 +7,9 @@
  * later one, so its sender can restart in between. A farewell may arrive at any later time. Changes
  * of members are not modelled, but N may be 2 or 4, as when a dead member has been dropped.
  *
+ * With SET_ASIDE, any number may lose their logs instead, but each notes where its own ended, as
+ * recovery.Past does. A poll may then skip a term too, as it does when a majority is empty.
+ *
  * Up to three replicas, nothing is bounded but terms and entries. With more, two replicas stand for
  * election, and there are RESTARTS restarts in all; with FAREWELL, they are all the leaver's.
  * In the smallest searches, a poll asks one replica a step. Otherwise it hears them all at one
@@ -17,6 +20,10 @@
 #endif
 #if defined(BUG_FAREWELL_SERVES_TWICE) || defined(BUG_FAREWELL_ARRIVES_LATE) || defined(BUG_FAREWELL_FROM_ONE_KEEPER) || defined(BUG_FAREWELL_TRUSTS_THE_DISK) || defined(BUG_FAREWELL_OF_A_SUSPECT) || defined(BUG_FAREWELL_TO_TOO_FEW)
 #define FAREWELL
+#endif
+
+#if defined(BUG_SET_ASIDE_AND_FORGET) || defined(BUG_NOTE_GOES_TOO_SOON)
+#define SET_ASIDE
 #endif
 
 #ifndef N
@@ -77,7 +84,17 @@ byte restarts;
 #define COUNT_RESTART skip
 #define MAY_STAND(r) true
 #endif
+#ifdef SET_ASIDE
+byte held[N];
+#define MAY_LOSE(r) false
+#else
 #define MAY_LOSE(r) (SIZE(short_of_data | BIT(r)) <= N / 2)
+#endif
+#if defined(SET_ASIDE) && !defined(BUG_SET_ASIDE_AND_FORGET)
+#define PAST_ALLOWS(r) (owed[r] >= held[r])
+#else
+#define PAST_ALLOWS(r) true
+#endif
 
 #ifdef BUG_FORGET_TERMS
 #define FLOOR(r) 0
@@ -149,7 +166,10 @@ inline holding(r) {
   :: trust[r] == BOUND && LAST(disk[r].log) >= owed[r] && TERM_KEPT(r) ->
      /* From here on, the floor only rules out a vote in that term: fewer states say the same. */
      disk[r].voted = disk[r].voted || disk[r].term == FLOOR(r); floor[r] = KEPT_FLOOR(r);
-     trust[r] = WHOLE; owed[r] = 0; short_of_data = short_of_data & ~BIT(r)
+     trust[r] = WHOLE; owed[r] = 0; short_of_data = short_of_data & ~BIT(r);
+#ifdef SET_ASIDE
+     held[r] = 0
+#endif
   :: else
   fi
 }
@@ -163,6 +183,9 @@ inline tidy() {
 }
 
 inline bind(r) {
+#ifdef BUG_NOTE_GOES_TOO_SOON
+  held[r] = 0;
+#endif
   trust[r] = BOUND; asked[r] = 0; claimed = (r == LEAVER -> 0 : claimed); tidy(); holding(r)
 }
 
@@ -262,8 +285,14 @@ end:
   :: d_step { UNSTARTED(me) && MAY_LOSE(me) && disk[me].term > LAST(disk[me].log) / 4 ->
        lose(me); disk[me].term--; forget_answers(me) }
 
+#ifdef SET_ASIDE
+  :: d_step { UNSTARTED(me) && disk[me].log != 0 ->
+       held[me] = MAX(held[me], LAST(disk[me].log)); disk[me].log = 0; forget_answers(me) }
+  :: d_step { trust[me] == SUSPECT && ENOUGH(me) && floor[me] < TERMS -> floor[me]++ }
+#endif
+
 #ifdef POLL_IN_STEPS
-  :: d_step { trust[me] == SUSPECT && ENOUGH(me) -> bind(me) }
+  :: d_step { trust[me] == SUSPECT && ENOUGH(me) && PAST_ALLOWS(me) -> bind(me) }
 #else
   :: atomic { trust[me] == SUSPECT -> choose_askees(me); d_step {
        for (other : 0 .. N - 1) {
