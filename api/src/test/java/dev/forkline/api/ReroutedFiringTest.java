@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,8 @@ class ReroutedFiringTest {
   private static final String DELIVERY =
       "{'version': '4', 'alerts': [{'status': 'firing', 'fingerprint': 'a1',"
           + " 'startsAt': '2024-01-01T09:00:00Z', 'labels': {}, 'annotations': {}}]}";
+
+  private static final String RELAPSE = DELIVERY.replace("T09:", "T10:");
 
   private final Client team = RIG.namespace();
 
@@ -66,13 +69,7 @@ class ReroutedFiringTest {
   @Test
   void aFiringWhoseChosenRunbookNeverStartedAndIsDeletedStillRuns() {
     routeTo("old", PAGES);
-    RIG.leader =
-        request ->
-            request instanceof Request.Submit
-                ? new Reply.Refused(Reply.Cause.OVERLOADED, "")
-                : null;
-    team.post("/alertmanager", DELIVERY).expect(503);
-    RIG.leader = _ -> null;
+    refuse(DELIVERY);
     routeTo("new", PAGES);
     team.delete("/runbooks/old").expect(204);
 
@@ -95,6 +92,56 @@ class ReroutedFiringTest {
     deliverUnnoted("spare", FAILS);
 
     assertThat(deliverTo("usual", PAGES)).startsWith("usual.").endsWith(".2");
+  }
+
+  @Test
+  void aLateDeliveryOfAnEarlierFiringDoesNotTakeThePlaceOfOneThatIsOwedAWorkflow() {
+    deliverTo("usual", PAGES);
+    refuse(RELAPSE);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+  }
+
+  @Test
+  void norDoesOneWhoseWorkflowWasNeverNoted() {
+    deliverUnnoted("usual", PAGES);
+    refuse(RELAPSE);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+  }
+
+  @Test
+  void aFiringWhoseWorkflowNeverStartedHoldsNoLaterOneUp() {
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+  }
+
+  @Test
+  @KnownBug("F67")
+  void norDoesItOnceTheRouteHasChangedToo() {
+    deliverUnnoted("usual", PAGES);
+    refuse(RELAPSE);
+    routeTo("new", PAGES);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+  }
+
+  private void refuse(String delivery) {
+    RIG.leader =
+        request ->
+            request instanceof Request.Submit
+                ? new Reply.Refused(Reply.Cause.OVERLOADED, "")
+                : null;
+    team.post("/alertmanager", delivery).expect(503);
+    RIG.leader = _ -> null;
+  }
+
+  private String resultOf(String delivery) {
+    return team.post("/alertmanager", delivery).expect(200).at("/alerts/0/result").asText();
   }
 
   /** The next delivery reads the firing before this one's workflow is noted. */

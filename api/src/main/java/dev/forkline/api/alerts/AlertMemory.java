@@ -1,6 +1,7 @@
 package dev.forkline.api.alerts;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.codec.Formats;
@@ -10,6 +11,7 @@ import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,8 @@ final class AlertMemory {
     inShards = coordinator.catalog().format() >= Formats.SECOND;
   }
 
-  Known fires() {
+  /** Null if it is an earlier firing of the alert, which has had its workflow. */
+  @Nullable Known fires() {
     Firing firing =
         tell(
             new Request.AlertFires(
@@ -55,6 +58,10 @@ final class AlertMemory {
                 alert.startsAt(),
                 Alert.MAX_AGE_MILLIS,
                 inThirdFormat() ? alert.seenAt() : null));
+    if (firing != null
+        && requireNonNullElse(firing.earlierStarts(), List.of()).contains(alert.startsAt())) {
+      return null;
+    }
     if (firing != null && firing.chosen() != null) {
       // The delivery that chose it may never say that it has started.
       Fate begun = fate(firing.chosen());

@@ -89,10 +89,18 @@ public final class Webhook {
       return new Taken(alert.fingerprint(), Result.RESOLVED, null);
     }
     AlertMemory.Known known = memory.fires();
+    if (known == null) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, null);
+    }
     Firing.Response response = known.response();
     if (response != null
         && (response.runbook().equals(route.runbook()) || response.status() != Status.FAILED)) {
       return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
+    }
+    // An earlier firing is forgotten if the next came before its workflow was noted.
+    String own = alert.workflowId(route.runbook(), alert.startsAt());
+    if (alert.startsAt() != known.startsAt() && memory.fate(own) != null) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, own);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
     Json input = input(exchange, route, alert);
