@@ -38,12 +38,13 @@ class RotatedSecretTest extends Rig {
         .allMatch(seen -> (seen.line() + seen.body()).contains("first-key"));
   }
 
+  /** The original may never have left, and the write can then be sent anew. */
   @Test
   void itDoesNotLeaveAWorkerThatDoesNotKnowTheOriginal() throws Exception {
     putSecret("KEY", "first-key");
     Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
 
-    assertThat(resend(tool, new CallId(0, 1, 99))).isInstanceOf(Outcome.Rejected.class);
+    assertThat(resend(tool, new CallId(0, 1, 99))).isInstanceOf(Outcome.NotApplied.class);
     assertThat(server.seen).isEmpty();
   }
 

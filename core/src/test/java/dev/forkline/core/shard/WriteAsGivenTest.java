@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.testkit.KnownBug;
 import java.util.Map;
@@ -63,6 +64,23 @@ class WriteAsGivenTest {
     story.pass(4000);
 
     assertThat(story.writers).contains(story.stage.picked);
+  }
+
+  @Test
+  void aWriteWithASecretBeginsAgainIfItsPausedWorkerNeverSentIt() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
+    story.submit("a");
+    story.pass(8000);
+    assertThat(story.writes).hasSize(2);
+
+    story.end(story.writes.getFirst(), new Outcome.NotSent());
+    story.endWrite(new Outcome.NotApplied("its worker has no digest of the original", 0, false));
+    story.pass(2000);
+
+    var last = story.writes.getLast().call();
+    assertThat(story.writes).hasSize(3);
+    assertThat(last.original()).isEqualTo(last.id());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
+import java.io.IOException;
 
 /**
  * Digests of the latest writes that have a secret in their bytes, which a resend must equal. None
@@ -22,7 +23,7 @@ final class Originals {
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
 
   /** Remembers an original, and refuses a resend that is not known to equal its own. */
-  void check(ToolCall call, Request request) throws RequestException {
+  void check(ToolCall call, Request request) throws RequestException, IOException {
     CallId original = call.original();
     if (original == null) {
       return;
@@ -39,12 +40,14 @@ final class Originals {
       return;
     }
     HashCode sent = digests.getIfPresent(original);
+    if (sent == null) {
+      // The original came too late to be made, as after a pause. Its leader will hear that.
+      throw new IOException(
+          "its worker cannot compare it with an earlier attempt, so did not send it");
+    }
     if (!digest.equals(sent)) {
-      String changed = sent == null ? "may have changed" : "has changed";
       throw new RequestException(
-          "an earlier attempt's outcome is unknown, and a secret in its request "
-              + changed
-              + " since, so it was not sent again",
+          "an earlier attempt's outcome is unknown, and a secret in its request has changed since, so it was not sent again",
           false);
     }
   }
