@@ -14,8 +14,11 @@ import java.util.TreeSet;
  * @param written whether its step spells out its name, which else comes with a computed object
  * @param missing the names beside it that a request reads, and that it may have been meant for:
  *     none that is given, or is written beside it
+ * @param starved whether a request finds none of the names that it reads in that object
+ * @param alone whether the object has no other field
  */
-record UnsentArg(List<String> path, boolean written, Set<String> missing) {
+record UnsentArg(
+    List<String> path, boolean written, Set<String> missing, boolean starved, boolean alone) {
   /** {@code written} has the names that the step spells out. */
   static List<UnsentArg> in(JsonNode args, JsonNode written, Tool tool) {
     var found = new ArrayList<UnsentArg>();
@@ -30,13 +33,20 @@ record UnsentArg(List<String> path, boolean written, Set<String> missing) {
     }
     var missing = new TreeSet<>(sent.parts().keySet());
     missing.removeIf(value::has);
+    boolean starved = missing.size() == sent.parts().size();
     var unnamed = new TreeSet<>(missing);
     unnamed.removeIf(written::has);
     value.forEachEntry(
         (name, member) -> {
           if (sent.part(name) == null && !member.isNull()) {
             boolean spelt = written.has(name);
-            found.add(new UnsentArg(extend(path, name), spelt, spelt ? unnamed : missing));
+            found.add(
+                new UnsentArg(
+                    extend(path, name),
+                    spelt,
+                    spelt ? unnamed : missing,
+                    starved,
+                    value.size() == 1));
           }
         });
     sent.parts()
@@ -76,7 +86,11 @@ record UnsentArg(List<String> path, boolean written, Set<String> missing) {
     if (tool.effect() != ToolEffect.WRITE) {
       return slip && written && !tool.names(path);
     }
-    return slip || (!missing.isEmpty() && (tool.deletes() || (written && !tool.names(path))));
+    if (written) {
+      return slip || (!missing.isEmpty() && (tool.deletes() || !tool.names(path)));
+    }
+    // Data has names that are alike by chance, such as an alert's "code" and "node".
+    return tool.deletes() ? slip || (starved && !missing.isEmpty()) : slip && alone;
   }
 
   @Override

@@ -62,7 +62,7 @@ public final class UnusedArgs {
   /** The same for a notice, which is better sent with a spare argument than lost. */
   public static @Nullable String ofNotice(Tool tool, Json args) {
     String unused = mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
-    return unused != null
+    return unused != null || !tool.deletes()
         ? unused
         : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.looksMisnamed(tool));
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** An argument that no request holds stops a call if it looks misnamed, and only then. */
 class UnsentArgsTest {
   private static final String INPUT =
-      "{'slip':{'selecter':'a'},'other':{'app':'a'},'pod':{'name':'a','uid':'b','ipv4':'c'}}";
+      "{'slip':{'selecter':'a'},'other':{'app':'a'},'pod':{'name':'a','uid':'b','ipv4':'c','code':1,'grace':null}}";
 
   private static String fields(String given) {
     String effect = given.startsWith("method: GET") ? "read" : "write";
@@ -64,6 +64,10 @@ class UnsentArgsTest {
       method: DELETE; query: {s: <args.?grace>}; output: args.label | {label: b, grace: <input.?grace>} | | accepted | stored ones run
       body: [<args.p.name>, <args.p.?id>, <args.p.?ipv6>, <args.p.?zone>] | {p: <input.pod>} | | accepted | stored ones run
       method: DELETE; query: {s: <args.p.name>} | {p: <input.pod>} | | accepted | stored ones run
+      body: [<args.p.name>, <args.p.?node>] | {p: <input.pod>} | | accepted | stored ones run
+      body: [<args.p.?node>] | {p: <input.pod>} | | accepted | stored ones run
+      method: DELETE; query: {s: <args.p.name>, g: <args.p.grace>, z: <args.p.?zone>} | {p: <input.pod>} | | accepted | stored ones run
+      method: DELETE; query: {s: <args.p.name>, n: <args.p.?ucode>} | {p: <input.pod>} | p.code | accepted | stored ones fail
       method: GET; query: {s: <args.?name>}; output: args.names | {names: [a]} | | accepted | stored ones run
       """)
   void itIsFoundWhenItsRunbookIsAppliedOrRun(
@@ -99,10 +103,16 @@ class UnsentArgsTest {
   }
 
   @Test
-  void aNoticeIsLostOnlyForASlip() {
+  void aNoticeIsSentUnlessItMayDeleteTooMuch() {
     Tool page = tool(fields("body: {to: <args.f.?team>}"));
+    Tool unlock =
+        tool(
+            fields(
+                "method: DELETE; query: {n: <args.?name>, g: <args.?grace>}; output: args.team"));
 
-    assertThat(UnusedArgs.ofNotice(page, json("{'f':{'severity':1}}"))).isNull();
-    assertThat(UnusedArgs.ofNotice(page, json("{'f':{'taem':'a'}}"))).contains("\"team\"");
+    assertThat(UnusedArgs.ofNotice(page, json("{'f':{'taem':'a'}}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(unlock, json("{'team':'a','name':'b','grace':null}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(unlock, json("{'team':'a','name':'b'}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(unlock, json("{'team':'a'}"))).contains("\"team\"");
   }
 }

@@ -1,0 +1,3 @@
+# F64
+
+See [F63](F63.md).

@@ -1,0 +1,3 @@
+# F65
+
+See [F63](F63.md).
