@@ -1,12 +1,10 @@
 package dev.forkline.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
+import dev.forkline.coordinator.process.Sealed;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,11 +27,10 @@ public final class BackupCommand extends ClientCommand {
     draft.toFile().deleteOnExit(); // A signal skips the finally.
     try {
       cluster.download(Request.to("cluster", "backup").heldFor(Duration.ofMinutes(2)), draft);
-      try (var _ = new ZipFile(draft.toFile()); // Its index comes last.
-          var channel = FileChannel.open(draft, WRITE)) {
-        channel.force(true);
-      }
+      new ZipFile(draft.toFile()).close(); // Its index comes last.
+      Sealed.sync(draft);
       Files.move(draft, file);
+      Sealed.sync(file.resolveSibling("."));
     } finally {
       Files.deleteIfExists(draft);
     }
