@@ -63,6 +63,7 @@ final class Expiry {
     Marks before = tables.marks;
     long keepFrom = firstEndingWithin(budgetBytes);
     inChunks(change -> dropHistories(change, now - historyMillis, keepFrom));
+    inChunks(this::dropSettled);
     inChunks(this::dropIds);
     inChunks(this::dropPassed);
     inChunks(this::dropKeys);
@@ -130,6 +131,20 @@ final class Expiry {
     }
     tables.marks = new Marks(marks.ids(), number, marks.next());
     return number == marks.history() + CHUNK;
+  }
+
+  /** Only a day later would the second mark come to a history that the first has passed over. */
+  private boolean dropSettled(Change change) throws RocksDBException {
+    for (int i = 0; i < CHUNK && !tables.settledLate.isEmpty(); i++) {
+      Ending ending = database.get(Keys.id(tables.settledLate.removeFirst()), Ending.class);
+      if (ending != null && ending.number() < tables.marks.history()) {
+        Summary ended = requireNonNull(database.get(Keys.ending(ending.number()), Summary.class));
+        if (!hasWrite(ended)) {
+          expireHistory(change, ended);
+        }
+      }
+    }
+    return !tables.settledLate.isEmpty();
   }
 
   private boolean dropIds(Change change) throws RocksDBException {

@@ -158,15 +158,7 @@ class ExpiryTest extends StoreFixture {
   void aWorkflowStaysWhileItHasAWriteAndHoldsUpNoOther() throws Exception {
     var noticing = Facts.of("noticing", 1);
     var later = Facts.of("later", 2);
-    var id = new WriteId(noticing.key(), "n1", WriteId.NOTICE_PREFIX + "1", 0);
-    var order =
-        new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null);
-    var doubt = new Write.Stage.InDoubt("restored");
-    var state =
-        new Write.State(
-            doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null);
-    noticing.run(store, Json.NULL, HOUR);
-    store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
+    WriteId id = endWithANotice(noticing);
     later.run(store, Json.NULL, 2 * HOUR);
 
     expireAt(30 * DAY);
@@ -179,6 +171,33 @@ class ExpiryTest extends StoreFixture {
     expireAt(60 * DAY);
     assertThat(store.progress(noticing.key())).isNull();
     assertThat(store.list(Query.newest("default", 9))).isEmpty();
+  }
+
+  @Test
+  void aHistoryThatWasPassedOverGoesOnceItsWriteHasThoughItsIdStays() {
+    var noticing = Facts.of("noticing", 1);
+    WriteId id = endWithANotice(noticing);
+    store.expire(3 * HOUR, HOUR, Long.MAX_VALUE);
+    assertThat(store.submission(noticing.key())).isNotNull();
+
+    store.apply(new Batch(List.of(new Fact.WriteForgotten(id))));
+    store.expire(3 * HOUR, HOUR, Long.MAX_VALUE);
+
+    assertThat(store.submission(noticing.key())).isNull();
+    assertThat(store.progress(noticing.key())).isNotNull();
+  }
+
+  private WriteId endWithANotice(Facts noticing) {
+    var id = new WriteId(noticing.key(), "n1", WriteId.NOTICE_PREFIX + "1", 0);
+    var order =
+        new Write.Order(id, "triage", Json.NULL, Json.NULL, "key", null, null, 1, null, null);
+    var doubt = new Write.Stage.InDoubt("restored");
+    var state =
+        new Write.State(
+            doubt, 1, List.of(), true, true, false, true, 0, 0, null, 1, null, null, null);
+    noticing.run(store, Json.NULL, HOUR);
+    store.apply(new Batch(List.of(new Fact.WriteChanged(new Write(order, state)))));
+    return id;
   }
 
   private void change(SharedKey... states) {
