@@ -139,7 +139,7 @@ final class Node implements Coordinator {
 
   @Override
   public void backup(OutputStream out) throws IOException {
-    Backup.write(parts.mesh, parts.metadata, parts.config.token(), now(), out);
+    Backup.write(parts.mesh, parts.metadata, parts.config.token(), parts.clock, out);
   }
 
   @Override

@@ -47,7 +47,8 @@ class BackupOfDeletionTest {
       old.ask(
           new Request.Submit(OPEN, "nap", Json.parse("{}"), Mode.SPECULATIVE, false, "t", null));
       Parts parts = old.any().parts;
-      Backup.write(deletingAfterCheckpoint(old), parts.metadata, parts.config.token(), 0, out);
+      Backup.write(
+          deletingAfterCheckpoint(old), parts.metadata, parts.config.token(), parts.clock, out);
     }
 
     try (var restored = new TestCluster(directory.resolve("new"), 1)) {

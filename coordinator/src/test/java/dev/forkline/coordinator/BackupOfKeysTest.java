@@ -133,7 +133,7 @@ class BackupOfKeysTest {
                 Peers.class.getClassLoader(), new Class<?>[] {Peers.class}, delaying);
     Path file = directory.resolve("backup.zip");
     try (OutputStream out = Files.newOutputStream(file)) {
-      Backup.write(peers, parts.metadata, parts.config.token(), old.any().now(), out);
+      Backup.write(peers, parts.metadata, parts.config.token(), parts.clock, out);
     }
     assertThat(pageStatus).isDone();
     Coordinator.restore(restored.configs().getFirst(), restored.contacts(), file, 0);

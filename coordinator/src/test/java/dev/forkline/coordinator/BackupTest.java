@@ -7,9 +7,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
@@ -72,6 +74,13 @@ class BackupTest {
     }
   }
 
+  private static void assertOnlyTheAgreedTimeDatesIt(Parts node) {
+    ClusterClock justStarted = ClusterClock.ofThisMachine();
+    OutputStream nowhere = OutputStream.nullOutputStream();
+    assertThatThrownBy(() -> Backup.write(node.mesh, node.metadata, "token", justStarted, nowhere))
+        .hasMessageContaining("not agreed on the time");
+  }
+
   private void restores(int from, int to) throws IOException {
     Path file = directory.resolve("backup.zip");
     try (var old = TestCluster.start(directory.resolve("old"), from, 3);
@@ -79,6 +88,7 @@ class BackupTest {
       List<String> finished = new Traffic(old, old.any()).finish();
       old.ask(submission("open", "ask-first"));
       old.ask(untilNot(Status.RUNNING, "open"));
+      assertOnlyTheAgreedTimeDatesIt(old.any().parts);
       var meanwhile = new Traffic(old, old.any());
       try (OutputStream out = Files.newOutputStream(file)) {
         old.any().backup(out);

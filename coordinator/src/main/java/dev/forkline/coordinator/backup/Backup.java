@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Backup {
   static final long PATIENCE_MILLIS = 30_000;
 
-  private record Cut(List<Checkpoints.Taken> checkpoints, Metadata metadata) {}
+  private record Cut(long at, List<Checkpoints.Taken> checkpoints, Metadata metadata) {}
 
   private final String id = UUID.randomUUID().toString();
   private final Peers peers;
@@ -41,15 +41,15 @@ public final class Backup {
 
   /** Blocks until all is written. It leaves {@code out} open, and unfinished after a failure. */
   public static void write(
-      Peers peers, MetadataCopy metadata, String token, long now, OutputStream out)
+      Peers peers, MetadataCopy metadata, String token, ClusterClock clock, OutputStream out)
       throws IOException {
     long lastTryAt = ClusterClock.monotonicMillis() + PATIENCE_MILLIS;
     while (true) {
       var backup = new Backup(peers);
       try {
-        Cut cut = backup.cut(metadata, lastTryAt);
+        Cut cut = backup.cut(metadata, clock, lastTryAt);
         if (cut != null) {
-          backup.write(cut, metadata, token, now, new ZipOutputStream(out));
+          backup.write(cut, metadata, token, new ZipOutputStream(out));
           return;
         }
       } catch (CompletionException e) {
@@ -67,11 +67,16 @@ public final class Backup {
    *
    * @return null if it was spoilt, as by a change of leader, and there is time for another try
    */
-  private @Nullable Cut cut(MetadataCopy copy, long lastTryAt) {
+  private @Nullable Cut cut(MetadataCopy copy, ClusterClock clock, long lastTryAt) {
     int shards = copy.requireTopology().shards();
     // The rehearsal waits for leaders and flushes their stores, so that the pause need not.
     List<Checkpoints.Taken> rehearsed =
         Futures.all(IntStream.range(0, shards).mapToObj(this::rehearse).toList()).join();
+    // A restore doubts every alert from before this time, so one wrong wall clock must not set it.
+    if (!clock.isAgreed()) {
+      throw new UnavailableException("This node cannot date a backup. " + clock.whyNotAgreed());
+    }
+    long at = clock.now();
     Metadata before = requireNonNull(copy.get());
     List<Checkpoints.Taken> checkpoints;
     try {
@@ -88,7 +93,7 @@ public final class Backup {
     }
     Metadata after = requireNonNull(copy.get());
     if (deletions(after) == deletions(before)) {
-      return new Cut(checkpoints, after);
+      return new Cut(at, checkpoints, after);
     }
     if (ClusterClock.monotonicMillis() >= lastTryAt) {
       throw new UnavailableException("The backup failed. Namespaces were deleted during each try.");
@@ -117,14 +122,14 @@ public final class Backup {
     return Futures.all(answers).join();
   }
 
-  private void write(Cut cut, MetadataCopy copy, String token, long now, ZipOutputStream zip)
+  private void write(Cut cut, MetadataCopy copy, String token, ZipOutputStream zip)
       throws IOException {
     int files = cut.checkpoints().stream().mapToInt(taken -> taken.files().size()).sum();
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
     Metadata whole = cut.metadata();
     boolean apart = whole.format() >= Formats.SECOND;
     Metadata listed = apart ? whole.withNamespaces(Map.of()) : whole;
-    zip.write(Codec.encode(Manifest.of(now, apart ? files + 1 : files, token, listed)));
+    zip.write(Codec.encode(Manifest.of(cut.at(), apart ? files + 1 : files, token, listed)));
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
     if (apart) {
