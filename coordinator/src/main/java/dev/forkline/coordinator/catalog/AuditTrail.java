@@ -107,9 +107,16 @@ final class AuditTrail extends AbstractList<AuditEntry> {
     return byCommand.containsKey(command);
   }
 
-  /** Whether the command is so old that its entry, if it ever had one, may have gone. */
-  boolean mayHaveForgotten(Command command) {
-    return isFull() && of(command) == null && command.at() < get(nextToGo()).at();
+  /**
+   * Whether the command is so old that its entry, if it ever had one, may have gone. An entry that
+   * a wrong clock has dated after {@code now} says nothing of that.
+   */
+  boolean mayHaveForgotten(Command command, long now) {
+    if (!isFull() || of(command) != null) {
+      return false;
+    }
+    long oldest = get(nextToGo()).at();
+    return command.at() < oldest && oldest <= now;
   }
 
   private boolean isFull() {

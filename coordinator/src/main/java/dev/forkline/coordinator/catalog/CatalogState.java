@@ -70,8 +70,8 @@ public record CatalogState(
   }
 
   /** Whether a repeat of this command could no longer be told from a first try. */
-  public boolean mayHaveForgotten(Command command) {
-    return AuditTrail.of(audit).mayHaveForgotten(command);
+  public boolean mayHaveForgotten(Command command, long now) {
+    return AuditTrail.of(audit).mayHaveForgotten(command, now);
   }
 
   /** Whether a try of the command with this id has been accepted, and is remembered. */

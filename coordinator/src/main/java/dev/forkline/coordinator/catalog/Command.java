@@ -49,6 +49,10 @@ public record Command(
     return id + "/refused";
   }
 
+  public Command dated(long now) {
+    return new Command(id, by, now, change, byTenant, rules, expectedHold);
+  }
+
   public Command expecting(@Nullable Long hold) {
     return new Command(id, by, at, change, byTenant, rules, hold);
   }

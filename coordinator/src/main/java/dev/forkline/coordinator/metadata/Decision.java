@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Decision(@Nullable Update update, Verdict verdict) {
 
-  static Decision on(Proposal proposal, Metadata now, Seeds seeds) {
+  static Decision on(Proposal proposal, Metadata now, Seeds seeds, ClusterClock clock) {
     Topology topology = now.topology();
     int needed = topology.copiesNeeded(seeds.addresses().size());
     return switch (proposal) {
@@ -33,7 +33,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
                   Verdict.Cause.UNAVAILABLE,
                   "The cluster is still forming, and takes no change until %d coordinators can keep it."
                       .formatted(needed)));
-      case Proposal.Edit(var command) -> edit(command, now).unlessRefused(command.id(), now);
+      case Proposal.Edit(var command) -> edit(command, now, clock).unlessRefused(command.id(), now);
       case Proposal.Remove(var id, var command) -> remove(id, now).unlessAnswered(command, now);
       case Proposal.Readmit(var id, var command) ->
           reshape(now, topology.readmitting(id)).unlessAnswered(command, now);
@@ -74,7 +74,7 @@ record Decision(@Nullable Update update, Verdict verdict) {
         new Verdict.Accepted(now.catalog().revision(), false));
   }
 
-  private static Decision edit(Command asked, Metadata now) {
+  private static Decision edit(Command asked, Metadata now, ClusterClock clock) {
     var authority = new Authority(now.catalog());
     boolean upgraded = now.format() >= Formats.SECOND;
     String objection = authority.objection(asked);
@@ -82,11 +82,13 @@ record Decision(@Nullable Update update, Verdict verdict) {
       var cause = upgraded ? Verdict.Cause.FORBIDDEN : Verdict.Cause.CONFLICT;
       return new Decision(null, new Verdict.Refused(cause, objection));
     }
-    if (now.catalog().mayHaveForgotten(asked)) {
+    if (now.catalog().mayHaveForgotten(asked, clock.now())) {
       var message = "So much has changed meanwhile that this may have taken effect already.";
       return new Decision(null, new Verdict.Refused(Verdict.Cause.UNAVAILABLE, message));
     }
-    Command command = upgraded ? authority.marked(asked) : asked;
+    // A node that has just started has only its own wall clock to date a command by.
+    Command dated = clock.isAgreed() ? asked.dated(clock.now()) : asked;
+    Command command = upgraded ? authority.marked(dated) : dated;
     CatalogState.Applied applied = now.catalog().apply(command);
     // The node that was asked may be an older one, which has not looked.
     Optional<Verdict> early =

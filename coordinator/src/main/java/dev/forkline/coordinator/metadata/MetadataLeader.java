@@ -58,6 +58,7 @@ final class MetadataLeader {
   private final VolumeStore shelf;
   private final Seeds seeds;
   private final Absences absences;
+  private final ClusterClock clock;
   private final Executor thread;
   private final Leases leases = new Leases(ClusterClock.monotonicMillis());
   private final Deque<Queued> queue = new ArrayDeque<>();
@@ -85,6 +86,7 @@ final class MetadataLeader {
     this.shelf = shelf;
     this.seeds = seeds;
     this.absences = absences;
+    this.clock = clock;
     this.thread = thread;
     state = applied.get();
     chores =
@@ -102,7 +104,7 @@ final class MetadataLeader {
       answer.completeExceptionally(new UnavailableException("Its leader takes no changes now."));
       return;
     }
-    queue.add(new Queued(now -> Decision.on(proposal, now, seeds), answer));
+    queue.add(new Queued(now -> Decision.on(proposal, now, seeds, clock), answer));
     appendNext();
   }
 

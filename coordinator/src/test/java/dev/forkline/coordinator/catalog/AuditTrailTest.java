@@ -17,7 +17,7 @@ class AuditTrailTest {
 
     assertThat(state.audit()).hasSize(CatalogLimits.KEPT_AUDIT_ENTRIES);
     assertThat(state.audit().getFirst().namespace()).isEqualTo("quiet");
-    assertThat(state.mayHaveForgotten(first)).isTrue();
+    assertThat(state.mayHaveForgotten(first, now)).isTrue();
   }
 
   @Test

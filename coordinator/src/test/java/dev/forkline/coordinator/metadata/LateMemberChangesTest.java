@@ -8,6 +8,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Listener;
 import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Topology;
@@ -48,7 +49,8 @@ class LateMemberChangesTest {
   }
 
   private Decision decide(Proposal proposal) {
-    return Decision.on(proposal, state, new Seeds(peers.mesh, List.of()));
+    return Decision.on(
+        proposal, state, new Seeds(peers.mesh, List.of()), new ClusterClock(0, () -> 0));
   }
 
   private void note(String id) {

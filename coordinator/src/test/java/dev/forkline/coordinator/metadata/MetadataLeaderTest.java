@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.backup.Manifest;
+import dev.forkline.coordinator.catalog.CatalogLimits;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MetadataLeaderTest {
   private static final Topology ALONE = Topology.found("test", 1, 1, List.of(contact("a", "a")));
   private static final long NOON = 1_800_000_000_000L;
+  private static final long MONTH = 30 * 86_400_000L;
 
   @AutoClose private final Listener peers = new Listener();
   @AutoClose private final Archive archive;
@@ -136,6 +138,31 @@ class MetadataLeaderTest {
 
     assertThat(requireNonNull(state.catalog().restore()).at()).isEqualTo(NOON);
     assertThat(state.catalog().awaitsRestoreDate()).isFalse();
+  }
+
+  @Test
+  void aChangeIsDatedByTheAgreedTimeAndNotByItsSendersClock() {
+    clock.align(1);
+
+    propose(lead(), Command.of("root", NOON + MONTH, new Change.PutNamespace("new")));
+    endRound();
+
+    assertThat(state.catalog().audit().getLast().at()).isEqualTo(NOON);
+  }
+
+  @Test
+  void anEntryFromTheFutureAtTheEndOfAFullTrailStopsNoChange() {
+    CatalogState full = state.catalog();
+    for (int i = 0; i < CatalogLimits.KEPT_AUDIT_ENTRIES; i++) {
+      long at = i == 0 ? NOON + MONTH : NOON - 1;
+      full = full.apply(new Command("c" + i, "root", at, new Change.Note(null, "noted"))).state();
+    }
+    state = Metadata.founding(ALONE, full);
+
+    propose(lead(), Command.of("root", NOON, new Change.PutNamespace("new")));
+    endRound();
+
+    assertThat(state.catalog().namespaces()).containsKey("new");
   }
 
   private MetadataLeader lead() {
