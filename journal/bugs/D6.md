@@ -6,5 +6,6 @@ Found by the tester of disks.
 - **Cause.** Of two clocks that disagreed, the earlier was always taken.
 - **Fix.** A tie is never guessed. Each node saves the agreed time every 5 s, and a clock that is before that loses. A node with no saved time waits twice as long, so that the other decides. Otherwise the workers' clocks decide, which their heartbeats now carry. With no witness the cluster waits, says why, and reads its wall clocks again, so setting the wrong one needs no restart.
 - **What was not enough.** The saved time alone: a clock that is slow by less than the outage looks exactly like a shorter outage beside a fast clock. Taking the later clock would trade the swallowed page for waits cut short and keys freed early.
-- **Test.** `ClusterClockTest`, `WorkerClocksTest`.
+- **Test.** `ClusterClockTest`, `WorkerClocksTest`. The first fails when the earlier clock is always taken.
+- **Case.** `slow-clock-after-a-power-cut` holds, and so does `fast`, which the worker decides: 1 run each.
 - **Cost.** One small synced write every 5 s, and 8 bytes and a name in each heartbeat. Two coordinators that are over 0.4 s apart serve nothing until a clock is set, or a third machine answers. Workers in containers cannot be seen to share a coordinator's machine, so they count.
