@@ -134,6 +134,11 @@ public interface Gate {
       return Long.MAX_VALUE;
     }
 
+    /** How long a granted write was kept waiting for guesses, once its limits had let it go. */
+    default long guessWaitMillis() {
+      return 0;
+    }
+
     /** Whether it has failed at a server that would have had room for it, but for guesses. */
     default boolean wasCrowdedOut() {
       return false;

@@ -60,6 +60,11 @@ final class Pass implements Gate.Permit {
   }
 
   @Override
+  public long guessWaitMillis() {
+    return visit == null ? 0 : visit.enteredAt() - grantedAt;
+  }
+
+  @Override
   public boolean wasCrowdedOut() {
     return visit != null && visit.wasCrowdedOut();
   }

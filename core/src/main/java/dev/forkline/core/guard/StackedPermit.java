@@ -39,6 +39,11 @@ final class StackedPermit implements Gate.Permit {
   }
 
   @Override
+  public long guessWaitMillis() {
+    return server == null ? 0 : server.guessWaitMillis();
+  }
+
+  @Override
   public boolean wasCrowdedOut() {
     return server != null && server.wasCrowdedOut();
   }

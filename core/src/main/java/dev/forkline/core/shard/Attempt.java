@@ -39,7 +39,7 @@ final class Attempt {
   /** Its step's own time-out has passed. It keeps its place at the tool, but its reply is void. */
   boolean overdue;
 
-  /** Whether a hedge has had the same request open beside it, which a tool may reject. */
+  /** Whether another attempt has had the same request open beside it, which a tool may reject. */
   boolean doubled;
 
   /** Its reply was handed over by a preparation, which had it from another workflow. */

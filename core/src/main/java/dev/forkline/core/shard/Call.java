@@ -220,10 +220,9 @@ final class Call implements Outlook.Call {
       // Serial mode may never have met a refusal of a guess, or one that guesses caused.
       boolean excused = refused.guessed || refused.wasCrowdedOut();
       long allowed = time.until(now + retryMillisLeft());
-      // The time of a poll or to a deadline runs on, so a wait for a guess could change the result.
-      if ((refused.guessed && (step.poll() != null || reads.hasDeadline()))
+      if ((isExtra(refused) && isPressed())
           || endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > allowed) {
-        if (refused.guessed) {
+        if (isExtra(refused)) {
           time.dropPause();
           forgetRefusal();
         } else {
@@ -376,9 +375,6 @@ final class Call implements Outlook.Call {
     var attempt =
         new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
     add(attempt);
-    if (kind == Attempt.Kind.HEDGE) {
-      attempts.stream().filter(this::isAwaited).forEach(open -> open.doubled = true);
-    }
     reads.wakeAt(permit.lostAt());
     if (sharer != null) {
       sharer.onSending(
@@ -395,6 +391,12 @@ final class Call implements Outlook.Call {
 
   /** Counts an attempt as this call's. */
   void add(Attempt attempt) {
+    for (Attempt other : attempts) {
+      if (isAtTool(other)) {
+        other.doubled = true;
+        attempt.doubled = true;
+      }
+    }
     attempts.add(attempt);
     keepIfAdopted(attempt);
     tries++;
@@ -433,7 +435,8 @@ final class Call implements Outlook.Call {
           }
         }
         case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-        case Outcome.Rejected _ when attempt.doubled -> failures++; // No hedge follows a failure.
+        case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
+            time.waitUntil(Backoff.retryAt(attempt.id, ++failures, 0, context.now(), Alarms.NEVER));
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason);
         case Outcome.Unknown(String reason, _) -> retry(attempt, reason);
@@ -458,10 +461,31 @@ final class Call implements Outlook.Call {
     reads.wake();
   }
 
+  /** Whether the tool may have rejected it only because it had the same request open. */
+  private boolean mayBeForACopy(Attempt rejected, boolean conflict) {
+    return rejected.doubled
+        && (conflict
+            || attempts.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(Call::isAtTool));
+  }
+
+  private static boolean isAtTool(Attempt attempt) {
+    return attempt.repliedAt == 0 && !attempt.lost;
+  }
+
+  /** The time of a poll or to a deadline runs on, so any wait could change the result. */
+  private boolean isPressed() {
+    return step.poll() != null || reads.hasDeadline();
+  }
+
+  /** Whether the step may do without the pause that this attempt got, as no serial run made it. */
+  private boolean isExtra(Attempt attempt) {
+    return attempt.guessed || (attempt.kind == Attempt.Kind.HEDGE && isPressed());
+  }
+
   /** Also for an attempt that no longer counts. A tool may refuse a guess for being one. */
   void notePause(Attempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
-    if (pause != null && !attempt.guessed) {
+    if (pause != null && !isExtra(attempt)) {
       reads.pauses.note(version, pause.endsAt(attempt.pausedAt));
     }
   }
@@ -691,7 +715,7 @@ final class Call implements Outlook.Call {
   }
 
   private boolean isAwaited(Attempt attempt) {
-    return attempt.repliedAt == 0 && !attempt.lost && attempt.sentAt >= freshFrom;
+    return isAtTool(attempt) && attempt.sentAt >= freshFrom;
   }
 
   @Override

@@ -424,9 +424,11 @@ final class Delivery {
     Long forgottenAt = third ? machine().forgottenAt() : null;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
-    change(machine -> machine.release(attempt, third, limited ? now - queuedAt : 0, now));
+    Gate.Permit permit = granted.use();
+    long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
+    change(machine -> machine.release(attempt, third, limitedMillis, now));
     ticket = null;
-    senders.expect(attempt, within, granted.use());
+    senders.expect(attempt, within, permit);
     WriteId id = order().id();
     Write.Attempt original = state.original();
     var plain =
@@ -582,7 +584,8 @@ final class Delivery {
 
   /**
    * A wait for guesses may use only a small part of the time to a deadline. That goes for other
-   * workflows' too, if they may be waiting for its key or its place.
+   * workflows' too, if they may be waiting for its key or its place. A resend must leave while its
+   * tool remembers the key.
    */
   private long patientUntil() {
     boolean awaited =
@@ -593,8 +596,10 @@ final class Delivery {
         awaited
             ? context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
             : Alarms.NEVER;
-    return others == Alarms.NEVER
-        ? patientUntil
-        : Math.min(patientUntil, context.now() + others / PARTS_OF_A_DEADLINE);
+    long now = context.now();
+    long until = others == Alarms.NEVER ? others : now + others / PARTS_OF_A_DEADLINE;
+    long safe = machine().lastSafeAt();
+    return Math.min(
+        Math.min(patientUntil, until), safe == Alarms.NEVER ? safe : now + (safe - now) / 2);
   }
 }

@@ -151,7 +151,7 @@ final class WriteMachine {
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
-  private long lastSafeAt() {
+  long lastSafeAt() {
     if (!isUnsure()) {
       return Alarms.NEVER;
     }
@@ -257,6 +257,10 @@ final class WriteMachine {
     if (stage instanceof Write.Stage.Released(var attempt, long at)
         && attempt.call().equals(call)) {
       retryUntil += Math.max(0, now - at - toolMillis);
+    } else if (stage instanceof Write.Stage.InDoubt
+        && lastSentAt != null
+        && senders.stream().anyMatch(sender -> sender.call().equals(call))) {
+      retryUntil += Math.max(0, now - lastSentAt - toolMillis);
     }
   }
 

@@ -57,6 +57,7 @@ class CrowdedServerTest {
     assertThat(write.isGranted()).isFalse();
     site.run(1_000);
     assertThat(write.isGranted()).isTrue();
+    assertThat(write.guessWaitMillis()).isBetween(6_000L, 7_000L);
   }
 
   @Test

@@ -22,6 +22,7 @@ final class Permits implements Gate {
   /** While true, whoever asks whether a call was crowded out, or bids for a guess, meets a bug. */
   boolean broken;
 
+  long guessWaitMillis;
   boolean refusingGuesses;
   boolean crowded;
   boolean takingRetries = true;
@@ -86,6 +87,11 @@ final class Permits implements Gate {
     @Override
     public boolean isGranted() {
       return granted;
+    }
+
+    @Override
+    public long guessWaitMillis() {
+      return guessWaitMillis;
     }
 
     @Override

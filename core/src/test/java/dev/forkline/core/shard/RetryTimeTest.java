@@ -185,16 +185,65 @@ class RetryTimeTest {
   }
 
   @Test
-  void oneThatRejectsBothIsAskedOnceAlone() {
+  void oneThatFindsBothInConflictIsAskedOnceAlone() {
     var story = new Story("steps: [{id: look, tool: logs}]");
     story.submit("a");
     story.guess("a", "look", "{}");
     for (int attempt = 0; attempt < 3; attempt++) {
       assertThat(story.status("a")).isEqualTo(Status.RUNNING);
-      story.end(story.reads.get(attempt), new Outcome.Rejected("HTTP 404", false));
+      story.end(story.reads.get(attempt), new Outcome.Rejected("HTTP 409", true));
+      story.pass(1_000);
     }
 
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anyOtherRejectionOfTheFirstAttemptFailsTheStepAtOnce(boolean hedgeFirst) {
+    var story = new Story("steps: [{id: look, tool: logs}]");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    if (hedgeFirst) {
+      story.end(story.reads.getLast(), new Outcome.Rejected("HTTP 422", false));
+      assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    }
+
+    story.end(story.reads.getFirst(), new Outcome.Rejected("HTTP 422", false));
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aCopyThatIsRejectedBesideAStaleEarlyReadIsSentAgain() {
+    var story = new Story("steps: [{id: slow, tool: owners}, {id: look, tool: logs}]");
+    story.stage.redefine("logs", "fresh_for", "1s");
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    story.pass(2_000);
+    story.reply("slow", "1");
+
+    story.end(story.readsOf("look").get(1), new Outcome.Rejected("HTTP 409", true));
+    story.end(story.readsOf("look").getFirst(), Story.success("1"));
+    story.pass(1_000);
+
+    assertThat(story.readsOf("look")).hasSize(3);
+  }
+
+  @Test
+  void aRefusedHedgeUsesNoneOfAPollsTime() {
+    var story = new Story("steps: [{id: look, tool: logs, until: output.ok, every: 1s, for: 10s}]");
+    story.submit("a");
+    story.stage.sure = true;
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    story.end(story.reads.get(1), refusal(12_000));
+    story.end(story.reads.getFirst(), Story.success("{'ok': false}"));
+
+    story.pass(1_000);
+
+    assertThat(story.reads).hasSize(3);
   }
 
   @Test

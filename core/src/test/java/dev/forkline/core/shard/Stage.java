@@ -113,7 +113,8 @@ final class Stage implements Catalog, Workers, Planner, Admission {
                 && guess.workflow().equals(outlook.submission().key())) {
               guesses.remove(guess);
               var bid = new Gate.Bid(1, 1, step.index() == outlook.turn());
-              wants.add(new Want(outlook.version(step, guess.args()), sure, sure ? null : bid));
+              Gate.Bid offered = sure && !bid.hedge() ? null : bid;
+              wants.add(new Want(outlook.version(step, guess.args()), sure, offered));
             }
           }
         }

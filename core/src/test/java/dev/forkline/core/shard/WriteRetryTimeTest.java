@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +31,48 @@ class WriteRetryTimeTest {
     story.pass(6000);
     story.endWrite(REFUSAL);
     assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void norDoesADoubtThatASilentWorkerEnds() {
+    story.submit("a");
+    story.stage.connected = false;
+    story.pass(60_000);
+    assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+    story.stage.connected = true;
+    story.endWrite(new Outcome.NotSent());
+    story.pass(200);
+
+    story.endWrite(REFUSAL);
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void norAWaitForGuessesAtAToolWithALimit() {
+    story.stage.redefine("page", "max_concurrency", 100);
+    story.submit("a");
+    story.endWrite(REFUSAL);
+    story.permits.full = true;
+    story.permits.guessWaitMillis = 54_000;
+    story.pass(60_000);
+    story.admit();
+
+    story.endWrite(REFUSAL);
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void aResendWaitsForGuessesOnlyForAPartOfItsToolsWindow() {
+    story.stage.redefine("page", "deduplicates", "20s");
+    story.submit("a");
+    long sentAt = story.now();
+
+    story.endWrite(new Outcome.Unknown("HTTP 502", 0));
+    story.pass(1_000);
+
+    assertThat(story.permits.patientUntil.getLast()).isBetween(sentAt, sentAt + 10_000);
   }
 
   @ParameterizedTest

@@ -66,6 +66,11 @@ public final class Visit {
     return sentAt + Math.max(LEAST_LOST_MILLIS, view == null ? 0 : view.overdueMillis());
   }
 
+  /** Ask only once it has stopped waiting. */
+  public long enteredAt() {
+    return sentAt;
+  }
+
   public boolean wasCrowdedOut() {
     return crowdedOut;
   }
