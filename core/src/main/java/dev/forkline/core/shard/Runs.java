@@ -126,14 +126,9 @@ final class Runs {
     Run run = requireNonNull(live.get(key));
     Prefix prefix = run.prefix();
     // To end the term for this would gain nothing: the next leader would park it in the same way.
-    context.node.suspects().surviving(key, () -> letGo(run), _ -> letGo(run));
+    context.node.suspects().finishing(key, run::letGo, run.reads()::count);
     live.remove(key);
     park(prefix.submission(), run.progress(), prefix, cause);
-  }
-
-  private static Run letGo(Run run) {
-    run.letGo();
-    return run;
   }
 
   private void park(

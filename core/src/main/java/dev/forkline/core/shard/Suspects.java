@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,15 +88,29 @@ public final class Suspects {
 
   /** Does work whose half is harmless, once {@code instead} has given up all that it touched. */
   void abandoning(WorkflowKey workflow, Runnable work, Consumer<String> instead) {
-    Optional<String> cause =
-        surviving(
-            workflow,
-            () -> {
-              work.run();
-              return Optional.empty();
-            },
-            Optional::of);
-    cause.ifPresent(instead);
+    causeIn(workflow, work).ifPresent(instead);
+  }
+
+  private Optional<String> causeIn(WorkflowKey workflow, Runnable work) {
+    return surviving(
+        workflow,
+        () -> {
+          work.run();
+          return Optional.empty();
+        },
+        Optional::of);
+  }
+
+  /** Repeats work that an exception has cut short, for as long as that leaves less of it to do. */
+  void finishing(WorkflowKey workflow, Runnable work, IntSupplier left) {
+    int before;
+    do {
+      before = left.getAsInt();
+      if (causeIn(workflow, work).isEmpty()) {
+        return;
+      }
+    } while (left.getAsInt() < before);
+    blaming(workflow, null, work);
   }
 
   void note(WorkflowBug bug, WriteId write) {
