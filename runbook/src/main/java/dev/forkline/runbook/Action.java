@@ -58,8 +58,7 @@ sealed interface Action {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        return new Demand.Calls(
-            List.of(invocation(bindings, speller(List.of(bindings.local()), bindings))), false);
+        return new Demand.Calls(List.of(invocation(bindings, speller(bindings))), false);
       }
       JsonNode items = forEach.render(bindings);
       if (!items.isArray()) {
@@ -80,7 +79,7 @@ sealed interface Action {
       Ration.spendHere(items.size() * Ration.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
       var roster = new ArrayList<Roster.Item>();
-      KeySpeller speller = speller(items.valueStream().toList(), bindings);
+      KeySpeller speller = speller(bindings);
       long bytes = 0;
       for (int index = 0; index < items.size(); index++) {
         String error = null;
@@ -110,8 +109,8 @@ sealed interface Action {
           continuesPerItem ? new Roster(List.copyOf(roster)) : null);
     }
 
-    private @Nullable KeySpeller speller(List<JsonNode> items, ScopeBindings bindings) {
-      return sharedKey == null ? null : new KeySpeller(sharedKey, forEach, items, bindings);
+    private @Nullable KeySpeller speller(ScopeBindings bindings) {
+      return sharedKey == null ? null : new KeySpeller(sharedKey, bindings);
     }
 
     private Invocation invocation(ScopeBindings bindings, @Nullable KeySpeller speller) {

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param args with their names sorted, so that equal arguments name the same version
  * @param sharedKey the value of the step's {@code idempotency_key}, if it has one
  * @param respelt that value in each other dialect that gives another
+ * @param wasCoarser whether the earlier dialects may give that value for other keys too
  */
-public record Invocation(Json args, @Nullable String sharedKey, Map<Dialect, String> respelt) {
+public record Invocation(
+    Json args, @Nullable String sharedKey, Map<Dialect, String> respelt, boolean wasCoarser) {
   public Invocation(Json args, @Nullable String sharedKey) {
-    this(args, sharedKey, Map.of());
+    this(args, sharedKey, Map.of(), false);
   }
 
   /** Its shared key as a workflow of that dialect would spell it. */

@@ -1,15 +1,12 @@
 package dev.forkline.runbook;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.expression.Template;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,71 +14,63 @@ import org.jspecify.annotations.Nullable;
  * workflow's own can fail the step.
  */
 final class KeySpeller {
-  /** {@code items} has that dialect's counterpart of each of the step's own items. */
-  private record Reading(ScopeBindings bindings, List<JsonNode> items) {}
-
   private final Template key;
-  private final List<Reading> readings = new ArrayList<>();
+  private final Map<Dialect, ScopeBindings> readings = new EnumMap<>(Dialect.class);
 
-  /** Without a {@code forEach}, {@code items} holds one value that nothing reads. */
-  KeySpeller(Template key, @Nullable Template forEach, List<JsonNode> items, ScopeBindings own) {
+  KeySpeller(Template key, ScopeBindings own) {
     this.key = key;
     for (Dialect dialect : Dialect.values()) {
-      if (dialect != own.dialect()) {
-        var bindings = new ScopeBindings(own.scope().in(dialect), own.outline(), own.position());
-        readings.add(
-            new Reading(
-                bindings, forEach == null ? items : counterparts(items, forEach, bindings)));
-      }
+      readings.put(
+          dialect, new ScopeBindings(own.scope().in(dialect), own.outline(), own.position()));
     }
   }
 
-  /** Only an item that one list has where the other lacks it can be the same one, spelt anew. */
-  private static List<JsonNode> counterparts(
-      List<JsonNode> own, Template forEach, ScopeBindings bindings) {
-    List<JsonNode> theirs;
-    try {
-      theirs = forEach.render(bindings).valueStream().toList();
-    } catch (ExpressionException e) {
-      return own;
-    }
-    if (theirs.size() != own.size() || theirs.equals(own)) {
-      return own;
-    }
-    Set<JsonNode> common =
-        own.stream().filter(Set.copyOf(theirs)::contains).collect(Collectors.toSet());
-    var paired = new ArrayList<>(own);
-    for (int index = 0; index < own.size(); index++) {
-      if (!common.contains(own.get(index)) && !common.contains(theirs.get(index))) {
-        paired.set(index, theirs.get(index));
+  /** The call of the item that is bound. Only a failure in the workflow's own dialect is thrown. */
+  Invocation keyed(Json args, ScopeBindings item) {
+    String own = text(item);
+    var respelt = new EnumMap<Dialect, String>(Dialect.class);
+    for (Dialect dialect : Dialect.values()) {
+      String text = dialect == item.dialect() ? own : spell(in(dialect, item));
+      if (text != null && !text.equals(own)) {
+        respelt.put(dialect, text);
       }
     }
-    return paired;
+    boolean revised =
+        !respelt
+            .getOrDefault(Dialect.ORIGINAL, own)
+            .equals(respelt.getOrDefault(Dialect.REVISED, own));
+    boolean coarser = revised && !key.expressions().stream().allMatch(it -> isFaithful(it, item));
+    return new Invocation(args, own, Map.copyOf(respelt), coarser);
+  }
+
+  private ScopeBindings in(Dialect dialect, ScopeBindings item) {
+    return Objects.requireNonNull(readings.get(dialect)).with(item.local(), item.index());
   }
 
   private String text(ScopeBindings bindings) {
     return Rendering.text("idempotency_key", key.render(bindings), Limits.MAX_SHARED_KEY_CHARS);
   }
 
-  /** The call of the item that is bound. Only a failure in the workflow's own dialect is thrown. */
-  Invocation keyed(Json args, ScopeBindings bindings) {
-    String own = text(bindings);
-    var respelt = new EnumMap<Dialect, String>(Dialect.class);
-    for (Reading reading : readings) {
-      String text = spell(reading, bindings.index());
-      if (text != null && !text.equals(own)) {
-        respelt.put(reading.bindings().dialect(), text);
-      }
-    }
-    return new Invocation(args, own, Map.copyOf(respelt));
-  }
-
   /** Null if a workflow of that dialect would fail there, and claim no key. */
-  private @Nullable String spell(Reading reading, int index) {
+  private @Nullable String spell(ScopeBindings bindings) {
     try {
-      return text(reading.bindings().with(reading.items().get(index), index));
+      return text(bindings);
     } catch (ExpressionException e) {
       return null;
+    }
+  }
+
+  /**
+   * Whether its original value tells its revised one: they are equal, or the one value that it
+   * reads is null, and has only now a fixed stand-in.
+   */
+  private boolean isFaithful(Expression part, ScopeBindings item) {
+    try {
+      var original = part.evaluate(in(Dialect.ORIGINAL, item));
+      return (original.isNull() && part.accesses().size() == 1)
+          || original.equals(part.evaluate(in(Dialect.REVISED, item)));
+    } catch (ExpressionException e) {
+      return false;
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -145,16 +146,32 @@ final class KeyClaim {
 
   void on(KeyMessage.Vacant vacant) {
     if (claim.former() != null && vacant.key().equals(claim.key())) {
-      toAsk.remove();
-      claim = nextClaim(claim.claimant(), claim.windowMillis(), claim.runbook());
-      asked = false;
-      askAt = 0;
-      run.wake();
+      askForNext();
     }
   }
 
+  private void askForNext() {
+    toAsk.remove();
+    claim = nextClaim(claim.claimant(), claim.windowMillis(), claim.runbook());
+    asked = false;
+    askAt = 0;
+    run.wake();
+  }
+
+  /** A page that is repeated does less harm than one that is lost. */
+  private boolean mayBeAnothers(KeyId key, @Nullable Json args) {
+    // A doubt that it shows is one that it came to share under an earlier format.
+    return claim.former() != null
+        && key.equals(claim.key())
+        && doubt == null
+        && !spellings.isSameWrite(args);
+  }
+
   void on(KeyMessage.Taken taken) {
-    if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
+    if (mayBeAnothers(taken.key(), null)) {
+      giveUp(taken.key());
+      askForNext();
+    } else if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
       run.logbook().noteKeyWait(claim.since());
@@ -163,7 +180,9 @@ final class KeyClaim {
   }
 
   void on(KeyMessage.Shared answer) {
-    if (answer.key().equals(claim.key())) {
+    if (mayBeAnothers(answer.key(), answer.receipt().args())) {
+      askForNext();
+    } else if (answer.key().equals(claim.key())) {
       leaveDoubt();
       shared = answer;
       run.wake();

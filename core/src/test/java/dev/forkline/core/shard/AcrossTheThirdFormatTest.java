@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Submission;
+import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,14 @@ class AcrossTheThirdFormatTest {
         .singleElement()
         .asString()
         .contains("'n':2");
+  }
+
+  @Test
+  @KnownBug("F75")
+  void andThoughItsItemsHoldATimeThatIsWorkedOutFromItsStart() {
+    String list = "[1, 2].map(n, {'n': n, 'until': workflow.started_at + duration('1h')})";
+
+    assertThat(resumedWithArgs(list, "'${{ item }}'").writes).hasSize(1);
   }
 
   @Test

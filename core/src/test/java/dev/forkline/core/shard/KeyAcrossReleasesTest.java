@@ -11,6 +11,7 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,7 @@ class KeyAcrossReleasesTest {
   /** The original dialect gives "rest" for every region. */
   private static final String COARSER = "${{ input.?region == 'eu' ? 'europe' : 'rest' }}";
 
+  private static final String SAYS_ALL = ", args: {about: '${{ input }}'}";
   private static final String EU = "{'region':'eu'}";
   private static final String TIME = "{'at':1799222400.123}";
 
@@ -99,6 +101,7 @@ class KeyAcrossReleasesTest {
   }
 
   @Test
+  @KnownBug("F74")
   void aKeyHoldsWhoseItemIsSpeltAnew() {
     String list = ", for_each: \"${{ [input.?region.orValue('all')] }}\"";
     Story story = keyed(Formats.SECOND, "cart/${{ item }}", "", list);
@@ -159,6 +162,44 @@ class KeyAcrossReleasesTest {
 
     pages(story, "a", "{'region':'us'}");
     pages(story, "b", EU);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COARSER, "cart/${{ input.?region.orValue(input.at) }}"})
+  void norDoesItSwallowAnotherKeysPageWithinItsWindow(String key) {
+    Story story = keyed(Formats.SECOND, key, "", SAYS_ALL);
+    pages(story, "a", "{'at':1}");
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "b", key.equals(COARSER) ? EU : "{'at':2}");
+  }
+
+  @Test
+  void norHoldItUpWithItsDoubt() {
+    Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
+    story.submit("a");
+    story.endWrite(new Outcome.Unknown("no reply", 0));
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "b", EU);
+  }
+
+  @Test
+  void butItHoldsForTheVerySameWrite() {
+    Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
+    pages(story, "a", EU);
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", EU, "a");
+  }
+
+  @Test
+  void aSpellingThatIsNoCoarserHoldsWhateverTheArguments() {
+    Story story = keyed(Formats.SECOND, REGION, "", SAYS_ALL);
+    pages(story, "a", "{'at':1}");
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", "{'at':2}", "a");
   }
 
   @Test

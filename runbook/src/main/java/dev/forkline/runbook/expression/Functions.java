@@ -22,7 +22,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
@@ -46,12 +45,6 @@ final class Functions {
 
   /** Marks a function that takes another's place in the revised dialect. */
   private static final String REVISED = "revised:";
-
-  /** The first release left these to the library, which gives another value for some operands. */
-  private static final Set<String> LIBRARYS_AT_FIRST =
-      Set.of(
-          "string double _<_ _<=_ _>_ _>=_ _==_ _!=_ @in math.round math.@max math.@min"
-              .split(" "));
 
   private static final Map<String, CelFunctionBinding> BINDINGS = new LinkedHashMap<>();
   private static final List<CelFunctionDecl> DECLARATIONS = new ArrayList<>();
@@ -123,8 +116,8 @@ final class Functions {
 
   /** The name of our own code for a call, or null if the library's serves. */
   static @Nullable String find(String function, int operands, Dialect dialect) {
-    if (dialect == Dialect.FIRST && LIBRARYS_AT_FIRST.contains(function)) {
-      return null;
+    if (dialect == Dialect.FIRST && function.equals("string")) {
+      return null; // The library's gives a large or small fraction an exponent.
     }
     String revised = overload(REVISED + function, operands);
     if (dialect == Dialect.REVISED && BINDINGS.containsKey(revised)) {
