@@ -10,7 +10,9 @@ import com.google.common.collect.Maps;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Template;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -53,6 +55,38 @@ public final class ArgsPattern {
       default -> {}
     }
     return part;
+  }
+
+  /**
+   * The patterns of one run, with a blank wherever those of another differ. That must be in the
+   * same places of each, and leave enough to tell them apart: otherwise the lists may hold other
+   * items.
+   */
+  static List<Json> common(List<Json> own, List<Json> other) {
+    if (own.size() != other.size() || own.size() < 2) {
+      return own;
+    }
+    var patterns = new LinkedHashSet<Json>();
+    var places = new HashSet<List<String>>();
+    for (int i = 0; i < own.size(); i++) {
+      var blanks = new ArrayList<String>();
+      patterns.add(Json.of(common(own.get(i).tree(), other.get(i).tree(), "", blanks)));
+      places.add(blanks);
+    }
+    return patterns.size() == own.size() && places.size() == 1 ? List.copyOf(patterns) : own;
+  }
+
+  private static JsonNode common(JsonNode own, JsonNode other, String place, List<String> blanks) {
+    if (own instanceof ObjectNode object) {
+      for (var field : object.properties()) {
+        String key = field.getKey();
+        field.setValue(common(field.getValue(), other.path(key), place + "/" + key, blanks));
+      }
+    } else if (!own.equals(other)) {
+      blanks.add(place);
+      return TextNode.valueOf(BLANK);
+    }
+    return own;
   }
 
   private static Template blanking(Template template, Predicate<Expression> unknown) {

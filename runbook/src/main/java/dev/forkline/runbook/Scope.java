@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TimeNode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,17 @@ public final class Scope {
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
     return new Scope(inputs, input, workflow, views, other);
+  }
+
+  /** The same values, under a {@code workflow} that has no part in common with this one. */
+  Scope ofAnotherRun() {
+    Instant startedAt = ((TimeNode) workflow.path("started_at")).instant();
+    JsonNode other =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("id", "-" + workflow.path("id").asText() + "-")
+            .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
+    return new Scope(inputs, input, other, views, dialect);
   }
 
   public Dialect dialect() {

@@ -135,6 +135,10 @@ public final class Step {
    * empty if they cannot be evaluated.
    */
   public List<Json> argsOfAnyRun(Scope scope) {
+    return ArgsPattern.common(patternsIn(scope), patternsIn(scope.ofAnotherRun()));
+  }
+
+  private List<Json> patternsIn(Scope scope) {
     try {
       return action instanceof Action.Call call
               && call.ofAnyRun().demand(new ScopeBindings(scope, outline, index))

@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Submission;
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,11 +95,18 @@ class AcrossTheThirdFormatTest {
   }
 
   @Test
-  @KnownBug("F75")
   void andThoughItsItemsHoldATimeThatIsWorkedOutFromItsStart() {
     String list = "[1, 2].map(n, {'n': n, 'until': workflow.started_at + duration('1h')})";
 
     assertThat(resumedWithArgs(list, "'${{ item }}'").writes).hasSize(1);
+  }
+
+  @Test
+  void butNotIfThatTimeIsAllThatTellsThemApart() {
+    String list =
+        "(workflow.id == 'a' ? [1, 2] : [2, 1]).map(n, {'at': int(workflow.started_at) + n})";
+
+    assertThat(resumedWithArgs(list, "'${{ item }}'").writes).isEmpty();
   }
 
   @Test
