@@ -73,24 +73,30 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(PUT, WORKFLOW, RUN, workflows::submit).withLargeBody(),
         Route.of(PUT, WORKFLOW + "/preparation", RUN, Workflows::prepare).withLargeBody(),
         Route.of(GET, WORKFLOW + "/events", READ, EventStream::follow).withQuery("statuses"),
-        Route.of(GET, WORKFLOW + "/timeline", READ, Workflows::timeline),
+        Route.of(GET, WORKFLOW + "/timeline", READ, Workflows::timeline).takingTurns(),
         Route.of(POST, WORKFLOW + "/cancel", RUN, Workflows::cancel),
         Route.of(POST, WORKFLOW + "/resume", RUN, Workflows::resume),
         Route.of(POST, WORKFLOW + "/resolve", APPROVE, Workflows::resolve).withLargeBody(),
         Route.of(POST, WORKFLOW + "/approve", APPROVE, e -> Workflows.decide(e, true)),
         Route.of(POST, WORKFLOW + "/refuse", APPROVE, e -> Workflows.decide(e, false)),
         Route.of(POST, NAMESPACE + "/alertmanager", RUN, blocking(webhook::receive)).withUpload(),
-        Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list)).withQuery(LISTING),
+        Route.of(GET, NAMESPACE + "/workflows", READ, blocking(Listing::list))
+            .takingTurns()
+            .withQuery(LISTING),
         Route.of(POST, NAMESPACE + "/bulk/cancel", APPROVE, blocking(Bulk::cancel)),
         Route.of(POST, NAMESPACE + "/bulk/resolve", APPROVE, blocking(Bulk::resolve)),
-        Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(Listing::list)).withQuery(LISTING),
+        Route.of(GET, "/v1/workflows", CLUSTER_READ, blocking(Listing::list))
+            .takingTurns()
+            .withQuery(LISTING),
         Route.of(POST, "/v1/bulk/cancel", CLUSTER_APPROVE, blocking(Bulk::cancel)),
         Route.of(POST, "/v1/bulk/resolve", CLUSTER_APPROVE, blocking(Bulk::resolve)));
   }
 
   private List<Route> ofDefinitions() {
     return List.of(
-        Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list)).withQuery(PAGE),
+        Route.of(GET, "/v1/namespaces", ANY, blocking(Namespaces::list))
+            .takingTurns()
+            .withQuery(PAGE),
         Route.of(GET, NAMESPACE, READ, blocking(Namespaces::get)),
         Route.of(PUT, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::put)),
         Route.of(DELETE, NAMESPACE, CLUSTER_ADMIN, blocking(Namespaces::delete)),
@@ -99,20 +105,21 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, NAMESPACE + "/quota", READ, blocking(Quotas::get)),
         Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::put)),
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::delete)),
-        Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)),
+        Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)).takingTurns(),
         Route.of(GET, TOOL, READ, blocking(Tools::get)),
         Route.of(PUT, TOOL, ADMIN, blocking(Tools::put))
+            .takingTurns()
             .withQuery("allow_unused_args")
             .withLargeBody(),
         Route.of(DELETE, TOOL, ADMIN, blocking(Tools::delete)),
-        Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)),
+        Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)).takingTurns(),
         Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)).withQuery("version"),
-        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put)).withLargeBody(),
+        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(Runbooks::delete)),
-        Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)),
+        Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)).takingTurns(),
         Route.of(PUT, NAMESPACE + "/alert-routes", ADMIN, blocking(AlertRoutes::put)),
-        Route.of(GET, NAMESPACE + "/controls", READ, blocking(Controls::list)),
-        Route.of(GET, NAMESPACE + "/statistics", READ, blocking(statistics::show)));
+        Route.of(GET, NAMESPACE + "/controls", READ, blocking(Controls::list)).takingTurns(),
+        Route.of(GET, NAMESPACE + "/statistics", READ, blocking(statistics::show)).takingTurns());
   }
 
   private static List<Route> controls(String path, Level.Kind kind, Access access) {
@@ -128,21 +135,26 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
 
   private static List<Route> access(String path, Access access) {
     return List.of(
-        Route.of(GET, path + "/tokens", access, blocking(Tokens::list)).withQuery(PAGE),
+        Route.of(GET, path + "/tokens", access, blocking(Tokens::list))
+            .takingTurns()
+            .withQuery(PAGE),
         Route.of(POST, path + "/tokens", access, blocking(Tokens::create)),
         Route.of(DELETE, path + "/tokens/{name}", access, blocking(Tokens::revoke)),
-        Route.of(GET, path + "/audit", access, blocking(Audit::list)).withQuery(PAGE));
+        Route.of(GET, path + "/audit", access, blocking(Audit::list))
+            .takingTurns()
+            .withQuery(PAGE));
   }
 
   private static List<Route> ofCluster() {
     return List.of(
         Route.of(GET, "/v1/whoami", ANY, blocking(Tokens::whoAmI)),
-        Route.of(GET, CLUSTER, CLUSTER_READ, blocking(Cluster::status)),
-        Route.of(GET, CLUSTER + "/servers", CLUSTER_READ, blocking(ServerLimits::list)),
+        Route.of(GET, CLUSTER, CLUSTER_READ, blocking(Cluster::status)).takingTurns(),
+        Route.of(GET, CLUSTER + "/servers", CLUSTER_READ, blocking(ServerLimits::list))
+            .takingTurns(),
         Route.of(PUT, CLUSTER + "/servers/{server}", CLUSTER_ADMIN, blocking(ServerLimits::put)),
         Route.of(
             DELETE, CLUSTER + "/servers/{server}", CLUSTER_ADMIN, blocking(ServerLimits::delete)),
-        Route.of(GET, CLUSTER + "/controls", CLUSTER_READ, blocking(Controls::list)),
+        Route.of(GET, CLUSTER + "/controls", CLUSTER_READ, blocking(Controls::list)).takingTurns(),
         Route.of(
             DELETE, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(Cluster::remove)),
         Route.of(PUT, CLUSTER + "/coordinators/{node}", CLUSTER_ADMIN, blocking(Cluster::readmit)),
@@ -153,6 +165,7 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
   private List<Route> ofNode() {
     return List.of(
         Route.of(GET, "/metrics", CLUSTER_READ, blocking(metrics::scrape))
+            .takingTurns()
             .inAnOutage(metrics::scrapeNode),
         Route.of(GET, "/healthz", NONE, Cluster::health),
         Route.of(GET, "/readyz", NONE, blocking(Cluster::readiness)),

@@ -30,6 +30,7 @@ import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,29 @@ class ServerTest {
 
       assertThat(response.statusCode()).isEqualTo(200);
       assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headersThatNeverEndCountAgainstTheirClients(boolean secure, @TempDir Path directory)
+      throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
+    SocketFactory sockets =
+        tls == null ? SocketFactory.getDefault() : trusting(tls.ca()).getSocketFactory();
+    Duration never = Duration.ofHours(1);
+    var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
+    var open = new ArrayList<Socket>();
+    try (Server _ = start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20))) {
+      for (int i = 0; i < 5; i++) {
+        open.add(sockets.createSocket("127.0.0.1", port));
+        Sockets.offer(open.getLast(), "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(3000));
+      }
+
+      Rig.until(() -> open.stream().anyMatch(Sockets::hasNews));
+      for (Socket socket : open) {
+        socket.close();
+      }
     }
   }
 
@@ -190,6 +215,11 @@ class ServerTest {
   }
 
   private Server start(@Nullable TlsFiles tls, ApiLimits.Patience patience) throws IOException {
+    return start(tls, patience, ApiLimits.Memory.DEFAULT);
+  }
+
+  private Server start(@Nullable TlsFiles tls, ApiLimits.Patience patience, ApiLimits.Memory memory)
+      throws IOException {
     Coordinator coordinator = Rig.shared().coordinator();
     List<Route> routes =
         List.of(
@@ -208,9 +238,7 @@ class ServerTest {
                   parked.countDown();
                   return exchange.park(() -> awaited);
                 }));
-    var settings =
-        new Server.Settings(
-            new Address("127.0.0.1", port), tls, patience, ApiLimits.Memory.DEFAULT);
+    var settings = new Server.Settings(new Address("127.0.0.1", port), tls, patience, memory);
     return Server.start(
         settings, coordinator, new Gatekeeper(coordinator, Rig.ROOT_TOKEN), routes, (_, _) -> {});
   }

@@ -46,6 +46,11 @@ final class AlertResults {
     }
   }
 
+  /** About what it holds in memory. */
+  long bytes() {
+    return listed.size() * 256L;
+  }
+
   Answer answer() {
     if (whyPostponed != null) {
       // Alertmanager retries a 503, and would drop the delivery on a 429.

@@ -41,6 +41,9 @@ final class AlertStream {
   /** About what a label costs in memory, beside its text. */
   private static final int LABEL_BYTES = 200;
 
+  /** The same for an alert. */
+  private static final int ALERT_BYTES = 1 << 10;
+
   private static final Set<String> TEXTS =
       Set.of("status", "fingerprint", "startsAt", "generatorURL");
   private static final Set<String> MAPS = Set.of("labels", "annotations");
@@ -97,6 +100,7 @@ final class AlertStream {
         handOver();
       }
       heldBefore = body.heldBytes();
+      body.hold(ALERT_BYTES);
       alerts.add(readAlert());
     }
   }

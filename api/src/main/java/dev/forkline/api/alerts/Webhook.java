@@ -23,6 +23,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ import org.jspecify.annotations.Nullable;
  * what goes wrong for one alert keeps no other from starting.
  */
 public final class Webhook {
+  /** About what a delivery's parser and thread cost. */
+  private static final long STREAM_BYTES = 24 << 10;
+
+  /** About what an alert costs while it waits for a leader, beside its text. */
+  private static final long THREAD_BYTES = 8 << 10;
+
   private final CatalogAlerts catalogAlerts = new CatalogAlerts();
   private final Tracing tracing;
 
@@ -40,10 +47,14 @@ public final class Webhook {
 
   public Answer receive(Exchange exchange) {
     var results = new AlertResults();
+    exchange.hold(STREAM_BYTES);
+    var counted = new AtomicLong();
     AlertStream.read(
         exchange.upload(),
         batch -> {
           exchange.readmit(); // One delivery can go on for ever.
+          long needed = batch.size() * THREAD_BYTES + results.bytes();
+          exchange.hold(needed - counted.getAndAccumulate(needed, Math::max));
           batch.stream()
               .gather(
                   Gatherers.mapConcurrent(

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds what a node holds for clients that do not read their answers, or do not end the requests
- * that it has refused. Past the bound, the connection that holds most is cut off.
+ * Bounds what a node holds for clients that do not read their answers, or do not end their headers
+ * or the requests that it has refused. Past the bound, the connection that holds most is cut off.
  */
 final class Backlog {
   /** About what a stream costs while its answer waits, beside the text. */
@@ -35,6 +35,13 @@ final class Backlog {
       long counted = Math.min(STREAM_BYTES + bytes, maxBytes / 4);
       add(counted);
       return () -> add(-counted);
+    }
+
+    /** Whether its connection is gone, or about to go. */
+    boolean isClosed() {
+      synchronized (Backlog.this) {
+        return closed;
+      }
     }
 
     void close() {

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class BodyReader {
   static final byte[] NOTHING = {};
 
+  private static final int MIN_PART_BYTES = 1 << 10;
+
   private final AtomicLong room =
       new AtomicLong(Runtime.getRuntime().maxMemory() / 16 + ApiLimits.MAX_LARGE_BODY_BYTES);
   private final Duration patience;
@@ -81,7 +83,14 @@ final class BodyReader {
           if (whole.isDone()) {
             return;
           }
-          parts.add(part);
+          // A client can send a byte at a time, and each part costs a hundred.
+          if (part.length() >= MIN_PART_BYTES) {
+            parts.add(part);
+          } else if (!parts.isEmpty() && parts.getLast().length() < MIN_PART_BYTES) {
+            parts.getLast().appendBuffer(part);
+          } else {
+            parts.add(Buffer.buffer(part.length()).appendBuffer(part));
+          }
           try {
             share.take(part.length());
           } catch (ProblemException refusal) {

@@ -57,6 +57,10 @@ final class ConnectionWatch {
         .get();
   }
 
+  Backlog.Account account() {
+    return unread;
+  }
+
   /** Counts bytes against this client until it has taken them, or its stream has ended. */
   void holdUntil(Future<?> over, long bytes) {
     if (!over.isComplete()) {

@@ -1,5 +1,6 @@
 package dev.forkline.api.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.Coordinator;
@@ -13,12 +14,17 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.ext.web.RoutingContext;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request from its route to its answer: token, body, handler. */
 final class Dispatcher {
+  private static final int TURNS_AT_ONCE =
+      (int) Math.max(4, Runtime.getRuntime().maxMemory() / (64 << 20));
+  private static final Duration WAIT_FOR_A_TURN = Duration.ofMillis(Coordinator.PATIENCE_MILLIS);
+
   private final Coordinator coordinator;
   private final Gatekeeper gatekeeper;
   private final ApiLimits.Patience patience;
@@ -42,7 +48,12 @@ final class Dispatcher {
     bodies = new BodyReader(patience.body());
   }
 
-  void dispatch(Route route, RoutingContext routing) {
+  io.vertx.core.Handler<RoutingContext> handlerOf(Route route) {
+    Turns turns = route.inTurns() ? new Turns(TURNS_AT_ONCE, WAIT_FOR_A_TURN) : null;
+    return routing -> dispatch(route, turns, routing);
+  }
+
+  private void dispatch(Route route, @Nullable Turns turns, RoutingContext routing) {
     HttpServerRequest request = routing.request();
     String namespace = routing.pathParam("namespace");
     routing.addHeadersEndHandler(_ -> markIfSick(routing.response()));
@@ -54,6 +65,7 @@ final class Dispatcher {
             patience.idle());
     routing.addHeadersEndHandler(_ -> responder.finishHeaders());
     var answered = new CompletableFuture<Boolean>();
+    var finished = new CompletableFuture<Boolean>();
     CompletableFuture<Answer> answer;
     try {
       String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
@@ -75,6 +87,13 @@ final class Dispatcher {
       if (request.getHeader(RequestMark.HEADER) != null) {
         whole = whole.thenCompose(body -> responder.whileAwaited().thenApply(_ -> body));
       }
+      if (turns != null) {
+        String holder = holder(requireNonNull(token), namespace);
+        // Until it is written, the answer is as large as the work on it.
+        Runnable passLater = () -> finished.thenRun(() -> responder.later(turns::pass));
+        whole =
+            whole.thenCompose(body -> turns.take(holder).thenRun(passLater).thenApply(_ -> body));
+      }
       answer =
           whole.thenCompose(
               body ->
@@ -89,17 +108,19 @@ final class Dispatcher {
     if (outageAnswer != null) {
       answer = answer.exceptionallyCompose(failure -> inAnOutage(failure, outageAnswer, request));
     }
-    answer.whenComplete(
-        (value, failure) -> {
-          answered.complete(true);
-          responder.finish(
-              value,
-              failure,
-              status -> {
-                listener.answered(route, status);
-                discardRest(routing.vertx(), request, status);
-              });
-        });
+    answer
+        .whenComplete(
+            (value, failure) -> {
+              answered.complete(true);
+              responder.finish(
+                  value,
+                  failure,
+                  status -> {
+                    listener.answered(route, status);
+                    discardRest(routing.vertx(), request, status);
+                  });
+            })
+        .whenComplete((_, _) -> finished.complete(true));
   }
 
   private @Nullable Token tokenFor(

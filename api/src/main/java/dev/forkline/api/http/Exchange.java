@@ -2,12 +2,15 @@ package dev.forkline.api.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.runbook.Names;
+import dev.forkline.runbook.json.TreeSize;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
 import io.vertx.ext.web.handler.HttpException;
@@ -27,6 +30,12 @@ public final class Exchange {
       Map.of("namespace", Names.NAME, "name", Names.NAME, "id", Names.WORKFLOW_ID);
 
   private static final int DOWNLOAD_PART_BYTES = 256 << 10;
+
+  /** At worst, which is for small objects inside each other. */
+  private static final int HEAP_FOR_EACH_OF_TREE_SIZE = 25;
+
+  /** A usual submission is smaller, and every request is counted for that much. */
+  private static final int MAX_UNCOUNTED_TREE_SIZE = 160;
 
   private final Coordinator coordinator;
   private final RoutingContext routing;
@@ -110,11 +119,26 @@ public final class Exchange {
   }
 
   private Fields read(BodyTree.Value large) {
-    Fields fields = Fields.ofBody(body, large);
+    ObjectNode tree = BodyTree.of(body, large);
+    hold(tree);
     if (body.length > ParsingTurns.MAX_INLINE_BYTES) {
       readmit(); // It may have waited for its turn.
     }
-    return fields;
+    return Fields.ofBody(tree);
+  }
+
+  /** Counts memory that the handler is about to keep until its answer, or throws a 503. */
+  public void hold(long bytes) {
+    if (seat != null) {
+      seat.grow(bytes);
+    }
+  }
+
+  public void hold(JsonNode tree) {
+    long size = (long) Integer.MAX_VALUE - TreeSize.roomAfter(tree, Integer.MAX_VALUE);
+    if (size > MAX_UNCOUNTED_TREE_SIZE) {
+      hold(size * HEAP_FOR_EACH_OF_TREE_SIZE);
+    }
   }
 
   public byte[] bodyBytes() {

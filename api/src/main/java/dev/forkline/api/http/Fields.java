@@ -30,8 +30,8 @@ public final class Fields {
     this.query = query;
   }
 
-  static Fields ofBody(byte[] body, BodyTree.Value large) {
-    return new Fields(BodyTree.of(body, large), "", false);
+  static Fields ofBody(ObjectNode body) {
+    return new Fields(body, "", false);
   }
 
   /** An object inside a body that is read in parts. {@code name} says where, for messages. */

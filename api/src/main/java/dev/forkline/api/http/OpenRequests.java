@@ -13,11 +13,13 @@ final class OpenRequests {
 
   private static final int HEADER_BYTES = 64;
 
+  private final long mostAtOnce;
   private final Seats working;
   private final Seats waiting;
 
   /** {@code maxBytes} is for each of the two kinds. */
   OpenRequests(long maxBytes) {
+    mostAtOnce = maxBytes / 2;
     working = new Seats(maxBytes, "This node has too many open requests. Ask another.");
     waiting =
         new Seats(maxBytes, "This node has too many long polls and event streams. Ask another.");
@@ -28,12 +30,31 @@ final class OpenRequests {
     private final String holder;
     private final long bytes;
     private Runnable giveBack;
+    private long grown;
     private boolean mayMove = true;
 
     private Seat(String holder, long bytes) {
       this.holder = holder;
       this.bytes = bytes;
       giveBack = working.take(holder, bytes);
+    }
+
+    /**
+     * Counts more until it leaves, or throws a 503. However much it asks for, a request finds room
+     * on an idle node.
+     */
+    synchronized void grow(long more) {
+      long counted = Math.min(more, mostAtOnce - grown);
+      if (mayMove && counted > 0) {
+        Runnable before = giveBack;
+        Runnable added = working.take(holder, counted);
+        grown += counted;
+        giveBack =
+            () -> {
+              before.run();
+              added.run();
+            };
+      }
     }
 
     /** Counts it as waiting from now on, or throws a 503. */

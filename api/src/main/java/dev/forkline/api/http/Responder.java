@@ -12,8 +12,10 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Writes one request's answer, on its connection's own thread. */
 final class Responder {
   static final String JSON = "application/json";
+
+  /** About what the request itself was counted for. */
+  private static final int MAX_UNCOUNTED_BYTES = 4 << 10;
 
   private static final Buffer NOTHING = Buffer.buffer();
   private static final Logger LOG = LoggerFactory.getLogger(Responder.class);
@@ -38,7 +43,7 @@ final class Responder {
   private final Parking parking;
   private final LongSupplier busySeconds;
   private final Duration idle;
-  private volatile @Nullable CompletableFuture<?> wait;
+  private final AtomicReference<@Nullable CompletableFuture<?>> wait = new AtomicReference<>();
   private volatile boolean gone;
 
   /** The end of a stream must not overtake its parts. */
@@ -65,7 +70,9 @@ final class Responder {
   }
 
   <T> CompletableFuture<T> park(CompletableFuture<T> next) {
-    wait = parking.add(next, streaming);
+    wait.set(parking.add(next, streaming));
+    // Its result is a whole reply, and a stream that is cut off can linger.
+    next.whenComplete((_, _) -> wait.compareAndSet(next, null));
     if (gone) {
       next.cancel(false);
     }
@@ -93,7 +100,7 @@ final class Responder {
 
   private void abandon() {
     gone = true;
-    CompletableFuture<?> open = wait;
+    CompletableFuture<?> open = wait.get();
     if (open != null && !open.isDone()) {
       open.cancel(false);
     }
@@ -110,6 +117,10 @@ final class Responder {
       Deque<AnswerText.Stretch> text,
       PieceSource source,
       Runnable admission) {
+    Runnable giveBack = holdWhileQueued(text.stream().mapToLong(it -> it.text().length()).sum());
+    if (giveBack == null) {
+      return CompletableFuture.failedFuture(new CancellationException());
+    }
     if (text.size() > 1) {
       context.runOnContext(
           _ -> {
@@ -125,6 +136,7 @@ final class Responder {
             part ->
                 CompletableFuture.runAsync(admission, Runnable::run)
                     .thenCompose(_ -> stream(status, type, part)))
+        .whenComplete((_, _) -> giveBack.run())
         .thenApply(
             end -> {
               midway = false;
@@ -159,8 +171,15 @@ final class Responder {
 
   /** Answers, from any thread, and then tells {@code done} the status. */
   void finish(@Nullable Answer answer, @Nullable Throwable failure, IntConsumer done) {
+    Runnable giveBack =
+        holdWhileQueued(
+            answer instanceof Answer.Rendered(_, var json) && !isOnLoop() ? json.length() : 0);
+    if (giveBack == null) {
+      return;
+    }
     onLoop(
         () -> {
+          giveBack.run();
           if (ended) {
             return;
           }
@@ -180,9 +199,30 @@ final class Responder {
         });
   }
 
+  /**
+   * Counts a text until its connection's thread takes it, since many can be made faster than they
+   * are sent. Returns what gives it back, or null if the text can only be dropped.
+   */
+  private @Nullable Runnable holdWhileQueued(long bytes) {
+    if (bytes <= MAX_UNCOUNTED_BYTES) {
+      return () -> {};
+    }
+    Runnable giveBack = watch.account().hold(bytes);
+    return watch.account().isClosed() ? null : giveBack;
+  }
+
+  /** Runs after whatever has been given to the connection's thread so far. */
+  void later(Runnable task) {
+    context.runOnContext(_ -> task.run());
+  }
+
+  private boolean isOnLoop() {
+    return Thread.currentThread().equals(loop);
+  }
+
   /** Answers given while their connection is being read leave in one write. */
   private void onLoop(Runnable task) {
-    if (Thread.currentThread().equals(loop) && !streaming) {
+    if (isOnLoop() && !streaming) {
       task.run();
     } else {
       context.runOnContext(_ -> task.run());

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One line of the API.
  *
  * @param path as OpenAPI writes it, with parameters in braces
+ * @param inTurns whether a request can take so much memory that only a few may be worked on at once
  * @param query the parameters that it takes
  * @param outageAnswer for a token that this node cannot judge just now, so it must name no tenant
  */
@@ -20,16 +21,33 @@ public record Route(
     Handler handler,
     int maxBodyBytes,
     boolean upload,
+    boolean inTurns,
     List<String> query,
     @Nullable Supplier<Answer> outageAnswer) {
   public static Route of(HttpMethod method, String path, Access access, Handler handler) {
     return new Route(
-        method, path, access, handler, ApiLimits.MAX_SMALL_BODY_BYTES, false, List.of(), null);
+        method,
+        path,
+        access,
+        handler,
+        ApiLimits.MAX_SMALL_BODY_BYTES,
+        false,
+        false,
+        List.of(),
+        null);
   }
 
   public Route withLargeBody() {
     return new Route(
-        method, path, access, handler, ApiLimits.MAX_LARGE_BODY_BYTES, false, query, outageAnswer);
+        method,
+        path,
+        access,
+        handler,
+        ApiLimits.MAX_LARGE_BODY_BYTES,
+        false,
+        inTurns,
+        query,
+        outageAnswer);
   }
 
   /** For a handler that reads an {@link Upload}. The limit is on what it holds at once. */
@@ -41,17 +59,31 @@ public record Route(
         handler,
         3 * ApiLimits.MAX_LARGE_BODY_BYTES,
         true,
+        inTurns,
         query,
         outageAnswer);
   }
 
   public Route withQuery(String... parameters) {
     return new Route(
-        method, path, access, handler, maxBodyBytes, upload, List.of(parameters), outageAnswer);
+        method,
+        path,
+        access,
+        handler,
+        maxBodyBytes,
+        upload,
+        inTurns,
+        List.of(parameters),
+        outageAnswer);
+  }
+
+  public Route takingTurns() {
+    return new Route(
+        method, path, access, handler, maxBodyBytes, upload, true, query, outageAnswer);
   }
 
   public Route inAnOutage(Supplier<Answer> answer) {
-    return new Route(method, path, access, handler, maxBodyBytes, upload, query, answer);
+    return new Route(method, path, access, handler, maxBodyBytes, upload, inTurns, query, answer);
   }
 
   /**

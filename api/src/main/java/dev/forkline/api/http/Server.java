@@ -102,7 +102,7 @@ public final class Server implements AutoCloseable {
     for (Route route : routes) {
       router
           .route(route.method(), route.path().replaceAll("\\{(\\w+)}", ":$1"))
-          .handler(routing -> dispatcher.dispatch(route, routing));
+          .handler(dispatcher.handlerOf(route));
     }
     Map.of(
             400, "The URL or the Host header is malformed.",

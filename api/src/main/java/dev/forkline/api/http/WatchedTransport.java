@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.vertx.core.http.Http1ServerConfig;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
@@ -21,11 +22,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class WatchedTransport extends NioTransport implements Transport {
   /** The rest is left to the log and the store, which cannot do without. */
-  private static final long MAX_CONNECTIONS =
+  private static final long MAX_SOCKETS =
       ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
               .getMaxFileDescriptorCount()
           * 3
           / 4;
+
+  /** An idle connection takes about a quarter of this. */
+  private static final long HEAP_FOR_EACH = 16 << 10;
+
+  private static final long MAX_CONNECTIONS =
+      Math.min(MAX_SOCKETS, Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH);
+
+  private static final Http1ServerConfig HTTP1 =
+      new Http1ServerConfig()
+          .setMaxHeaderSize(ApiLimits.MAX_HEADER_BYTES)
+          .setMaxInitialLineLength(ApiLimits.MAX_URL_BYTES);
 
   /** A hundred submissions or so. Netty's own bound lets one connection keep a loop for seconds. */
   private static final int READ_BYTES_PER_TURN = 16 << 10;
@@ -61,7 +73,7 @@ final class WatchedTransport extends NioTransport implements Transport {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
       var watch = ConnectionWatch.attach(channel, patience, backlog);
-      channel.pipeline().addFirst(new UpgradeGuard());
+      channel.pipeline().addFirst(new UpgradeGuard(new MeteredDecoder(HTTP1, watch.account())));
       context.fireChannelRead(channel); // Gives it its event loop.
       if (!channel.isOpen()) {
         return; // A server that is stopping closes it instead.

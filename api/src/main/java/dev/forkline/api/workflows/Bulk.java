@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Bulk {
   private static final int AT_ONCE = 50;
 
+  /** About what one item costs while it waits for its leader. */
+  private static final long THREAD_BYTES = 8 << 10;
+
   private Bulk() {}
 
   /**
@@ -77,9 +80,9 @@ public final class Bulk {
   /** The whole list is read first, so that a mistake in it changes nothing. */
   private static <R> List<R> read(
       Exchange exchange, Fields body, BiFunction<WorkflowKey, Fields, R> request) {
-    return body.objects("workflows", ApiLimits.MAX_PAGE_ITEMS).stream()
-        .map(item -> request.apply(BulkItem.key(exchange, item), item))
-        .toList();
+    List<Fields> items = body.objects("workflows", ApiLimits.MAX_PAGE_ITEMS);
+    exchange.hold(Math.min(items.size(), AT_ONCE) * THREAD_BYTES);
+    return items.stream().map(item -> request.apply(BulkItem.key(exchange, item), item)).toList();
   }
 
   private static Answer report(

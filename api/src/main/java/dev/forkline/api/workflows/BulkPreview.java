@@ -23,6 +23,9 @@ import java.util.function.Predicate;
 final class BulkPreview {
   private static final int MOST = ApiLimits.MAX_PAGE_ITEMS;
 
+  /** About a full page from each of 24 shards. */
+  private static final long SCAN_BYTES = 8 << 20;
+
   private BulkPreview() {}
 
   /** Those that are being cancelled are left out, or a thousand of them would hide the rest. */
@@ -105,6 +108,7 @@ final class BulkPreview {
       Exchange exchange, Fields body, Set<Status> allowed, Predicate<List<BulkItem>> taker) {
     String step = body.has("step") ? body.text("step", Names.STEP_ID) : null;
     boolean onlyRestored = body.flag("restored", false);
+    exchange.hold(SCAN_BYTES);
     Span span = Filter.read(exchange, body, allowed).span(false, MOST + 1);
     while (true) {
       List<Summary> rows = exchange.coordinator().list(span).join();

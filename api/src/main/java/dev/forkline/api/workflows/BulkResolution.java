@@ -46,6 +46,9 @@ final class BulkResolution {
   BulkResolution(Exchange exchange, Settlement settlement, boolean insists) {
     this.exchange = exchange;
     checkedOutput = settlement.output() == null || insists ? null : settlement.output().tree();
+    if (checkedOutput != null) {
+      exchange.hold(checkedOutput);
+    }
   }
 
   /** An answer for each request, in their order. */

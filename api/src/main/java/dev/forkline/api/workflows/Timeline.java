@@ -1,6 +1,5 @@
 package dev.forkline.api.workflows;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.observe.Timings;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
@@ -9,6 +8,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.json.Usage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,8 +130,9 @@ record Timeline(
 
   /** The arguments of a {@code for_each} step, and of no other, are a list. */
   private static @Nullable Integer items(@Nullable Json args) {
-    JsonNode tree = args == null ? null : args.tree();
-    return tree != null && tree.isArray() ? Integer.valueOf(tree.size()) : null;
+    return args != null && args.bytes()[0] == '['
+        ? Integer.valueOf(Usage.size().read(args.bytes()).size())
+        : null;
   }
 
   private static Waste waste(Phase.Discarded call, List<StepRecord> steps, Submission workflow) {
