@@ -24,6 +24,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.forkline</groupId>
+      <artifactId>forkline-testkit</artifactId>
+    </dependency>
   </dependencies>
 
   <profiles>

@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Priority;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,6 +73,24 @@ class CrowdedServerTest {
     assertThat(hurried.isGranted()).isTrue();
     assertThat(patient.isGranted()).isFalse();
     assertThat(ask(0, "'effect':'write'", site.now).isGranted()).isTrue();
+  }
+
+  @Test
+  void writesThatHaveWaitedForLongLeaveAtThePaceAtWhichTheyCame() {
+    fillWithGuesses(4);
+    var writes = new ArrayList<Gate.Permit>();
+    for (int write = 0; write < 20; write++) {
+      writes.add(ask("'effect':'write'"));
+      site.run(200);
+    }
+    while (!writes.getFirst().isGranted()) {
+      site.run(10);
+    }
+
+    site.run(1_000);
+    assertThat(writes).filteredOn(Gate.Permit::isGranted).hasSizeBetween(5, 9);
+    site.run(3_500);
+    assertThat(writes).allMatch(Gate.Permit::isGranted);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.forkline.sim.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,14 @@ class SmallServerTest {
 
     assertThat(run.parallel().failed()).isZero();
     assertThat(run.guessing().failed()).isZero();
+  }
+
+  @Test
+  @KnownBug("F62")
+  void guessesPutNoWriteInDoubtAtAServerThatDropsCalls() {
+    Comparison run = Comparison.of(Scenario.of(70481, Map.of()), 3, false);
+
+    assertThat(run.guessing().doubts()).isLessThanOrEqualTo(run.parallel().doubts());
   }
 
   @Test
