@@ -79,7 +79,6 @@ abstract class EarlyReader implements ReadsOwner {
     stop();
     Runnable retire =
         () -> reads.retire(Integer.MAX_VALUE, reads.calls().stream().filter(used).toList());
-    // A repeat finishes what an exception has cut short.
-    context.node.suspects().abandoning(submission().key(), retire, _ -> retire.run());
+    context.node.suspects().finishing(submission().key(), retire, reads::count);
   }
 }
