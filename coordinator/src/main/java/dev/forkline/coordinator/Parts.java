@@ -222,7 +222,7 @@ final class Parts {
                         ? metadataReplica.machine(log)
                         : shards.machine(log)));
     Bystanders.answer(mesh, host);
-    UsedTerms.watch(mesh, host);
+    UsedTerms.watch(mesh, host, limiter.guard()::newestTerm);
     recovery = new Recovery(mesh, host, allegiance);
     invitations = new Invitations(mesh, metadata, shards);
     mover =

@@ -12,6 +12,7 @@ import dev.forkline.core.room.Room;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
+import dev.forkline.transport.Role;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Mesh implements Peers, Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
   private final Contact self;
+  private final Peer process;
   private final Dialling dialling;
   private final ClusterClock clock;
   private final Handlers handlers = new Handlers();
@@ -55,6 +57,7 @@ public final class Mesh implements Peers, Link.Handler {
 
   public Mesh(Contact self, Network network, ClusterClock clock) {
     this.self = self;
+    process = new Peer(self.id(), Role.COORDINATOR, self.zone(), network.self().incarnation());
     this.dialling = new Dialling(self, network, this);
     this.clock = clock;
     strangers = new Strangers(self);
@@ -108,6 +111,7 @@ public final class Mesh implements Peers, Link.Handler {
   public void beat(boolean ready) {
     fit = ready;
     announce();
+    claimWatcher.accept(process, Map.copyOf(leads));
   }
 
   /** Looks for a way round each broken link. Every node must read {@link Formats#SECOND}. */
@@ -126,7 +130,10 @@ public final class Mesh implements Peers, Link.Handler {
     claimsChanged();
   }
 
-  /** Sets who is given each beat's claims, with the process that made them. It must not block. */
+  /**
+   * Sets who is given each beat's claims, this node's too, with the process that made them. It must
+   * not block.
+   */
   public void watchClaims(BiConsumer<Peer, Map<Integer, Long>> watcher) {
     claimWatcher = watcher;
   }
