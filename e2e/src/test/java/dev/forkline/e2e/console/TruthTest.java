@@ -110,6 +110,34 @@ class TruthTest extends Stage {
   }
 
   @Test
+  void aListInDoubtAsksForWhatItsLoopReadsAndShowsEachResolution() throws Exception {
+    tool("page", "write", _ -> new Reply(502, "{}"));
+    tool("chat", "write", _ -> OK);
+    runbook(
+        "all",
+        "{'id': 'wake', 'tool': 'page', 'for_each': [1, {'v': 2}, {'v': 3}], 'args': {'v': '${{ item.v }}'}, 'on_item_error': 'continue'}",
+        "{'id': 'tell', 'tool': 'chat', 'args': {'ids': '${{ steps.wake.filter(r, r.output != null).map(r, r.output.sent.map(s, s.id)) }}'}}");
+    run("w", "all", "{}");
+    visit("workflows/w");
+
+    sees("Item\n2 of 3");
+    browser.click("It took effect…");
+    browser.fill("textarea", "{\"sent\": [{\"id\": 1}, {}]}");
+    browser.click("Record as applied");
+    assertThat(browser.find("dialog .failure").getText()).contains("“sent.*.id”");
+    browser.fill("textarea", "{\"sent\": [{\"id\": 1}]}");
+    browser.confirm("Record as applied");
+    sees("Item\n3 of 3");
+    browser.click("It took effect…");
+    browser.fill("textarea", "{\"sent\": []}");
+    browser.confirm("Record as applied");
+
+    seesExactly(".heading .badge", "Completed");
+    browser.find("li summary").click();
+    sees("resolved item 2 as applied", "resolved item 3 as applied");
+  }
+
+  @Test
   void whatParallelModeSavesIsNotCreditedToGuessingAndAPollIsTimedWhole() throws Exception {
     var polls = new AtomicInteger();
     tool("slow", "read", TruthTest::slowly);
