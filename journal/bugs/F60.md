@@ -6,5 +6,5 @@ Found by a tester of the operator's tools, a model.
 - **Cause.** The command printed the outcomes, and never looked at them. The audit trail counted them all as resumed, too.
 - **Fix.** It exits with 1 unless every group resumed, and the trail counts only those.
 - **Test.** `RareAnswersTest`, which failed before. The trail's count has no test.
-- **Case.** It was not rerun.
+- **Case.** It holds.
 - **Cost.** None.

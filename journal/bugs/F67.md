@@ -6,7 +6,7 @@ Found by a tester of [F1](F1.md)'s fix, a model. That fix made it more likely. *
 - **Cause.** An earlier start time counted as the present firing's, which was owed a workflow. The fixer had seen this, and wrongly taken the two inputs for alike.
 - **Fix.** It is a repeat, and starts nothing. So is a delivery under another start time whose own id is taken, which covers a firing whose workflow was never noted.
 - **Test.** `ReroutedFiringTest`, two of whose tests failed before.
-- **Case.** It was not rerun.
+- **Case.** It holds, in its three forms.
 - **Cost.** Such an answer may name no workflow.
 
 ## What is open

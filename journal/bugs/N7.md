@@ -6,6 +6,6 @@ Found by the tester of clients, a model.
 - **Cause.** Each had its own.
 - **Fix.** The id is numbered. The state has `needed_by_sharers`, and a bulk resolve asks once for each write. A cursor carries checksums of up to 500 rows of its first part. `Trial` and `Cast` go on to the end. Bodies are encoded by Jackson. `UpgradeGuard` declines that upgrade. Later tries keep to the patience. `Prefix` keeps a read's mended url when its effect changes too.
 - **Test.** `WebhookTest`, `BulkTest`, `MovingListTest`, `TestCommandTest`, `ClusterTest`, `BadClientsTest`. The logged error has only its case.
-- **Case.** The clients' `small-untruths` failed twice: first in three checks, and then only in the one about `Prefix`, which was mended afterwards; `ChangedEffectTest` failed before that and passes now. A third run holds.
+- **Case.** The clients' `small-untruths` failed twice: first in three checks, and then only in the one about `Prefix`, which was mended afterwards; `ChangedEffectTest` failed before that and passes now. A third run holds. The five rows about writes were run again after the later fixes, and hold.
 - **Cost.** A cursor can have 4 KB.
 - **What went wrong on the way.** At first every keyed step of a tool counted as a sharer, and the case failed: a runbook with another key blocked a bulk resolve. `KeyShape` now compares the text around the placeholders.
