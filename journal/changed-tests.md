@@ -40,8 +40,46 @@ Eight were weaker, and [were then tightened](#what-followed). No test's time-out
 
 ## What followed
 
-- The five rules of the simulator were narrowed, and the planted bug plants one bug again. `OpenWriteRules` still has the wide excuse for a workflow that is set aside.
+- The five rules of the simulator were narrowed, and the planted bug plants one bug again.
 - The planted `share-one-reply-between-rounds` was no longer caught, because a round's freshness now keeps that rule too. It removes both checks.
 - `HugeValuesTest` has its bound of 200 MB again.
 - `MembershipTest` waits until the removal is logged.
-- After the review, with no second reader: `UnusedArgsTest` checks its DELETE through the rule for notices ([F21](bugs/F21.md)). In the integration tests, `OnCallTest` now resolves its page in doubt with an output, since one without is refused.
+- After that review: `UnusedArgsTest` checks its DELETE through the rule for notices ([F21](bugs/F21.md)). In the integration tests, `OnCallTest` now resolves its page in doubt with an output, since one without is refused.
+
+## The second review
+
+Another reader judged the later changes in the same way. The three that were weaker have been tightened as that reader proposed.
+
+| Test | What changed | Verdict, and why |
+| --- | --- | --- |
+| Simulator, `WriteRules`: a write's key | The key may change from one intent to the next. All attempts that leave must share one. | **WEAKER.** A redefined write rightly gets a new key. But the key may now change though the tool has not, and only a write's first key is checked against those of other writes. |
+| Fault checker, `RetryAfterRule` | It left `WriteRules`. A new leader no longer excuses an early retry, but a lost worker or a slow tool does. Serial reads are judged too. | **WEAKER** in one case, and otherwise stricter. The new excuse is for a 429 that was never heard. It also covers a tool that does not deduplicate, where a retry with no resolve shows that it was heard. |
+| Fault checker, `RestoreDrill` | A sharer that it resolves with `send_rest` counts as decided. | **WEAKER.** That is right if the resolve holds (F106). But it also counts if the resolve is refused, which the drill expects at times. Nobody has cleared that workflow's later writes. |
+| Fault checker, `DoubtRules` | A doubt that blames a worker needs a fault that can lose that worker. | Stricter. |
+| Fault checker, `HoldRules` | A fault gives a write 4 s or 64 s more, not unlimited time. | Stricter. Those are the bounds of R33. |
+| Fault checker, `JobRule`, `SharingRules` | Fewer kinds of fault are an excuse. | Stricter. In an upgrade, the slack for sharing now lasts until the format has risen, which is a little longer. |
+| Fault checker, `RateRule` | A second replay allows 2 s of bunching when no fault holds calls up. | Stricter. The old replay is unchanged. |
+| Simulator, `WriteRules`: shown writes | A workflow that is set aside may hide a write at its deadline too, not only when cancelled. | Rightly changed. The manual says so. It still needs planted exceptions and that very step. |
+| Simulator, `OpenWriteRules` | It uses that same excuse, and still checks the step and item. | Stricter for a cancel, and rightly changed for a deadline. |
+| Simulator, `EndRules` | A workflow that is set aside may fail with only its output left. | Rightly changed. It must be past its deadline, in a run that plants exceptions. |
+| Simulator, `Clients` | A resume may be refused if the error says "may have made writes". | Rightly changed. The manual says so, and only a planted exception sets a workflow aside. Nothing here demands the refusal. |
+| `members.pml`, `recovery.pml` | A candidate may give up, a vote may overtake an append, and logs may be set aside. | Stricter. The assertions are the same. The new guard on binding holds only in the new variant. |
+| Planted `send-unasked-after-a-restore`, `commit-a-reply-to-other-arguments` | They follow the code that moved. | As strict. Each still plants its one bug. |
+| Planted `share-one-reply-between-rounds` | It removes a second check. | Rightly changed. Both checks keep one rule (R89), so removing one planted no bug. |
+| `LocalClusterTest`, growing and shrinking | `approve` may exit with 5 as well as 0. The workflow must complete with that approval's comment. | Rightly changed. Exit 5 is documented for a lost answer. The effect was not checked before, and a refusal still fails. |
+| `DeadlineTest`, `Permits` | It checks the time that the gate is given, a tenth of what is left, not that the write leaves by half. | As strict, with a tighter bound. The gate now keeps that time, and `CrowdedServerTest` checks it on the real one. |
+| `CrowdedServerTest` | A hurried write became one with a time limit. | Stricter. One with no time left is still granted at once. Another must wait, and then pass the queue. |
+| `Stage` | A sure read at its turn keeps its bid, as a hedge. Workers can be picked or be away. | As strict. The defaults for workers are the same, and stories can now meet such a hedge. |
+| `ClusterClockTest`, two that disagree | The half in which a fast clock loses with no evidence is gone, as is the test marked D6. Three tests for both signs replace them. | Rightly changed. The old two demanded opposite answers to the same readings. The new ones follow the manual, and allow no wrong time. |
+| `KeyAcrossReleasesTest`, `AcrossTheThirdFormatTest` | Two key stories moved. One window is 1 minute, not 2 hours. 5 s pass before a resume. | Stricter. They check who shares, and a page after the window. No time passes in the story with the shorter window. |
+| `RedefinedWriteTest`, a secret in the bytes | It runs in format 2. | Rightly changed (F25). The old rule holds only there. `SecretInBytesTest` checks format 3. |
+| `WriteAsGivenTest`, the story marked F25 | It now tells of a dead worker, and is still marked. | As strict. The old story is in `SecretInBytesTest`, unmarked, and also checks the worker. |
+| `StepsTest`, inputs | A default of `null` is no longer filled in. | Rightly changed (F24). The comparison is as exact. |
+| `StepsTest`, dependencies | It reads the same three fields in two other ways. | As strict. |
+| `KeyOrderTest`, `MasksTest`, `CallsTest` | They expect keys as written, not sorted. | Rightly changed (H12). `KeyOrderTest` still demands sorted keys in the original dialect. |
+| `LateCopiesTest`, `OldProtocolTest`, `NextStepsTest`, `ReroutedFiringTest` | Their marks as known bugs are off, and they demand more. | Stricter. They check the 409, the whole body and the close, the counts, and which runbook ran. |
+| `MoveElectionTest`, `ExpiryTest` | Their set-up moved into a method. | As strict. The assertions are the same. |
+| The fixture of format 3 | It was written again, with new components. | Rightly changed, while format 3 is unreleased. The older fixtures are untouched. Its archives were not opened. |
+| `MembershipTest`, a cut-off leader's removal | It waits for no lag, and then until the removal is logged. | Stricter. It can no longer pass with nothing logged. |
+| `UnusedArgsTest`, a DELETE | Its three checks go through the rule for notices. | Rightly changed (F21), but it left a step's DELETE unchecked there. `UnsentArgsTest` now checks that. |
+| `OnCallTest`, a lost page | A resolve with no output must be refused. One with an output must complete, and report the page. | Stricter. The old story passed while its runbook said that nobody was paged. |

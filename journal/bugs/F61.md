@@ -6,4 +6,5 @@ Found by the promises checker, run by a tester of the core.
 - **Cause.** An adopted call was judged by `fresh_for` alone, in every mode.
 - **Fix.** In serial mode, once a step has used a reply from some term, the calls of earlier terms are dropped.
 - **Test.** `SerialAdoptionTest`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** Such a read is made again. The term is not logged, so a third leader that finds the first one's reply still at its worker goes by `fresh_for`.

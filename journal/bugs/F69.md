@@ -6,3 +6,4 @@ Found by a tester of the fixes. It came with [F56](F56.md).
 - **Cause.** No rejection of a hedged read decided anything.
 - **Fix.** The rejection of the earliest open attempt decides, unless it is a 409.
 - **Test.** `RetryTimeTest.anyOtherRejectionOfTheFirstAttemptFailsTheStepAtOnce`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.

@@ -6,3 +6,4 @@ Found by a tester of the fixes. It is what remained of [F49](F49.md), and a lead
 - **Cause.** At a tool with a declared limit, all of the time at the gate counted as the limit's. Nothing tied the wait to the window.
 - **Fix.** The gate says how much of the wait was for guesses. A resend waits for half of what is left of the window at most.
 - **Test.** Two stories in `WriteRetryTimeTest`, and `CrowdedServerTest`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1 for each form.

@@ -6,3 +6,4 @@ Found by a tester of the fixes. It is what remained of [F56](F56.md).
 - **Cause.** Only a hedge counted as a copy.
 - **Fix.** Any two attempts that are open together do, adopted ones too. The copy is sent again after a pause that does not count.
 - **Test.** `RetryTimeTest.aCopyThatIsRejectedBesideAStaleEarlyReadIsSentAgain`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.

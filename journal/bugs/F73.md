@@ -6,4 +6,5 @@ Found by a tester of the fixes. It is what remained of [F49](F49.md).
 - **Cause.** The time in doubt was not given back.
 - **Fix.** When a sender reports to a write that is in doubt, all but the tool's time is given back.
 - **Test.** `WriteRetryTimeTest.norDoesADoubtThatASilentWorkerEnds`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** It needs format 3.

@@ -89,11 +89,14 @@ final class RestoreDrill {
   private void sendOn(Api api, JsonNode row) {
     JsonNode doubt = row.path("in_doubt");
     String id = row.path("id").asText();
-    decided.add(id); // Its later writes go, even if this one is another workflow's.
+    boolean first = decided.add(id); // Its later writes go, even if this one is another workflow's.
     decided.add(doubt.path("shared_from").asText(id));
     ObjectNode word = Json.object().put("outcome", "not_applied").put("send_rest", true);
     word.put("step", doubt.path("step").asText()).put("attempt", doubt.path("attempt").asInt());
-    api.send(api.anyNode(), "POST", pathOf(row) + "/resolve", word);
+    int status = api.send(api.anyNode(), "POST", pathOf(row) + "/resolve", word).status();
+    if (first && status == 409 && doubt.has("shared_from")) {
+      decided.remove(id);
+    }
   }
 
   private List<JsonNode> list(Api api, String query) {

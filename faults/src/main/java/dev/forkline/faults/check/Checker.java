@@ -102,7 +102,7 @@ public final class Checker {
       preparations.check(history, run);
       new SharingRules(history, cohort, run, faults).check();
       new WriteRules(history, cohort, run).check();
-      new RetryAfterRule(history, faults).check();
+      new RetryAfterRule(history, cohort, faults).check();
       new HoldRules(history, run, holds, faults).check();
       new NoticeRules(history, run).check();
       new DoubtRules(history, cohort, run, faults).check();

@@ -10,7 +10,7 @@ import java.util.List;
  * A 429 is waited out, by a new leader too, unless it may never have been heard. Of reads, only
  * serial ones are judged: a hedge or a guess may have been on its way already.
  */
-record RetryAfterRule(History history, List<Fault> faults) {
+record RetryAfterRule(History history, Cohort cohort, List<Fault> faults) {
   private static final long RETRY_AFTER_MICROS = 998_000;
 
   void check() {
@@ -33,7 +33,7 @@ record RetryAfterRule(History history, List<Fault> faults) {
   private void check(Call refused, Call retry, boolean writes) {
     var during =
         faults.stream().filter(it -> it.overlaps(refused.arrived(), retry.arrived())).toList();
-    if (!(writes ? excusesAWrite(during) : excusesARead(during))) {
+    if (!(writes ? excusesAWrite(during, retry) : excusesARead(during))) {
       history.check(
           Rule.RETRY_AFTER,
           retry.arrived() - refused.replied() >= RETRY_AFTER_MICROS,
@@ -42,8 +42,13 @@ record RetryAfterRule(History history, List<Fault> faults) {
     }
   }
 
-  private static boolean excusesAWrite(List<Fault> during) {
-    return during.stream().anyMatch(fault -> fault.losesWorkers() || fault.slowsTools())
+  /** A write is sent again with its 429 unheard only if its tool deduplicates, or on a resolve. */
+  private boolean excusesAWrite(List<Fault> during, Call retry) {
+    boolean mayBeBlind =
+        Tool.named(retry.tool()).deduplicates()
+            || cohort.resolves(history.id(), retry.step(), "not_applied").stream()
+                .anyMatch(resolve -> resolve.asked() < retry.arrived());
+    return (mayBeBlind && during.stream().anyMatch(it -> it.losesWorkers() || it.slowsTools()))
         || (during.stream().anyMatch(Fault::meansOlderFormat)
             && during.stream().anyMatch(Fault::movesLeaders));
   }

@@ -45,6 +45,19 @@ class ExcusesTest {
         .calls("bounce")
         .filter(call -> call.path("status").asInt() == 429)
         .forEach(call -> shift(call, "replied", SECOND));
+    record.add(ofWorker("KILL_WORKER", "w0"));
+
+    assertThat(record.verdict().violations(Rule.RETRY_AFTER)).isPositive();
+  }
+
+  @Test
+  void oneWhoseToolDeduplicates() {
+    record.copy(
+        record.calls("file"),
+        call -> {
+          shift(call, "arrived", -SECOND / 2);
+          call.put("status", 429).put("replied", call.path("arrived").asLong());
+        });
 
     onlyTheSecondExcuses(
         Rule.RETRY_AFTER, ofCoordinator("KILL_COORDINATOR"), ofWorker("KILL_WORKER", "w0"));

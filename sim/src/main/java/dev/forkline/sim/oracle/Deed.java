@@ -31,6 +31,9 @@ final class Deed {
   /** The order that stood beside each intent. */
   final Map<CallId, Write.Order> orders = new HashMap<>();
 
+  /** The order that was logged last. */
+  Write.Order latest;
+
   final List<Exchange> sent = new ArrayList<>();
 
   /** How many attempts a person has truthfully called not applied. */
@@ -52,6 +55,7 @@ final class Deed {
 
   Deed(Write.Order order, Course course, @Nullable Key key, long windowMillis) {
     this.order = order;
+    latest = order;
     this.course = course;
     this.key = key;
     this.windowMillis = windowMillis;

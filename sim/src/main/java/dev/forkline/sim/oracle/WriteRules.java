@@ -53,6 +53,11 @@ final class WriteRules {
         deed.order.withTool(tool, key).equals(write.order()),
         "every attempt has the same bytes",
         deed);
+    if (!key.equals(deed.latest.idempotencyKey())) {
+      require(!tool.equals(deed.latest.tool()), "a write's key changes only with its tool", deed);
+      requireUnused(key);
+    }
+    deed.latest = write.order();
     for (Write.Attempt intent : write.state().senders()) {
       // An intent that is first logged beside the write's success permits nothing.
       if (deed.numberOf(intent.call()) == 0
@@ -86,15 +91,19 @@ final class WriteRules {
         course);
   }
 
-  private Deed begin(Write.Order order) {
-    Course course = history.course(order.id().workflow());
-    require(!course.submission.dryRun(), "a dry run writes nothing", course);
+  private void requireUnused(String key) {
     for (Deed other : history.deeds.values()) {
       require(
-          !other.order.idempotencyKey().equals(order.idempotencyKey()),
+          !other.order.idempotencyKey().equals(key) && !other.latest.idempotencyKey().equals(key),
           "each write has an idempotency key of its own",
           other);
     }
+  }
+
+  private Deed begin(Write.Order order) {
+    Course course = history.course(order.id().workflow());
+    require(!course.submission.dryRun(), "a dry run writes nothing", course);
+    requireUnused(order.idempotencyKey());
     int step = ScriptStep.indexOf(order.id().step());
     Deed deed = step < 0 ? new Deed(order, course, null, 0) : beginStep(order, course, step);
     course.dossier.writes.add(deed);
