@@ -124,7 +124,7 @@ final class KeptOrder {
   }
 
   private static String requestOf(Tool tool) {
-    return Json.of(((ObjectNode) tool.source().tree()).remove(NOT_SENT)).digest();
+    return Json.inOrder(((ObjectNode) tool.source().tree()).remove(NOT_SENT)).digest();
   }
 
   void log(Write.State state) {

@@ -1,12 +1,15 @@
 package dev.forkline.core.shard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Status;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import java.util.List;
 import java.util.Objects;
@@ -251,18 +254,25 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"url, http://127.0.0.1/a, http://127.0.0.1/b, 2", "timeout, 5s, 6s, 1"})
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "url | 'http://127.0.0.1/a' | 'http://127.0.0.1/b' | 2",
+        "body | {'a':1,'b':2} | {'b':2,'a':1} | 2",
+        "timeout | '5s' | '6s' | 1"
+      })
   void aHeldWriteKeepsItsKeyOnlyWithItsRequest(String field, String old, String now, int keys) {
     var story = new Story("steps: [{id: act, tool: ticket}]");
     story.stage.holding = true;
     story.submit("a");
     int backup = story.batches.size();
-    story.stage.redefine("ticket", field, old);
+    story.stage.redefine("ticket", field, tree(old));
     story.stage.holding = false;
     story.pass(1000);
 
     story.restore(backup);
-    story.stage.redefine("ticket", field, now);
+    story.stage.redefine("ticket", field, tree(now));
     story.resolve("a", "act", 1, null, false);
 
     assertThat(keys(story)).hasSize(2);
@@ -286,6 +296,10 @@ class RestoreTest {
     story.submit("b");
 
     assertThat(story.writes).hasSize(writes);
+  }
+
+  private static JsonNode tree(String text) {
+    return Json.trusted(text.replace('\'', '"').getBytes(UTF_8)).tree();
   }
 
   private static Story restoredBeforeItsWrites() {

@@ -88,7 +88,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   void redefine(String tool, String field, Object value) {
     JsonNode node = new JsonMapper().valueToTree(value);
     tools.computeIfPresent(
-        tool, (_, source) -> Json.of(((ObjectNode) source.tree()).set(field, node)));
+        tool, (_, source) -> Json.inOrder(((ObjectNode) source.tree()).set(field, node)));
   }
 
   @Override
