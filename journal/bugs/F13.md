@@ -1,8 +1,9 @@
-# F13. An upgrade from the first release changes the text of a shared key
+# F13. An upgrade from the first release changed the text of a shared key
 
-Found by the second tester of the operator's tools. **It is open.**
+Found by the second tester of the operator's tools.
 
 - **Showed.** A key made with `string()` of a large fraction was shared before the upgrade, and paged again after it, within its window.
-- **Cause.** The first release wrote such a number with an exponent, and the second does not. A key is stored only as a digest of its text.
-- **Test.** `KeyAcrossReleasesTest` is marked as failing.
-- **Why it is open.** Either spelling alone breaks the keys of one release. Honouring both means claiming two keys, in two shards, for one write. That was not attempted.
+- **Cause.** The first release wrote such a number with an exponent, and the second does not.
+- **Fix.** That of [F22](F22.md), with a third dialect that leaves conversions and comparisons to the library. It is what a key is claimed in while the cluster has format 1, so leaders of both releases agree.
+- **Test.** `KeyAcrossReleasesTest`, which was marked as failing before. 48 expressions were also evaluated by the first release's own jar: 43 gave the same, and in the other five one of the two releases fails, and so claims no key. The finder's script was not run again.
+- **Limit.** Under format 2 a key is spelt as the second release spells it, so an upgrade that stops there still repeats such a write.

@@ -1,8 +1,10 @@
-# F20. An upgrade fails a resumed `for_each`, and no resume sends the rest
+# F20. An upgrade failed a resumed `for_each`, and no resume sent the rest
 
-Found by a tester of the fixes. It came with [L1](L1.md). **It is open.**
+Found by a tester of the fixes. It came with [L1](L1.md).
 
-- **Showed.** A loop of writes had `workflow.id` in its arguments, and was resumed before the upgrade. After it, the loop failed with two of four items sent, as did two more resumes. The finder's script still shows it.
-- **Cause.** The second release gave a resume its own id, so the logged items hold two ids. `BegunStep.fits` compares whole arguments, and no single id fits them all.
-- **Test.** `AcrossTheThirdFormatTest.aLoopThatWasResumedBeforeSendsTheRestThoughItReadsItsId` is marked as failing. Its story without the id passes.
-- **Why it is open.** No fix has been tried. An inherited item could be compared under the id and start of the run that sent it.
+- **Showed.** A loop of writes had `workflow.id` in its arguments, and was resumed before the upgrade. After it, the loop failed with two of four items sent, as did two more resumes.
+- **Cause.** The second release gave a resume its own id, so the logged items hold two ids. `BegunStep.fits` compared whole arguments, and no single id fits them all.
+- **Fix.** For such a resume only, the items may also match an `ArgsPattern`: the arguments with a blank wherever `workflow` shows. All else must still be equal, in order.
+- **Not chosen.** Comparing each item under the run that sent it. That run's start is in another shard, or has expired.
+- **Test.** `AcrossTheThirdFormatTest`, which was marked as failing before. The finder's script holds, 1 run of 1.
+- **Cost.** If the list itself holds a value that is worked out from `workflow`, or has changed with it, the loop still fails: its items cannot be told apart safely.

@@ -5,5 +5,6 @@ Found by a stress test.
 - **Showed.** 600 wide reads, or 450 large writes that were retried, ended coordinators, and again after a restart.
 - **Cause.** A step kept all its evaluated calls from its turn on, and no room counted them.
 - **Fix.** `KeptCalls` takes [K1](K1.md)'s room for them. A step that finds none drops them, and is evaluated again in its turn. A loop of writes that waits, and the planner, keep theirs only on spare room.
-- **Test.** `ArgsRoomTest`, which failed before. The simulator runs with almost no such room. Both original cases hold. They were not run at ten times their load.
+- **Test.** `ArgsRoomTest`, which failed before. The simulator runs with almost no such room. Both original cases hold.
+- **At ten times their load,** on three shared cores and the same heaps, no node exited, but both runs were ended long before their work. Of 4,500 workflows with a large write, 3,549 were accepted, and 1,245 had read their 3 MB after 9 minutes. Of 6,000 wide ones, 5,103 were accepted, and made 98,000 of their 5 million calls in 5 minutes.
 - **Cost.** Under that pressure a step is evaluated twice, a loop of writes once for each item, and early reads are dropped.
