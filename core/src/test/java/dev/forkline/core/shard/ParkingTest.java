@@ -307,6 +307,7 @@ class ParkingTest {
     var failure = new UncheckedIOException(new IOException("a bad sector"));
     Story story = readingALargeValue(failure);
 
+    story.replicating = false; // Or its answer would meet the bad disk too.
     assertThatThrownBy(() -> story.send(approval())).isSameAs(failure);
     story.badPieces = null;
     story.failOver();
