@@ -4,6 +4,6 @@ Found by the second tester of the operator's tools.
 
 - **Showed.** A key made with `string()` of a large fraction was shared before the upgrade, and paged again after it, within its window.
 - **Cause.** The first release wrote such a number with an exponent, and the second does not.
-- **Fix.** That of [F22](F22.md), with a third dialect that leaves conversions and comparisons to the library. It is what a key is claimed in while the cluster has format 1, so leaders of both releases agree.
-- **Test.** `KeyAcrossReleasesTest`, which was marked as failing before. 48 expressions were also evaluated by the first release's own jar: 43 gave the same, and in the other five one of the two releases fails, and so claims no key. The finder's script was not run again.
+- **Fix.** That of [F22](F22.md), with a third dialect that leaves `string()` to the library. It is what a key is claimed in while the cluster has format 1, so leaders of both releases agree.
+- **Test.** `KeyAcrossReleasesTest`, which was marked as failing before. That dialect first left comparisons to the library too. It then matched the first release's own jar in 43 of 48 expressions, and in the other five one of the two fails. Those were taken out again with [F71](F71.md), since their old results are coarser. The finder's script was not run again.
 - **Limit.** Under format 2 a key is spelt as the second release spells it, so an upgrade that stops there still repeats such a write.

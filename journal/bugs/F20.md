@@ -7,4 +7,4 @@ Found by a tester of the fixes. It came with [L1](L1.md).
 - **Fix.** For such a resume only, the items may also match an `ArgsPattern`: the arguments with a blank wherever `workflow` shows. All else must still be equal, in order.
 - **Not chosen.** Comparing each item under the run that sent it. That run's start is in another shard, or has expired.
 - **Test.** `AcrossTheThirdFormatTest`, which was marked as failing before. The finder's script holds, 1 run of 1.
-- **Cost.** If the list itself holds a value that is worked out from `workflow`, or has changed with it, the loop still fails: its items cannot be told apart safely.
+- **Cost.** If the list has other items or another order under its new `workflow`, the loop still fails, as it must. [F75](F75.md) followed.

@@ -4,8 +4,8 @@ Found by a tester of the fixes. It came with [U4](U4.md).
 
 - **Showed.** A key held `input.?region.orValue('all')`, and no `region` was given. Two workflows shared a page before the upgrade, and a third paged again after it, within the window.
 - **Cause.** That expression gives `null` in the original [dialect](../dialects.md), and `all` in the revised one. A key is stored only as a digest of its text.
-- **Fix.** `KeySpeller` works out a key in every dialect. The cluster's format says which spelling is claimed, whatever the workflow's own dialect. Under format 3 a claim first asks about each former spelling that differs, and shares or awaits a write that holds it. Only a key that was granted under an earlier format counts there, so a coarser spelling swallows nothing once those windows are over. No such key is granted after the rise.
+- **Fix.** `KeySpeller` works out a key in every dialect. The cluster's format says which spelling is claimed, whatever the workflow's own dialect. Under format 3 a claim first asks about each former spelling that differs, and shares or awaits a write that holds it. Only a key that was granted under an earlier format counts there, and a spelling that may be coarser [needs equal arguments too](F71.md). No such key is granted after the rise.
 - **Not chosen.** Locking every spelling in the order of their digests needs no fence. It would cost two more commits for ever, and let unrelated keys wait for each other.
 - **Test.** `KeyAcrossReleasesTest`. Its first story was marked as failing before, and the others were checked by mutation. The finder's script was run once, beside two other clusters on three cores, and was cut off after 110 s with no verdict.
-- **Cost.** A key and its step's list are evaluated three times. Where spellings differ, a claim takes one more round trip for each. A workflow from before the upgrade claims the revised spelling after it. A claim that crosses the rise can wait a second.
-- **Limits, from reading.** A key that is made of a tool's `output` expression changes if that does: the raw reply is gone. The fence is in memory until a node learns of the format, so it has a gap if the key's shard moves to a node that has not, and the claimant's has not either.
+- **Cost.** A key is evaluated three times. Where spellings differ, a claim takes one more round trip for each. A workflow from before the upgrade claims the revised spelling after it. A claim that crosses the rise can wait a second.
+- **Limits.** [F74](F74.md) is open. From reading, the fence is in memory until a node learns of the format, so it has a gap if the key's shard moves to a node that has not, and the claimant's has not either.
