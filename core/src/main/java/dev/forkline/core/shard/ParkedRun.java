@@ -57,7 +57,8 @@ final class ParkedRun {
     logbook = new Logbook(services, submission, progress, () -> {});
     step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
-    deadline = prefix == null ? Alarms.NEVER : prefix.deadline();
+    // It may fail only once its write is settled, which a parked one cannot be.
+    deadline = prefix == null || hasParkedWrite ? Alarms.NEVER : prefix.deadline();
     alarm = context.alarms.make(this::review);
     notices = prefix == null ? null : new ParkedNotices(services, prefix, logbook, this::wake);
     alarm.ringBy(deadline);

@@ -166,6 +166,19 @@ class ParkingTest {
     assertThat(story.store().writes()).hasSize(1);
   }
 
+  @Test
+  void andItsWorkflowDoesNotFailWhileThatIsUnsettled() {
+    Story story = story("deadline: 1m\nsteps: [{id: tell, tool: chat}]");
+    story.submit("a");
+    var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
+    story.suspects.note(bug, story.writes.getLast().write());
+    story.failOver();
+
+    story.pass(61_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
   private static final String TIMED =
       """
       deadline: 1m
