@@ -10,6 +10,7 @@ import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one attempt at a write means for those that follow it. */
@@ -44,9 +45,10 @@ class WriteAttemptsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aWriteThatLeavesLateKeepsItsPlaceUnderANewLeader(int lateAttempts) {
+  @CsvSource({"1, 0", "1, 2", "2, 0", "2, 2", "3, 0", "3, 2"})
+  void aWriteThatLeavesLateKeepsItsPlaceUnderANewLeader(int format, int lateAttempts) {
     var story = new Story("steps: [{id: wake, tool: page}]");
+    story.stage.format = format;
     story.stage.redefine("page", "max_concurrency", 1);
     story.submit("a");
     for (int late = 0; late < lateAttempts; late++) {

@@ -1,8 +1,11 @@
 package dev.forkline.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.worker.Uplink;
+import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Dice;
 import dev.forkline.sim.world.Fault;
@@ -142,7 +145,9 @@ final class Nemesis {
       publish(now.holding(Set.of(tool)));
       world.after(CATALOG_LAG_MILLIS, () -> cluster.oracle.held(tool, true));
     } else if (world.strikes(Fault.REDEFINITION)) {
-      publish(now.with(cluster.defineTool(dice.among(Toolbox.ALL))));
+      Tool tool = cluster.defineTool(dice.among(Toolbox.ALL));
+      cluster.oracle.redefined(requireNonNull(now.tools().get(tool.name())), tool);
+      publish(now.with(tool));
     } else if (world.strikes(Fault.GUESSING_OFF)) {
       boolean enabled = !now.guessing().enabled();
       world.tell("operator", () -> "switches guessing " + (enabled ? "on" : "off"));
