@@ -9,6 +9,8 @@ Found by a tester of [F1](F1.md)'s fix, a model. That fix made it more likely. *
 - **Case.** It holds, in its three forms.
 - **Cost.** Such an answer may name no workflow.
 
+Two faults of this fix were found later: [F78](F78.md) and [F79](F79.md).
+
 ## What is open
 
 A coordinator dies between a workflow's start and its note, the alert fires anew, and its route changes, all before the first delivery is tried again. That delivery then runs once more. The test of it is marked as failing.

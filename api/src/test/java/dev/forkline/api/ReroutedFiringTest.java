@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Firing;
 import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReroutedFiringTest {
   private static final Rig RIG = Rig.shared();
@@ -18,6 +22,10 @@ class ReroutedFiringTest {
           + " 'startsAt': '2024-01-01T09:00:00Z', 'labels': {}, 'annotations': {}}]}";
 
   private static final String RELAPSE = DELIVERY.replace("T09:", "T10:");
+
+  /** Its rule held at 11:00, an hour after the relapse began. */
+  private static final String STILL_FIRING =
+      DELIVERY.replace("'annotations': {}", "'annotations': {'forkline_seen_at': '1704106800'}");
 
   private final Client team = RIG.namespace();
 
@@ -128,6 +136,59 @@ class ReroutedFiringTest {
     routeTo("new", PAGES);
 
     assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+  }
+
+  @Test
+  void anEarlierFiringThatGotNoWorkflowRunsBesideTheOneThatIsOwedOne() {
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+    refuse(RELAPSE);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    assertThat(runbooksRun()).hasSize(2);
+  }
+
+  @Test
+  void anEarlierStartThatOverlapsItIsThatSameFiring() {
+    routeTo("usual", PAGES);
+    refuse(RELAPSE);
+
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
+    assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mended", "usual"})
+  void aMendedRouteRunsForAnEarlierStartThatIsSeenToFireStill(String runbook) {
+    deliverTo("usual", FAILS);
+    routeTo("spare", FAILS);
+    team.settled(team.post("/alertmanager", RELAPSE).expect(200).at("/alerts/0/workflow").asText());
+    routeTo(runbook, PAGES);
+
+    assertThat(resultOf(DELIVERY)).as("it may only be late").isEqualTo("repeat");
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, repeat", "6, started"})
+  void withoutTheSendersClockItFiresStillIfNoDeliveryIsThatLate(long minutes, String result) {
+    routeTo("usual", PAGES);
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.AlertFires late)) {
+            return null;
+          }
+          long next = late.startsAt() + 10_000;
+          return new Reply.Heard(
+              new Firing(late.key(), next, next, next, next, next + minutes * 60_000, null)
+                  .withStarts(next, null, List.of(late.startsAt())));
+        };
+
+    assertThat(resultOf(DELIVERY)).isEqualTo(result);
   }
 
   private void refuse(String delivery) {

@@ -27,13 +27,16 @@ final class AlertMemory {
    * @param answeredAt when that workflow started
    * @param possibleRepeat whether the cluster of a backup may have answered it, unknown to this one
    * @param noted the last workflow that the firing names, even if a restore has lost it
+   * @param later whether it began after the delivered alert did, and nothing shows that they
+   *     overlap
    */
   record Known(
       long startsAt,
       Firing.@Nullable Response response,
       long answeredAt,
       boolean possibleRepeat,
-      @Nullable String noted) {}
+      @Nullable String noted,
+      boolean later) {}
 
   private final Coordinator coordinator;
   private final CatalogAlerts catalogAlerts;
@@ -58,7 +61,9 @@ final class AlertMemory {
                 alert.startsAt(),
                 Alert.MAX_AGE_MILLIS,
                 inThirdFormat() ? alert.seenAt() : null));
+    boolean apart = firing != null && !outlastsTheStartOf(firing);
     if (firing != null
+        && apart
         && requireNonNullElse(firing.earlierStarts(), List.of()).contains(alert.startsAt())) {
       return null;
     }
@@ -70,6 +75,7 @@ final class AlertMemory {
       }
     }
     long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
+    boolean later = apart && alert.startsAt() < startsAt;
     Firing.Response stored = firing == null ? null : firing.response();
     Firing.Response response =
         stored != null
@@ -80,16 +86,16 @@ final class AlertMemory {
     Restore restore = coordinator.catalog().restore();
     boolean beforeRestore =
         restore != null
-            && (startsAt < restore.at()
+            && ((later ? alert.startsAt() : startsAt) < restore.at()
                 || (firing != null && firing.firstHeardAt() < restore.at()));
     // A failure is not final, since the workflow can be resumed.
     if (response == null || (response.status().isEnded() && response.status() != Status.FAILED)) {
-      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore, noted);
+      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore, noted, later);
     }
     Fate fate = fate(response.workflow());
     if (fate == null && beforeRestore) {
       // A backup copies its shards in turn, so it can hold the response without the workflow.
-      return new Known(startsAt, null, Fate.LONG_AGO, true, noted);
+      return new Known(startsAt, null, Fate.LONG_AGO, true, noted, later);
     }
     // If its id has gone before any repeat saw how it ended, it may have paged nobody.
     Fate last = fate == null ? new Fate(null, Status.FAILED, Fate.LONG_AGO) : fate;
@@ -97,7 +103,16 @@ final class AlertMemory {
     if (!response.equals(stored)) {
       answered(startsAt, response);
     }
-    return new Known(startsAt, response, last.startedAt(), beforeRestore, noted);
+    return new Known(startsAt, response, last.startedAt(), beforeRestore, noted, later);
+  }
+
+  /** Whether the delivery shows that its alert still fired once this firing had begun. */
+  private boolean outlastsTheStartOf(Firing firing) {
+    Long seenAt = alert.seenAt();
+    // The firing does not take on a time that is far ahead.
+    return (seenAt != null && seenAt <= firing.lastedUntil())
+        ? seenAt > firing.startsAt()
+        : firing.lastHeardAt() - firing.firstHeardAt() > Alert.MAX_AGE_MILLIS;
   }
 
   void resolved() {

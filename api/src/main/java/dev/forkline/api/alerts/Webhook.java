@@ -110,11 +110,19 @@ public final class Webhook {
     }
     // An earlier firing is forgotten if the next came before its workflow was noted.
     String own = alert.workflowId(route.runbook(), alert.startsAt());
-    if (alert.startsAt() != known.startsAt() && memory.fate(own) != null) {
+    Fate ownFate = alert.startsAt() == known.startsAt() ? null : memory.fate(own);
+    if (ownFate != null
+        && (known.later() || response == null || ownFate.status() != Status.FAILED)) {
       return new Taken(alert.fingerprint(), Result.REPEAT, own);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
     Json input = input(exchange, route, alert);
+    if (known.later()) {
+      // It may be a firing of its own, so the later one is still owed its workflow.
+      var ownKey = new WorkflowKey(exchange.namespace(), own);
+      boolean started = start(exchange, ownKey, route, alert, input, known.possibleRepeat());
+      return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, own);
+    }
     String wanted = idFor(memory, alert.workflowId(route.runbook(), known.startsAt()), known);
     String id = memory.choose(known, wanted);
     var key = new WorkflowKey(exchange.namespace(), id);
