@@ -14,13 +14,17 @@ import java.io.UncheckedIOException;
 
 /** Makes the tree of a JSON body, once it has seen that the tree will be within the limits. */
 final class BodyTree {
-  /** The one field of a body that may be large. It is kept as text. */
-  record Value(String name, int maxBytes) {
-    static final Value NONE = new Value("", ApiLimits.MAX_SMALL_BODY_BYTES);
+  /**
+   * The one field of a body that may be large. It is kept as text.
+   *
+   * @param named whether its own keys are names, whose order means nothing
+   */
+  record Value(String name, int maxBytes, boolean named) {
+    static final Value NONE = new Value("", ApiLimits.MAX_SMALL_BODY_BYTES, false);
 
     Json of(JsonNode tree) {
       try {
-        return KeyOrder.ofNamed(tree, maxBytes);
+        return named ? KeyOrder.ofNamed(tree, maxBytes) : Json.inOrder(tree, maxBytes);
       } catch (IllegalArgumentException e) {
         throw tooLarge();
       }

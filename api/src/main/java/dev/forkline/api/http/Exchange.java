@@ -115,7 +115,12 @@ public final class Exchange {
 
   /** A body with one field that may hold a large value, for {@link Fields#json}. */
   public Fields body(String largeField, int maxBytes) {
-    return read(new BodyTree.Value(largeField, maxBytes));
+    return read(new BodyTree.Value(largeField, maxBytes, false));
+  }
+
+  /** The same, where that field holds values by their names, which are sorted. */
+  public Fields bodyWithNamed(String largeField, int maxBytes) {
+    return read(new BodyTree.Value(largeField, maxBytes, true));
   }
 
   private Fields read(BodyTree.Value large) {

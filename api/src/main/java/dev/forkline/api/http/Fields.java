@@ -155,12 +155,12 @@ public final class Fields {
     }
   }
 
-  /** Any value, null included, in canonical form. */
+  /** Any value, null included, as compact text. */
   public Json json(String name, Json fallback, int maxBytes) {
     return switch (object.get(name)) {
       case null -> fallback;
       case POJONode measured -> (Json) measured.getPojo();
-      case JsonNode tree -> new BodyTree.Value(name, maxBytes).of(tree);
+      case JsonNode tree -> new BodyTree.Value(name, maxBytes, false).of(tree);
     };
   }
 

@@ -70,7 +70,8 @@ public final class Bulk {
       return Answer.ok(BulkPreview.ofResolve(exchange, body));
     }
     var settlement =
-        Settlement.read(body.only("workflows", "outcome", "output", "force", "send_rest"));
+        Settlement.read(
+            body.only("workflows", "outcome", "output", "force", "send_rest"), exchange);
     List<Request.Resolve> requests =
         read(exchange, body, (key, item) -> settlement.of(key, item, exchange));
     var resolution = new BulkResolution(exchange, settlement, body.flag("force", false));

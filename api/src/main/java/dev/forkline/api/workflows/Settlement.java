@@ -2,6 +2,7 @@ package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -26,12 +27,11 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
     NOT_APPLIED
   }
 
-  static Settlement read(Fields body) {
+  static Settlement read(Fields body, Exchange exchange) {
     boolean force = body.flag("force", false);
     boolean sendRest = body.flag("send_rest", false);
     return switch (body.choice("outcome", Outcome.class)) {
-      case APPLIED ->
-          new Settlement(body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES), false, sendRest);
+      case APPLIED -> new Settlement(output(body, exchange), false, sendRest);
       case NOT_APPLIED -> {
         if (body.has("output")) {
           throw body.wrong("output", "goes only with the outcome \"applied\"");
@@ -39,6 +39,14 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
         yield new Settlement(null, force, sendRest);
       }
     };
+  }
+
+  /** Older releases expect sorted keys. */
+  private static Json output(Fields body, Exchange exchange) {
+    Json given = body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES);
+    return exchange.coordinator().catalog().format() >= Formats.THIRD
+        ? given
+        : Json.of(given.tree());
   }
 
   /** The request for the attempt that {@code doubt} names. */

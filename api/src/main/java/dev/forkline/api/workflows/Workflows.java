@@ -63,7 +63,7 @@ public final class Workflows {
     WorkflowKey key = key(exchange);
     Fields body =
         exchange
-            .body("input", Limits.MAX_INPUT_BYTES)
+            .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
             .only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
     if (priority != Priority.NORMAL && exchange.coordinator().catalog().format() < Formats.SECOND) {
@@ -130,7 +130,7 @@ public final class Workflows {
         exchange
             .body("output", Limits.MAX_OUTPUT_BYTES)
             .only("step", "attempt", "outcome", "output", "force", "send_rest");
-    return ask(exchange, Settlement.read(body).of(key(exchange), body, exchange));
+    return ask(exchange, Settlement.read(body, exchange).of(key(exchange), body, exchange));
   }
 
   public static CompletableFuture<Answer> decide(Exchange exchange, boolean approved) {

@@ -10,7 +10,7 @@ class InputOrderTest {
   void anInputsValuesKeepTheOrderOfTheirKeys() {
     Json given = Json.parse("{\"sort\":{\"time\":1,\"host\":2},\"limit\":5}");
 
-    assertThat(new BodyTree.Value("input", 100).of(given.tree()))
+    assertThat(new BodyTree.Value("input", 100, true).of(given.tree()))
         .hasToString("{\"limit\":5,\"sort\":{\"time\":1,\"host\":2}}");
   }
 }
