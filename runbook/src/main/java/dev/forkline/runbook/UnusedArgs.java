@@ -61,8 +61,11 @@ public final class UnusedArgs {
 
   /** The same for a notice, which is better sent with a spare argument than lost. */
   public static @Nullable String ofNotice(Tool tool, Json args) {
-    String unused = mayBeMisnamed(tool, args) ? firstDropped(tool, args, _ -> true) : null;
-    return unused != null || !tool.deletes()
+    if (!tool.deletes()) {
+      return null;
+    }
+    String unused = firstDropped(tool, args, _ -> true);
+    return unused != null
         ? unused
         : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.looksMisnamed(tool));
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.expression.Dialect;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,18 +64,32 @@ class UnusedArgsTest {
   }
 
   @Test
-  void aNoticeIsLostOnlyIfItsSpareArgumentMayBeMisnamed() {
+  void aNoticeThatIsNoDeletionIsSentWhateverItsSpareArguments() {
     Tool page = tool("effect: write\nbody: {to: '${{ args.?team }}'}\n" + URL);
 
     assertThat(UnusedArgs.ofNotice(page, json("{'team':'a','severity':1}"))).isNull();
-    assertThat(UnusedArgs.ofNotice(page, json("{'taem':'a'}"))).contains("\"taem\"");
+    assertThat(UnusedArgs.ofNotice(page, json("{'alertname':'a','severity':1}"))).isNull();
+    assertThat(UnusedArgs.ofNotice(page, json("{'taem':'a'}"))).isNull();
+  }
+
+  @Test
+  void aStepsWriteFailsOnlyIfItsSpareArgumentMayBeMisnamed() {
+    Tool page = tool("effect: write\nbody: {to: '${{ args.?team }}'}\n" + URL);
+
+    assertThat(ofWholeInput(page, "{'team':'a','severity':1}")).isNull();
+    assertThat(ofWholeInput(page, "{'taem':'a'}")).contains("\"taem\"");
   }
 
   @Test
   void aNameThatOnlyTheOutputMissesMakesNoSpareArgumentSuspect() {
     Tool page = tool("effect: write\nbody: {to: '${{ args.team }}'}\noutput: args.?label\n" + URL);
 
-    assertThat(UnusedArgs.ofNotice(page, json("{'team':'a','severity':1}"))).isNull();
+    assertThat(ofWholeInput(page, "{'team':'a','severity':1}")).isNull();
+  }
+
+  private static @Nullable String ofWholeInput(Tool tool, String input) {
+    Step step = runbook("steps: [{id: a, tool: logs, args: '${{ input }}'}]").steps().getFirst();
+    return UnusedArgs.ofWrite(step, tool, tool, json(input), Dialect.REVISED);
   }
 
   @Test
