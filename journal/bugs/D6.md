@@ -8,4 +8,4 @@ Found by the tester of disks.
 - **What was not enough.** The saved time alone: a clock that is slow by less than the outage looks exactly like a shorter outage beside a fast clock. Taking the later clock would trade the swallowed page for waits cut short and keys freed early.
 - **Test.** `ClusterClockTest`, `WorkerClocksTest`. The first fails when the earlier clock is always taken.
 - **Case.** `slow-clock-after-a-power-cut` holds, and so does `fast`, which the worker decides: 1 run each.
-- **Cost.** One small synced write every 5 s, and 8 bytes and a name in each heartbeat. Two coordinators that are over 0.4 s apart serve nothing until a clock is set, or a third machine answers. Workers in containers cannot be seen to share a coordinator's machine, so they count.
+- **Cost.** One small synced write every 5 s, and 8 bytes and a name in each heartbeat. Two coordinators that are over 0.4 s apart serve nothing until a clock is set, or a third machine answers. At first a worker in a container, or with `locks`, counted even on a coordinator's machine, which [F82](F82.md) mended.

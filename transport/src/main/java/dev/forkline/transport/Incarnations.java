@@ -47,6 +47,11 @@ public final class Incarnations {
     return one.split("/", 2)[0].equals(other.split("/", 2)[0]);
   }
 
+  /** Whether both are known to run on one boot of one host, in whatever places. */
+  public static boolean sameHost(String one, String other) {
+    return one.split("[./]", 2)[0].equals(other.split("[./]", 2)[0]);
+  }
+
   /** True only if it is certain. A paused process, or one in another place, has not exited. */
   public static boolean hasExited(String incarnation) {
     String[] parts = incarnation.split("/");

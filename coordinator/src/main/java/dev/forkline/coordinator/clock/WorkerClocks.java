@@ -13,7 +13,8 @@ public final class WorkerClocks {
   private WorkerClocks() {}
 
   /**
-   * A worker that shares a machine with only one of the coordinators would just repeat its clock.
+   * A worker that shares a machine with only one of the coordinators would just repeat its clock,
+   * whatever its user, container or settings. One in the very place of both favours neither.
    */
   public static List<Long> independent(Map<WorkerId, Long> clocks, Peer self, List<Peer> linked) {
     var coordinators = new ArrayList<>(linked);
@@ -26,10 +27,8 @@ public final class WorkerClocks {
   }
 
   private static boolean isImpartial(WorkerId worker, List<Peer> coordinators) {
-    long beside =
-        coordinators.stream()
-            .filter(peer -> Incarnations.samePlace(peer.incarnation(), worker.incarnation()))
-            .count();
-    return beside == 0 || beside == coordinators.size();
+    String own = worker.incarnation();
+    return coordinators.stream().noneMatch(peer -> Incarnations.sameHost(peer.incarnation(), own))
+        || coordinators.stream().allMatch(peer -> Incarnations.samePlace(peer.incarnation(), own));
   }
 }

@@ -25,6 +25,20 @@ class WorkerClocksTest {
   }
 
   @Test
+  void norHasOneThereWithLocksOrAnotherUserOrContainer() {
+    Map<WorkerId, Long> clocks =
+        Map.of(
+            new WorkerId("locks", "a.2049.77/lock/0/0"), 0L,
+            new WorkerId("user", "a.1.1.1001/2/0/0"), 1L,
+            new WorkerId("container", "b.9.1.1000/1/0/0"), 2L,
+            new WorkerId("elsewhere", "c.1.1.1000/2/0/0"), 3L);
+    List<Peer> linked = List.of(on("b.1.1.1000", Role.COORDINATOR));
+
+    assertThat(WorkerClocks.independent(clocks, on("a.1.1.1000", Role.COORDINATOR), linked))
+        .containsExactly(3L);
+  }
+
+  @Test
   void aWorkerBesideBothHas() {
     Peer coordinator = on("a", Role.COORDINATOR);
 
