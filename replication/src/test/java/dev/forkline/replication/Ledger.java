@@ -31,6 +31,7 @@ final class Ledger implements Machine {
   volatile Hook duringSnapshot = () -> {};
 
   volatile Hook whenVerifying = () -> {};
+  volatile Runnable whenDeposed = () -> {};
   private final String node;
   private final History history;
   private final Path bulk;
@@ -111,6 +112,7 @@ final class Ledger implements Machine {
   public void deposed() {
     history.check(term != -1, node + " is deposed without leading");
     term = -1;
+    whenDeposed.run();
   }
 
   @Override

@@ -39,15 +39,16 @@ final class Driver {
   }
 
   boolean leads(long term) {
-    return term == leadingTerm && !resigned(term);
+    return term != NONE && term == leadingTerm && !resigned(term);
   }
 
   boolean resigned(long term) {
     return term == resignedTerm.get();
   }
 
-  void resign(long term) {
-    if (term == leadingTerm) {
+  /** Callers take turns, or a slow one could undo a later term's resignation with its own. */
+  synchronized void resign(long term) {
+    if (term != NONE && term == leadingTerm) {
       resignedTerm.set(term);
     }
   }
