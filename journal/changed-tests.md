@@ -85,4 +85,4 @@ Another reader judged the later changes in the same way. The three that were wea
 | `OnCallTest`, a lost page | A resolve with no output must be refused. One with an output must complete, and report the page. | Stricter. The old story passed while its runbook said that nobody was paged. |
 
 After that review, `UnusedArgsTest` moved two checks from notices to a step's write ([F81](bugs/F81.md)). A reader who did not write that found it rightly changed: the old ones asserted the bug.
-The simulator's rule on late retries, its excuse for a retry after any guess, and a mended story of a bad disk came after the review too, and have had no second reader.
+That reader also found the simulator's narrower excuses for redefinitions and resumes stricter, and so a story of a bad disk in `ParkingTest`.
