@@ -366,10 +366,9 @@ final class Parts {
     Topology topology = metadata.topology();
     if (topology != null) {
       if (!clock.isAgreed()) {
-        List<Long> others =
-            WorkerClocks.independent(
-                shards.workers().wallClocks(), network.self(), network.peers());
-        clock.witness(System.currentTimeMillis(), others);
+        var workers =
+            WorkerClocks.of(shards.workers().wallClocks(), network.self(), network.peers());
+        clock.witness(System.currentTimeMillis(), workers);
       }
       clock.align(Mesh.holdersIn(topology).size());
     }

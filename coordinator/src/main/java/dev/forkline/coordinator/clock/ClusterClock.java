@@ -64,7 +64,8 @@ public final class ClusterClock {
   private long slewedAt;
   private long waitingSince = Long.MAX_VALUE;
   private @Nullable Long recalled;
-  private List<Long> witnesses = List.of();
+  private WorkerClocks witnesses = WorkerClocks.NONE;
+  private long witnessedAt;
 
   /** How far apart the only two clocks are, while nothing tells which of them is right. */
   private volatile @Nullable Long tieMillis;
@@ -165,11 +166,11 @@ public final class ClusterClock {
    * Takes what the wall clocks say now, which counts only for a tie.
    *
    * @param own this machine's, which may have been set since the start
-   * @param others those of workers
    */
-  public synchronized void witness(long own, List<Long> others) {
+  public synchronized void witness(long own, WorkerClocks workers) {
     long at = monotonicMillis.getAsLong();
-    witnesses = others.stream().map(millis -> millis - at).toList();
+    witnesses = workers;
+    witnessedAt = at;
     if (!agreed && tieMillis != null && Math.abs(own - at - offset) > NEAR_MILLIS) {
       offset = own - at;
     }
@@ -214,11 +215,10 @@ public final class ClusterClock {
 
   /** It is never guessed: a slow clock swallows pages, and a fast one repeats them. */
   private void settleTie(long at, long earlier, long later) {
-    long forLater = witnesses.stream().filter(seen -> seen - earlier > later - seen).count();
-    long forEarlier = witnesses.size() - forLater;
+    long favour = witnesses.favour(witnessedAt + earlier, witnessedAt + later);
     boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
-    if (past || forLater != forEarlier || later - earlier <= MAX_SKEW_MILLIS) {
-      boolean takesLater = past || forLater > forEarlier;
+    if (past || favour != 0 || later - earlier <= MAX_SKEW_MILLIS) {
+      boolean takesLater = past || favour > 0;
       LOG.warn(
           "Only two coordinators answer, and their clocks differ by {} ms. The cluster takes the {} one. Set the other.",
           later - earlier,

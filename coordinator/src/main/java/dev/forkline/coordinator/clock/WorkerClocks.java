@@ -7,28 +7,51 @@ import dev.forkline.transport.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** Picks the workers whose wall clocks can say which of two coordinators has the right time. */
-public final class WorkerClocks {
-  private WorkerClocks() {}
+/**
+ * The workers' wall clocks that can say which of two coordinators has the right time. A worker that
+ * shares a machine with only one of them would just repeat its clock, whatever its user, container
+ * or settings.
+ *
+ * @param elsewhere those on other machines
+ * @param besideBoth those in the very place of both coordinators
+ */
+public record WorkerClocks(List<Long> elsewhere, List<Long> besideBoth) {
+  static final WorkerClocks NONE = new WorkerClocks(List.of(), List.of());
 
-  /**
-   * A worker that shares a machine with only one of the coordinators would just repeat its clock,
-   * whatever its user, container or settings. One in the very place of both favours neither.
-   */
-  public static List<Long> independent(Map<WorkerId, Long> clocks, Peer self, List<Peer> linked) {
-    var coordinators = new ArrayList<>(linked);
-    coordinators.add(self);
-    coordinators.removeIf(peer -> peer.role() != Role.COORDINATOR);
-    return clocks.entrySet().stream()
-        .filter(clock -> isImpartial(clock.getKey(), coordinators))
-        .map(Map.Entry::getValue)
-        .toList();
+  public static WorkerClocks of(Map<WorkerId, Long> clocks, Peer self, List<Peer> linked) {
+    List<String> coordinators =
+        Stream.concat(linked.stream(), Stream.of(self))
+            .filter(peer -> peer.role() == Role.COORDINATOR)
+            .map(Peer::incarnation)
+            .toList();
+    var elsewhere = new ArrayList<Long>();
+    var besideBoth = new ArrayList<Long>();
+    clocks.forEach(
+        (worker, millis) -> {
+          String own = worker.incarnation();
+          if (coordinators.stream().noneMatch(other -> Incarnations.sameHost(other, own))) {
+            elsewhere.add(millis);
+          } else if (coordinators.stream().allMatch(other -> Incarnations.samePlace(other, own))) {
+            besideBoth.add(millis);
+          }
+        });
+    return new WorkerClocks(elsewhere, besideBoth);
   }
 
-  private static boolean isImpartial(WorkerId worker, List<Peer> coordinators) {
-    String own = worker.incarnation();
-    return coordinators.stream().noneMatch(peer -> Incarnations.sameHost(peer.incarnation(), own))
-        || coordinators.stream().allMatch(peer -> Incarnations.samePlace(peer.incarnation(), own));
+  /**
+   * Above 0 if they speak for the later of two times, and below 0 if for the earlier.
+   *
+   * <p>Those beside both may share a wrong clock with either. They count only for the earlier time,
+   * which can be wrong by no more than the outage has lasted. The later can be wrong by any amount.
+   */
+  long favour(long earlier, long later) {
+    long lead = leadOfLater(elsewhere, earlier, later);
+    return lead != 0 ? lead : Math.min(0, leadOfLater(besideBoth, earlier, later));
+  }
+
+  private static long leadOfLater(List<Long> clocks, long earlier, long later) {
+    return clocks.stream().mapToLong(seen -> seen - earlier > later - seen ? 1 : -1).sum();
   }
 }

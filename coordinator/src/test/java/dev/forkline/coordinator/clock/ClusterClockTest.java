@@ -160,7 +160,7 @@ class ClusterClockTest {
   @ValueSource(longs = {DAY, -DAY, 1_000, -1_000})
   void ofTwoThatDisagreeTheOneThatMostWorkersAreNearWins(long error) {
     List<ClusterClock> two = afterALongOutage(error);
-    List<Long> workers = List.of(NOON + error, NOON - 30, NOON + 30);
+    var workers = new WorkerClocks(List.of(NOON + error, NOON - 30, NOON + 30), List.of());
     two.getFirst().witness(NOON + error, workers);
     two.getLast().witness(NOON, workers);
 
@@ -188,8 +188,32 @@ class ClusterClockTest {
     List<ClusterClock> two = afterALongOutage(error);
     run(30_000, two);
 
-    two.getFirst().witness(NOON + elapsed, List.of());
+    two.getFirst().witness(NOON + elapsed, WorkerClocks.NONE);
     run(1_000, two);
+
+    two.forEach(this::assertRight);
+  }
+
+  @Test
+  void aWorkerBesideBothDoesNotMakeAFastClockWin() {
+    List<ClusterClock> two = afterALongOutage(DAY);
+    var workers = new WorkerClocks(List.of(), List.of(NOON + DAY));
+    two.getFirst().witness(NOON + DAY, workers);
+    two.getLast().witness(NOON, workers);
+
+    run(600_000, two);
+
+    assertThat(two).noneMatch(ClusterClock::isAgreed);
+  }
+
+  @Test
+  void aWorkerBesideBothOutvotesAFastClock() {
+    List<ClusterClock> two = afterALongOutage(DAY);
+    var workers = new WorkerClocks(List.of(), List.of(NOON));
+    two.getFirst().witness(NOON + DAY, workers);
+    two.getLast().witness(NOON, workers);
+
+    run(11_000, two);
 
     two.forEach(this::assertRight);
   }

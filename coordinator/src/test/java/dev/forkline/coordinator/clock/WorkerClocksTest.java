@@ -20,8 +20,8 @@ class WorkerClocksTest {
   void aWorkerBesideOneOfTheTwoHasNoSay() {
     List<Peer> linked = List.of(on("b", Role.COORDINATOR), on("c", Role.WORKER));
 
-    assertThat(WorkerClocks.independent(CLOCKS, on("a", Role.COORDINATOR), linked))
-        .containsExactly(2L);
+    assertThat(WorkerClocks.of(CLOCKS, on("a", Role.COORDINATOR), linked))
+        .isEqualTo(new WorkerClocks(List.of(2L), List.of()));
   }
 
   @Test
@@ -34,15 +34,16 @@ class WorkerClocksTest {
             new WorkerId("elsewhere", "c.1.1.1000/2/0/0"), 3L);
     List<Peer> linked = List.of(on("b.1.1.1000", Role.COORDINATOR));
 
-    assertThat(WorkerClocks.independent(clocks, on("a.1.1.1000", Role.COORDINATOR), linked))
-        .containsExactly(3L);
+    assertThat(WorkerClocks.of(clocks, on("a.1.1.1000", Role.COORDINATOR), linked))
+        .isEqualTo(new WorkerClocks(List.of(3L), List.of()));
   }
 
   @Test
   void aWorkerBesideBothHas() {
     Peer coordinator = on("a", Role.COORDINATOR);
 
-    assertThat(WorkerClocks.independent(CLOCKS, coordinator, List.of(coordinator))).contains(0L);
+    assertThat(WorkerClocks.of(CLOCKS, coordinator, List.of(coordinator)).besideBoth())
+        .containsExactly(0L);
   }
 
   private static Peer on(String machine, Role role) {
