@@ -26,3 +26,6 @@ Any rule gives both the same answer, so it repeats a page in the first or loses 
 | Other alerts of the same sender show its clock. | There may be none, and `generatorURL` does not name a clock: a pair can share one external URL. |
 | No resolved notice came. | None comes in the second history either. |
 | The request's headers | Alertmanager sends no time in them. |
+| The end time of an earlier firing | It shows the sender's clock, but this may be the alert's first firing. |
+
+Another model checked this argument later, and found no gap. It rests on not trusting the sender's clock: trusting it would lose the page of the second history.

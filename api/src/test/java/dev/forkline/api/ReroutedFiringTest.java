@@ -1,11 +1,12 @@
 package dev.forkline.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
-import dev.forkline.testkit.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -129,7 +130,6 @@ class ReroutedFiringTest {
   }
 
   @Test
-  @KnownBug("F67")
   void norDoesItOnceTheRouteHasChangedToo() {
     deliverUnnoted("usual", PAGES);
     refuse(RELAPSE);
@@ -148,6 +148,72 @@ class ReroutedFiringTest {
     assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
     assertThat(resultOf(RELAPSE)).isEqualTo("started");
     assertThat(runbooksRun()).hasSize(2);
+  }
+
+  @Test
+  void itRunsOnceThoughItsRouteChangesAfterwards() {
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+    refuse(RELAPSE);
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+
+    routeTo("new", PAGES);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    assertThat(runbooksRun()).containsExactlyInAnyOrder("usual", "new");
+  }
+
+  @Test
+  void itRunsAlsoIfTheLaterOneHasHadItsWorkflowFirst() {
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
+  }
+
+  @Test
+  void aFiringThatIsReplacedBeforeItChoosesAnIdRunsOnceThoughItsRouteChanges() {
+    routeTo("usual", PAGES);
+    RIG.leader =
+        request -> {
+          if (request instanceof Request.AlertChooses) {
+            refuse(RELAPSE);
+          }
+          return null;
+        };
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+
+    routeTo("new", PAGES);
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+  }
+
+  @Test
+  void thePeerOfAPairWaitsForAWorkflowThatIsAboutToStart() {
+    routeTo("usual", PAGES);
+    refuse(RELAPSE);
+    heardAfter(Duration.ofSeconds(1));
+
+    team.post("/alertmanager", DELIVERY).expect(503);
+
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+  }
+
+  @Test
+  void itWaitsNoLongerThanThatTakes() {
+    routeTo("usual", PAGES);
+    refuse(RELAPSE);
+    heardAfter(Duration.ofSeconds(6));
+
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+    routeTo("new", PAGES);
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("started");
   }
 
   @Test
@@ -173,6 +239,17 @@ class ReroutedFiringTest {
     assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
   }
 
+  @Test
+  void alsoIfItsFailureWasNeverNoted() {
+    deliverUnnoted("usual", FAILS);
+    refuse(RELAPSE);
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
+
+    routeTo("mended", PAGES);
+
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
+  }
+
   @ParameterizedTest
   @CsvSource({"4, repeat", "6, started"})
   void withoutTheSendersClockItFiresStillIfNoDeliveryIsThatLate(long minutes, String result) {
@@ -189,6 +266,20 @@ class ReroutedFiringTest {
         };
 
     assertThat(resultOf(DELIVERY)).isEqualTo(result);
+  }
+
+  /** Deliveries seem to come this long after the present firing's first. */
+  private static void heardAfter(Duration time) {
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.AlertFires)) {
+            return null;
+          }
+          Firing real =
+              requireNonNull(((Reply.Heard) RIG.coordinator().ask(request).join()).firing());
+          return new Reply.Heard(
+              real.withSpan(real.lastedUntil(), real.firstHeardAt() + time.toMillis(), null));
+        };
   }
 
   private void refuse(String delivery) {

@@ -1,7 +1,6 @@
 package dev.forkline.api.alerts;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.core.codec.Formats;
@@ -11,7 +10,6 @@ import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +27,8 @@ final class AlertMemory {
    * @param noted the last workflow that the firing names, even if a restore has lost it
    * @param later whether it began after the delivered alert did, and nothing shows that they
    *     overlap
+   * @param own the id that the delivered start time has chosen as a firing of its own
+   * @param justHeard whether its first delivery may still be starting its workflow
    */
   record Known(
       long startsAt,
@@ -36,7 +36,12 @@ final class AlertMemory {
       long answeredAt,
       boolean possibleRepeat,
       @Nullable String noted,
-      boolean later) {}
+      boolean later,
+      @Nullable String own,
+      boolean justHeard) {}
+
+  /** About how long a delivery waits for a leader. */
+  private static final long STARTING_MILLIS = 5_000;
 
   private final Coordinator coordinator;
   private final CatalogAlerts catalogAlerts;
@@ -62,9 +67,7 @@ final class AlertMemory {
                 Alert.MAX_AGE_MILLIS,
                 inThirdFormat() ? alert.seenAt() : null));
     boolean apart = firing != null && !outlastsTheStartOf(firing);
-    if (firing != null
-        && apart
-        && requireNonNullElse(firing.earlierStarts(), List.of()).contains(alert.startsAt())) {
+    if (firing != null && apart && firing.answeredEarlier(alert.startsAt())) {
       return null;
     }
     if (firing != null && firing.chosen() != null) {
@@ -76,6 +79,11 @@ final class AlertMemory {
     }
     long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
     boolean later = apart && alert.startsAt() < startsAt;
+    String own = firing == null ? null : firing.chosenEarlier(alert.startsAt());
+    boolean justHeard =
+        firing != null
+            && inThirdFormat()
+            && firing.lastHeardAt() - firing.firstHeardAt() < STARTING_MILLIS;
     Firing.Response stored = firing == null ? null : firing.response();
     Firing.Response response =
         stored != null
@@ -90,12 +98,13 @@ final class AlertMemory {
                 || (firing != null && firing.firstHeardAt() < restore.at()));
     // A failure is not final, since the workflow can be resumed.
     if (response == null || (response.status().isEnded() && response.status() != Status.FAILED)) {
-      return new Known(startsAt, response, Fate.LONG_AGO, beforeRestore, noted, later);
+      return new Known(
+          startsAt, response, Fate.LONG_AGO, beforeRestore, noted, later, own, justHeard);
     }
     Fate fate = fate(response.workflow());
     if (fate == null && beforeRestore) {
       // A backup copies its shards in turn, so it can hold the response without the workflow.
-      return new Known(startsAt, null, Fate.LONG_AGO, true, noted, later);
+      return new Known(startsAt, null, Fate.LONG_AGO, true, noted, later, own, justHeard);
     }
     // If its id has gone before any repeat saw how it ended, it may have paged nobody.
     Fate last = fate == null ? new Fate(null, Status.FAILED, Fate.LONG_AGO) : fate;
@@ -103,7 +112,8 @@ final class AlertMemory {
     if (!response.equals(stored)) {
       answered(startsAt, response);
     }
-    return new Known(startsAt, response, last.startedAt(), beforeRestore, noted, later);
+    return new Known(
+        startsAt, response, last.startedAt(), beforeRestore, noted, later, own, justHeard);
   }
 
   /** Whether the delivery shows that its alert still fired once this firing had begun. */
@@ -122,17 +132,21 @@ final class AlertMemory {
   /**
    * The id under which to start the firing's next workflow. Deliveries whose routes differ get the
    * same one, so that its shard lets only one of them start anything.
+   *
+   * @param noted the last workflow that the firing was seen to name
+   * @return null if the firing has had its workflow meanwhile, and has been replaced
    */
-  String choose(Known known, String wanted) {
+  @Nullable String choose(long startsAt, @Nullable String noted, String wanted) {
     Firing firing =
-        inThirdFormat()
-            ? tell(new Request.AlertChooses(key, known.startsAt(), known.noted(), wanted))
-            : null;
-    if (firing == null || firing.startsAt() != known.startsAt()) {
+        inThirdFormat() ? tell(new Request.AlertChooses(key, startsAt, noted, wanted)) : null;
+    if (firing == null) {
       return wanted;
     }
+    if (firing.startsAt() != startsAt) {
+      return firing.answeredEarlier(startsAt) ? null : firing.chosenEarlier(startsAt);
+    }
     Firing.Response last = firing.response();
-    return last != null && !last.workflow().equals(known.noted())
+    return last != null && !last.workflow().equals(noted)
         ? last.workflow()
         : requireNonNull(firing.chosen());
   }

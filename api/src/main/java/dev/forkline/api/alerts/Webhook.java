@@ -1,5 +1,7 @@
 package dev.forkline.api.alerts;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
@@ -104,38 +106,55 @@ public final class Webhook {
       return new Taken(alert.fingerprint(), Result.REPEAT, null);
     }
     Firing.Response response = known.response();
-    if (response != null
-        && (response.runbook().equals(route.runbook()) || response.status() != Status.FAILED)) {
+    boolean ofItsOwn = known.later() && known.own() != null;
+    if (!ofItsOwn && response != null && settles(response, route)) {
       return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
     }
-    // An earlier firing is forgotten if the next came before its workflow was noted.
-    String own = alert.workflowId(route.runbook(), alert.startsAt());
+    // An earlier firing may have had a workflow that was never noted.
+    String own =
+        requireNonNullElse(known.own(), alert.workflowId(route.runbook(), alert.startsAt()));
     Fate ownFate = alert.startsAt() == known.startsAt() ? null : memory.fate(own);
     if (ownFate != null
-        && (known.later() || response == null || ownFate.status() != Status.FAILED)) {
+        && (known.later()
+            || (response == null
+                ? settles(ownFate.asResponse(own), route)
+                : ownFate.status() != Status.FAILED))) {
       return new Taken(alert.fingerprint(), Result.REPEAT, own);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
     Json input = input(exchange, route, alert);
-    if (known.later()) {
-      // It may be a firing of its own, so the later one is still owed its workflow.
-      var ownKey = new WorkflowKey(exchange.namespace(), own);
-      boolean started = start(exchange, ownKey, route, alert, input, known.possibleRepeat());
-      return new Taken(alert.fingerprint(), started ? Result.STARTED : Result.REPEAT, own);
+    if (known.later() && !ofItsOwn && response == null && known.justHeard()) {
+      // It may be the other server of a pair, and is a repeat once that workflow has started.
+      return new AlertResults.Postponed("The alert's workflow is being started. Ask again.");
     }
-    String wanted = idFor(memory, alert.workflowId(route.runbook(), known.startsAt()), known);
-    String id = memory.choose(known, wanted);
+    // An earlier start time may be a firing of its own, so the later one stays owed its workflow.
+    long startsAt = known.later() ? alert.startsAt() : known.startsAt();
+    String id =
+        known.later()
+            ? memory.choose(startsAt, null, own)
+            : memory.choose(
+                startsAt,
+                known.noted(),
+                idFor(memory, alert.workflowId(route.runbook(), startsAt), known));
+    if (id == null) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, null);
+    }
     var key = new WorkflowKey(exchange.namespace(), id);
     if (start(exchange, key, route, alert, input, known.possibleRepeat())) {
-      memory.answered(known.startsAt(), new Firing.Response(route.runbook(), id, Status.RUNNING));
+      memory.answered(startsAt, new Firing.Response(route.runbook(), id, Status.RUNNING));
       return new Taken(alert.fingerprint(), Result.STARTED, id);
     }
     // Another delivery came first, perhaps with another runbook.
     Fate fate = memory.fate(id);
     if (fate != null) {
-      memory.answered(known.startsAt(), fate.asResponse(id));
+      memory.answered(startsAt, fate.asResponse(id));
     }
     return new Taken(alert.fingerprint(), Result.REPEAT, id);
+  }
+
+  /** Only another runbook follows a workflow, and only one that has failed. */
+  private static boolean settles(Firing.Response response, AlertRoute route) {
+    return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
   }
 
   /**

@@ -42,17 +42,40 @@ final class Firings {
     long startsAt = notice.startsAt();
     Firing known = latest(notice.key());
     if (known == null || !continues(known, startsAt, now)) {
-      known =
-          new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null)
-              .withStarts(startsAt, null, known == null ? null : answeredStarts(known));
+      var next = new Firing(notice.key(), startsAt, startsAt, startsAt, now, now, null);
+      known = known == null ? next : replace(known, next);
     }
     if (startsAt != known.startsAt()
         && startsAt != known.latestStartsAt()
-        && !isAnEarlierStart(known, startsAt)) {
+        && !known.answeredEarlier(startsAt)) {
       known = known.withStarts(startsAt, otherStarts(known, startsAt), known.earlierStarts());
     }
     long until = Math.max(known.lastedUntil(), lastedUntil(known, notice, now));
     return keep(known.withSpan(until, now, until == RESOLVED ? revivedAt(known, now) : null));
+  }
+
+  /** The new firing takes over what keeps a late delivery of the others from running again. */
+  private Firing replace(Firing over, Firing next) {
+    Firing heir =
+        next.withStarts(next.startsAt(), null, answeredStarts(over))
+            .withEarlierChoices(over.earlierChoices());
+    String chosen = over.chosen();
+    if (over.response() == null && chosen != null) {
+      for (long start : startsOf(over)) {
+        // An earlier one may be that of another firing, which must not take this one's place.
+        heir = start < over.startsAt() ? heir : withChoice(heir, start, chosen);
+      }
+    }
+    return heir.withWorkflows(null, heir.chosenEarlier(next.startsAt()));
+  }
+
+  private static Firing withChoice(Firing known, long startsAt, String workflow) {
+    if (known.answeredEarlier(startsAt) || known.chosenEarlier(startsAt) != null) {
+      return known;
+    }
+    var choices = new ArrayList<>(requireNonNullElse(known.earlierChoices(), List.of()));
+    choices.addFirst(new Firing.Choice(startsAt, workflow));
+    return known.withEarlierChoices(choices.stream().limit(KEPT_EARLIER_STARTS).toList());
   }
 
   /** Until when this notice shows the firing to have lasted, on the sender's clock. */
@@ -81,14 +104,15 @@ final class Firings {
     if (!context.hasFormat(Formats.THIRD) || over.response() == null) {
       return over.earlierStarts();
     }
-    var starts = new ArrayList<>(List.of(over.startsAt(), over.latestStartsAt()));
-    starts.addAll(requireNonNullElse(over.otherStarts(), List.of()));
+    var starts = new ArrayList<>(startsOf(over));
     starts.addAll(requireNonNullElse(over.earlierStarts(), List.of()));
     return starts.stream().distinct().limit(KEPT_EARLIER_STARTS).toList();
   }
 
-  private static boolean isAnEarlierStart(Firing known, long startsAt) {
-    return known.earlierStarts() != null && known.earlierStarts().contains(startsAt);
+  private static List<Long> startsOf(Firing firing) {
+    var starts = new ArrayList<>(List.of(firing.startsAt(), firing.latestStartsAt()));
+    starts.addAll(requireNonNullElse(firing.otherStarts(), List.of()));
+    return starts;
   }
 
   /** Those to keep once {@code next} has become the latest. */
@@ -105,14 +129,12 @@ final class Firings {
   private static boolean continues(Firing known, long startsAt, long now) {
     // What began earlier and still fires covers the known firing, unless that lies in the future.
     return isAStartOf(known, startsAt)
-        || isAnEarlierStart(known, startsAt)
+        || known.answeredEarlier(startsAt)
         || (startsAt < known.lastedUntil() && known.startsAt() <= now);
   }
 
   private static boolean isAStartOf(Firing known, long startsAt) {
-    return startsAt == known.startsAt()
-        || startsAt == known.latestStartsAt()
-        || (known.otherStarts() != null && known.otherStarts().contains(startsAt));
+    return startsOf(known).contains(startsAt);
   }
 
   /** A notice that was held up for longer than expected may have overstated how long it lasted. */
@@ -129,8 +151,10 @@ final class Firings {
 
   Reply on(Request.AlertChooses proposal) {
     Firing known = latest(proposal.key());
+    if (known != null && known.startsAt() != proposal.startsAt()) {
+      return keep(withChoice(known, proposal.startsAt(), proposal.workflow()));
+    }
     return known == null
-            || known.startsAt() != proposal.startsAt()
             || known.chosen() != null
             || (known.response() != null && !known.response().workflow().equals(proposal.after()))
         ? new Reply.Heard(known)

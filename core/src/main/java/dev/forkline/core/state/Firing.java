@@ -3,6 +3,7 @@ package dev.forkline.core.state;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierStarts those of the alert's firings before this one, which had their workflows
  * @param chosen the id of its next workflow, from before that starts until it is the response
  * @param revivedAt when it was first heard firing after its resolved notice, on the cluster's clock
+ * @param earlierChoices of the alert's other firings, whose workflows may or may not have started
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -33,7 +35,8 @@ public record Firing(
     @Since(Formats.THIRD) @Nullable List<Long> otherStarts,
     @Since(Formats.THIRD) @Nullable List<Long> earlierStarts,
     @Since(Formats.THIRD) @Nullable String chosen,
-    @Since(Formats.THIRD) @Nullable Long revivedAt) {
+    @Since(Formats.THIRD) @Nullable Long revivedAt,
+    @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices) {
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
   private static final int KEPT_DAYS = 30;
@@ -57,12 +60,32 @@ public record Firing(
         null,
         null,
         null,
+        null,
         null);
   }
 
   /** The firing's workflow, with its status when that was last looked at. */
   @Since(Formats.SECOND)
   public record Response(String runbook, String workflow, Status status) {}
+
+  /** The id of the workflow of the firing that began at {@code startsAt}. */
+  @Since(Formats.THIRD)
+  public record Choice(long startsAt, String workflow) {}
+
+  /** Whether another firing of the alert began then, and has had its workflow. */
+  public boolean answeredEarlier(long start) {
+    return earlierStarts != null && earlierStarts.contains(start);
+  }
+
+  /** The id that another firing of the alert has chosen, if one began then. */
+  public @Nullable String chosenEarlier(long start) {
+    return Stream.ofNullable(earlierChoices)
+        .flatMap(List::stream)
+        .filter(choice -> choice.startsAt() == start)
+        .map(Choice::workflow)
+        .findFirst()
+        .orElse(null);
+  }
 
   /** When a store may drop it. It moves once a day, however often the alert is repeated. */
   public long expiresAt() {
@@ -81,7 +104,8 @@ public record Firing(
         otherStarts,
         earlierStarts,
         next,
-        revivedAt);
+        revivedAt,
+        earlierChoices);
   }
 
   public Firing withStarts(long latest, @Nullable List<Long> others, @Nullable List<Long> earlier) {
@@ -96,7 +120,8 @@ public record Firing(
         others,
         earlier,
         chosen,
-        revivedAt);
+        revivedAt,
+        earlierChoices);
   }
 
   public Firing withSpan(long until, long heardAt, @Nullable Long revived) {
@@ -111,6 +136,23 @@ public record Firing(
         otherStarts,
         earlierStarts,
         chosen,
-        revived);
+        revived,
+        earlierChoices);
+  }
+
+  public Firing withEarlierChoices(@Nullable List<Choice> choices) {
+    return new Firing(
+        alert,
+        startsAt,
+        latestStartsAt,
+        lastedUntil,
+        firstHeardAt,
+        lastHeardAt,
+        response,
+        otherStarts,
+        earlierStarts,
+        chosen,
+        revivedAt,
+        choices);
   }
 }

@@ -239,6 +239,50 @@ class FiringsTest {
   }
 
   @Test
+  void aFiringKeepsItsIdWhenOthersHaveReplacedIt() {
+    fires(START);
+    chooses(null, "first");
+    story.pass(2 * MINUTE);
+    fires(START + MINUTE);
+    page(START + 2 * MINUTE);
+    story.failOver();
+
+    assertThat(chooses(null, "other").chosenEarlier(START)).isEqualTo("first");
+    story.ask(new Request.AlertResolved(ALERT, START + 2 * MINUTE));
+    assertThat(fires(START).chosen()).isEqualTo("first");
+  }
+
+  @Test
+  void anEarlierStartDoesNotInheritTheIdOfTheFiringThatItWasHeardUnder() {
+    fires(START);
+    chooses(null, "first");
+    fires(START - MINUTE);
+    story.pass(MINUTE);
+
+    assertThat(fires(START + MINUTE).earlierChoices())
+        .containsExactly(new Firing.Choice(START, "first"));
+  }
+
+  @Test
+  void aFiringThatHadItsWorkflowAndWasReplacedChoosesNoOther() {
+    page(START);
+    story.pass(MINUTE);
+    fires(START + MINUTE);
+
+    assertThat(chooses(null, "late").earlierChoices()).isNull();
+  }
+
+  @Test
+  @KnownBug("F78")
+  void thePeerOfAPairOfServersMayHaveSeenItLater() {
+    page(START);
+    fires(START, START);
+    story.pass(7000);
+
+    assertThat(fires(START + 7000, START + 7000).response()).isEqualTo(PAGED);
+  }
+
+  @Test
   void lateWordOfAFailureDoesNotHideTheWorkflowThatFollowed() {
     var next = new Firing.Response("s", "s.c6.1", Status.RUNNING);
     page(START);
