@@ -31,9 +31,9 @@ public record WorkerClocks(List<Long> elsewhere, List<Long> besideBoth) {
     clocks.forEach(
         (worker, millis) -> {
           String own = worker.incarnation();
-          if (coordinators.stream().noneMatch(other -> Incarnations.sameHost(other, own))) {
+          if (coordinators.stream().noneMatch(other -> Incarnations.sameHost(own, other))) {
             elsewhere.add(millis);
-          } else if (coordinators.stream().allMatch(other -> Incarnations.samePlace(other, own))) {
+          } else if (coordinators.stream().allMatch(other -> Incarnations.samePlace(own, other))) {
             besideBoth.add(millis);
           }
         });
