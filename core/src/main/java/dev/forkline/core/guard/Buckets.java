@@ -27,6 +27,7 @@ final class Buckets {
   private final Lending lending;
   private Quota quota;
   private long filledAt;
+  private boolean heardFromAll;
 
   /** When the buckets that this ledger has not heard of will be full. */
   private final long restFullAt;
@@ -54,9 +55,16 @@ final class Buckets {
 
   private double level(long fullAt) {
     double perMilli = quota.rate() / 1_000;
-    return Math.max(
-        -Lending.AHEAD_MILLIS * perMilli,
-        quota.burst() - Math.max(0, fullAt - filledAt) * perMilli);
+    long ahead = Lending.AHEAD_MILLIS + (quota.hasRareTokens() ? Lending.LENT_SLACK_MILLIS : 0);
+    return Math.max(-ahead * perMilli, quota.burst() - Math.max(0, fullAt - filledAt) * perMilli);
+  }
+
+  /** Every leader has said which rare tokens it holds, so the others were spent by now. */
+  void heardFromAll() {
+    if (quota.hasRareTokens() && !heardFromAll) {
+      heardFromAll = true;
+      buckets.values().forEach(bucket -> bucket.free = Math.max(0, bucket.free));
+    }
   }
 
   private Bucket bucket(String key) {
@@ -122,7 +130,7 @@ final class Buckets {
     }
     var transfers = new LinkedHashMap<Holder, List<Transfer>>();
     users.forEach((key, holders) -> share(key, holders, counted, transfers, now));
-    lending.end(fullAt(Long.MIN_VALUE, now), quota, now);
+    lending.end(fullAt(Long.MIN_VALUE, now), key -> held(key, all) > 0, quota, now);
     return transfers;
   }
 

@@ -92,6 +92,9 @@ final class Ledger {
     news = false;
     buckets.fill(quota, roll.holders(), now);
     roll.review(live, quota, now);
+    if (roll.isComplete()) {
+      buckets.heardFromAll();
+    }
     vouching.review(roll.holders(), now);
     lending.begin(now);
     closed = roll.isAtRest(quota) && buckets.areAllFull(now);

@@ -1,4 +1,5 @@
 package dev.forkline.core.guard;
+import java.util.function.Predicate;
 
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,8 +23,14 @@ final class Lending {
   private static final long SHORTEST_LEAVE_MILLIS = 400;
   private static final long LONGEST_LEAVE_MILLIS = 4_000;
 
-  /** A token that a node holds keeps its bucket from filling, so the log must be kept up. */
+  /** How far the log runs ahead of a bucket, so that not every round needs an entry. */
   private static final long SLACK_MILLIS = 1_000;
+
+  /**
+   * The same while a token is lent. It keeps its bucket from filling until its call leaves, which
+   * waits for a commit if it is a write, and the next keeper cannot learn when that was.
+   */
+  static final long LENT_SLACK_MILLIS = Pacing.LEASE_MILLIS;
 
   private record Entry(Map<String, Integer> tokens, long leaveUntil) {}
 
@@ -91,13 +98,16 @@ final class Lending {
     return taken;
   }
 
-  /** Ends the round. {@code fullAt} has each bucket, as if all that is lent were spent. */
-  void end(Map<String, Long> fullAt, Quota quota, long now) {
+  /**
+   * Ends the round. {@code fullAt} has each bucket, as if all that is lent were spent, and {@code
+   * isHeld} says whether a node holds a token of it.
+   */
+  void end(Map<String, Long> fullAt, Predicate<String> isHeld, Quota quota, long now) {
     if (inFlight != null || quota.rate() == 0) {
       return;
     }
     if (quota.hasRareTokens()) {
-      logEach(fullAt, quota, now);
+      logEach(fullAt, isHeld, quota, now);
       return;
     }
     boolean lent = fullAt.values().stream().anyMatch(at -> at > now);
@@ -109,12 +119,14 @@ final class Lending {
     }
   }
 
-  private void logEach(Map<String, Long> fullAt, Quota quota, long now) {
+  private void logEach(Map<String, Long> fullAt, Predicate<String> isHeld, Quota quota, long now) {
     lacking.values().removeIf(tokens -> tokens <= 0);
     var wanted = new TreeMap<String, Long>();
     fullAt.forEach(
         (key, at) -> wanted.put(key, at + quota.millisToEarn(lacking.getOrDefault(key, 0))));
     wanted.values().removeIf(at -> at <= now);
+    wanted.replaceAll(
+        (key, at) -> lacking.containsKey(key) || isHeld.test(key) ? at + LENT_SLACK_MILLIS : at);
     ToLongFunction<String> ahead =
         key -> Math.max(now, logged.getOrDefault(key, now)) - wanted.getOrDefault(key, now);
     boolean behind = wanted.keySet().stream().anyMatch(key -> ahead.applyAsLong(key) < 0);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A write holds its token while its intent commits, and its bucket does not fill meanwhile. */
@@ -40,7 +39,6 @@ class LateTokenTest {
   }
 
   @Test
-  @KnownBug("F77")
   void alsoIfItsKeeperChangesJustThen() {
     assertThat(gap(true)).isBetween(3_900L, 6_000L);
   }
