@@ -3,7 +3,6 @@ package dev.forkline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.sim.world.Race;
-import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -22,12 +21,6 @@ class SimulationTest {
   @Tag("long")
   void promisesHoldInManyMoreSeedsThatReachEveryRace() {
     assertThat(kept(2_000, 50_000).unreached()).isEmpty();
-  }
-
-  @Test
-  @KnownBug(value = "F85", race = true)
-  void aRefusalOfAnEarlyReadOutlastsItsLeader() {
-    var _ = kept(94_871, 1);
   }
 
   private static Campaign kept(long first, long count) {

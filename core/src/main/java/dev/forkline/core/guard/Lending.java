@@ -1,8 +1,8 @@
 package dev.forkline.core.guard;
-import java.util.function.Predicate;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -630,7 +630,10 @@ final class Call implements Outlook.Call {
   List<Attempt> retire(boolean used) {
     retired = true;
     stopSeeking();
-    forgetRefusal();
+    // While its step is still to come, the worker keeps a running pause for the next leader.
+    if (reads.pauses.endOf(version) <= context.now()) {
+      forgetRefusal();
+    }
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
     for (Attempt attempt : attempts) {

@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   private static final int MAX_DISCARDS_KEPT = 100;
 
+  /** Workers and leaders both read their clocks in whole milliseconds. */
+  private static final long AGE_ERROR_MILLIS = 2;
+
   private final Context context;
   private final Attempts attempts;
   private final Map<Version, Call> calls = new LinkedHashMap<>(4);
@@ -249,9 +252,7 @@ final class Reads {
   /** Takes over an earlier leader's read, unless no step could use it. */
   boolean adopt(WorkerId worker, FromWorker.HeldRead held, long sentAt) {
     Version version = held.version();
-    if (!version.nonce().equals(prefix.submission().nonce())
-        || version.step() < prefix.length()
-        || held.call().term() < serialTerm) {
+    if (!version.nonce().equals(prefix.submission().nonce()) || version.step() < prefix.length()) {
       return false;
     }
     Step step = prefix.runbook().steps().get(version.step());
@@ -259,8 +260,7 @@ final class Reads {
     long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
     Pause pause = outcome == null ? null : Pause.in(outcome);
     boolean matters =
-        outcome == null
-            || outcome instanceof Outcome.Succeeded
+        ((outcome == null || outcome instanceof Outcome.Succeeded) && !isOutOfSerialOrder(held))
             || (pause != null && pause.endsAt(repliedBy) > context.now());
     if (!matters || !isCurrent(version)) {
       return false;
@@ -285,6 +285,13 @@ final class Reads {
       call.onEnded(attempt, outcome);
     }
     return true;
+  }
+
+  /** Whether serial mode has used a reply, for an earlier step, that is newer than this read. */
+  private boolean isOutOfSerialOrder(FromWorker.HeldRead held) {
+    long sentBy = context.now() - held.ageMillis() + AGE_ERROR_MILLIS + context.seat.skewMillis();
+    return prefix.submission().mode() == Mode.SERIAL
+        && (held.call().term() < serialTerm || sentBy < prefix.confirmedAt());
   }
 
   /** Drops the calls of the steps up to {@code step}: those it used, and all its refuted ones. */

@@ -336,6 +336,27 @@ class RetryTimeTest {
   }
 
   @Test
+  void aWorkerKeepsAnEarlyReadsPauseWhileItsWorkflowRests() {
+    var story = started("{id: one, tool: logs}, {id: rest, wait: 1s}, {id: two, tool: metrics}");
+    story.stage.planning = true;
+    story.guess("a", "two", "{}");
+    story.stage.planning = false;
+    ToWorker.Read early = story.readsOf("two").getFirst();
+    CallId id = early.call().id();
+    story.failOver(new FromWorker.HeldRead(id, early.version(), false, 0, refusal(3_000), 0));
+    story.reply("one", "1");
+    story.pass(900);
+
+    assertThat(story.otherOrders)
+        .noneMatch(order -> order instanceof ToWorker.Forget(var calls) && calls.contains(id));
+    story.failOver(new FromWorker.HeldRead(id, early.version(), false, 900, refusal(3_000), 0));
+    story.pass(2_099);
+    assertThat(story.readsOf("two")).hasSize(1);
+    story.pass(1);
+    assertThat(story.readsOf("two")).hasSize(2);
+  }
+
+  @Test
   void aWaitForAnotherWorkflowsCallCountsOnce() {
     var story = new Story("steps: [{id: look, tool: metrics, timeout: 5s, retry_for: 10s}]");
     story.submit("a");
