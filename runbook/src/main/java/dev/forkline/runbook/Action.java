@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
@@ -58,7 +59,8 @@ sealed interface Action {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        return new Demand.Calls(List.of(invocation(bindings, speller(bindings))), false);
+        KeySpeller speller = speller(MissingNode.getInstance(), bindings);
+        return new Demand.Calls(List.of(invocation(bindings, speller)), false);
       }
       JsonNode items = forEach.render(bindings);
       if (!items.isArray()) {
@@ -79,7 +81,7 @@ sealed interface Action {
       Ration.spendHere(items.size() * Ration.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
       var roster = new ArrayList<Roster.Item>();
-      KeySpeller speller = speller(bindings);
+      KeySpeller speller = speller(items, bindings);
       long bytes = 0;
       for (int index = 0; index < items.size(); index++) {
         String error = null;
@@ -109,8 +111,8 @@ sealed interface Action {
           continuesPerItem ? new Roster(List.copyOf(roster)) : null);
     }
 
-    private @Nullable KeySpeller speller(ScopeBindings bindings) {
-      return sharedKey == null ? null : new KeySpeller(sharedKey, bindings);
+    private @Nullable KeySpeller speller(JsonNode items, ScopeBindings bindings) {
+      return sharedKey == null ? null : new KeySpeller(sharedKey, forEach, items, bindings);
     }
 
     private Invocation invocation(ScopeBindings bindings, @Nullable KeySpeller speller) {

@@ -48,10 +48,15 @@ record ScopeBindings(
     return new ScopeBindings(scope, outline, position, unknownIsNull, item, at, budget);
   }
 
+  ScopeBindings in(Dialect other) {
+    return new ScopeBindings(
+        scope.in(other), outline, position, unknownIsNull, local, index, budget);
+  }
+
   @Override
   public JsonNode get(Variable variable) {
     return switch (variable) {
-      case INPUT -> scope.inputs().withNullsForAbsent(open(scope.input()), dialect());
+      case INPUT -> scope.runbook().inputs().withNullsForAbsent(open(scope.input()), dialect());
       case WORKFLOW -> scope.workflow();
       case INDEX -> IntNode.valueOf(index);
       case STEPS -> {
@@ -106,7 +111,7 @@ record ScopeBindings(
     return view == null ? NullNode.getInstance() : open(view);
   }
 
-  private static JsonNode open(JsonNode view) {
+  static JsonNode open(JsonNode view) {
     LazyView lazy = LazyView.in(view);
     if (lazy == null) {
       return view;

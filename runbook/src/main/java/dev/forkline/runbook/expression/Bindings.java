@@ -16,6 +16,11 @@ public interface Bindings {
     return null;
   }
 
+  /** The value at the end of a path, or a missing node where a miss is allowed. */
+  default JsonNode follow(Access access) {
+    return access.follow(this);
+  }
+
   default Dialect dialect() {
     return Dialect.ORIGINAL;
   }

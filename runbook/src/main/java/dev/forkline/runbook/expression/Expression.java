@@ -150,7 +150,7 @@ public final class Expression {
     }
     try {
       return program == null
-          ? bindings.budget().hold(bindings.budget().read(accesses.getFirst().follow(bindings)))
+          ? bindings.budget().hold(bindings.budget().read(bindings.follow(accesses.getFirst())))
           : toJson.apply(run(program, bindings));
     } catch (Ration.RanOut e) {
       throw Ration.ranOut();
@@ -232,7 +232,7 @@ public final class Expression {
 
     private JsonNode follow(Access access) {
       try {
-        return access.follow(bindings);
+        return bindings.follow(access);
       } catch (ExpressionException e) {
         throw e;
       } catch (RuntimeException e) {
