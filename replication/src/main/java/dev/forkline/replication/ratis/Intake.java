@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
@@ -25,6 +26,7 @@ final class Intake {
   private final Owner owner;
   private volatile Future<?> writing = CompletableFuture.completedFuture(null);
   private volatile long writingSinceNanos;
+  private volatile boolean passingEntries;
   private volatile long leaderCommit = Long.MAX_VALUE;
 
   Intake(RaftServer.Division division, Owner owner) {
@@ -40,6 +42,11 @@ final class Intake {
   /** Or a replica that takes no request would believe that it lacks nothing. */
   synchronized void hearOfCommit(long index) {
     leaderCommit = Math.max(leaderCommit, index);
+  }
+
+  /** Whether Ratis may have accepted entries that are not in its log yet. */
+  boolean isPassingEntries() {
+    return passingEntries;
   }
 
   long writingMillis() {
@@ -60,12 +67,20 @@ final class Intake {
     long end = request.getEntriesCount() - 1L;
     end += request.hasPreviousLog() ? request.getPreviousLog().getIndex() + 1 : 0;
     AppendEntriesRequestProto news = withoutKnownEntries(request, end);
-    if (overwrites(news) && !cutBefore(news)) {
+    // Until it is in the leader's term, this replica may lead, and log entries that must be cut.
+    boolean mayLead = term < news.getLeaderTerm();
+    if (news.getEntriesCount() > 0 && (mayLead || overwrites(news)) && !cutBefore(news)) {
       return new Message.Busy();
     }
-    var result = division.getRaftServer().appendEntriesAsync(news);
-    writing = result;
-    if (!finishes(result)) {
+    CompletableFuture<AppendEntriesReplyProto> result;
+    passingEntries = news.getEntriesCount() > 0;
+    try {
+      result = division.getRaftServer().appendEntriesAsync(news);
+    } finally {
+      passingEntries = false;
+    }
+    writing = result.thenAccept(reply -> checkTookTheMembersOf(news, reply));
+    if (!finishes(writing)) {
       return new Message.Busy();
     }
     // Ratis appends outside its lock, so a vote may have been given on the log without these.
@@ -78,7 +93,6 @@ final class Intake {
     AppendEntriesReplyProto reply = result.join();
     return switch (reply.getResult()) {
       case SUCCESS -> {
-        checkTookTheMembersOf(news);
         leaderCommit = request.getLeaderCommit();
         // Entries from our own time as leader can be in the log and not yet on the disk.
         yield new Message.Appended(Math.min(end, division.getRaftLog().getFlushIndex()));
@@ -89,8 +103,7 @@ final class Intake {
   }
 
   private boolean overwrites(AppendEntriesRequestProto news) {
-    return news.getEntriesCount() > 0
-        && news.getEntries(0).getIndex() < division.getRaftLog().getNextIndex();
+    return news.getEntries(0).getIndex() < division.getRaftLog().getNextIndex();
   }
 
   /**
@@ -115,6 +128,7 @@ final class Intake {
     synchronized (division) { // Ratis changes its term and its role under this lock.
       if (heard.join().getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
           && division.getInfo().getCurrentTerm() == news.getLeaderTerm()
+          && overwrites(news)
           && from > log.getLastCommittedIndex()) {
         writing = cut(log, from);
       }
@@ -134,13 +148,17 @@ final class Intake {
   }
 
   /** A replica that counted by other members than its log's could lead beside the real leader. */
-  private void checkTookTheMembersOf(AppendEntriesRequestProto news) throws IOException {
+  private void checkTookTheMembersOf(
+      AppendEntriesRequestProto news, AppendEntriesReplyProto reply) {
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      return;
+    }
     long taken = division.getRaftConf().getLogEntryIndex();
     for (LogEntryProto entry : news.getEntriesList()) {
       if (entry.hasConfigurationEntry() && entry.getIndex() > taken) {
         var e = new IOException("Ratis has forgotten the members of entry " + entry.getIndex());
-        owner.failed(e);
-        throw e;
+        owner.failed(e); // The request may have been answered as busy already.
+        throw new CompletionException(e);
       }
     }
   }
