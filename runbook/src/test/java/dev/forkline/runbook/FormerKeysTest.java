@@ -44,6 +44,10 @@ class FormerKeysTest {
           headers[?'X-Level'] in ['a', 'b'] -> true -> k/false?
           body.?level == 'high' && status == 200 -> true -> k/false?
           body.?level == 'high' || body.?level.hasValue() -> true -> ``
+          body.?level == 'high' && body.pods.exists(p, p.?up == true) -> true -> k/false?
+          body.?pods.orValue([]).map(p, p.name).join() -> 'x' -> ``
+          cel.bind(l, body.?level, l == 'high') -> true -> ``
+          body.?level.optMap(l, l + '!').orValue('') -> 'x!' -> ``
           body.?level.orValue('low') -> 'high' -> ``
           body.?level.orValue('') == 'high' -> true -> ``
           body.?level == optional.of('high') -> true -> ``

@@ -71,7 +71,9 @@ final class Hoisting {
 
   /** The slot that a name stands for, or -1. */
   static int slot(String name) {
-    return name.startsWith(SLOT_PREFIX) ? Integer.parseInt(name, 1, name.length(), 10) : -1;
+    // The library names a loop's result "@result".
+    boolean isSlot = name.startsWith(SLOT_PREFIX) && Character.isDigit(name.charAt(1));
+    return isSlot ? Integer.parseInt(name, 1, name.length(), 10) : -1;
   }
 
   private void visit(CelMutableExpr node, Set<String> locals, Purpose purpose) {
