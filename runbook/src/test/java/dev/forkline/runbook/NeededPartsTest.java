@@ -33,6 +33,8 @@ class NeededPartsTest {
           (input.b ? steps.w : []).map(t, t.id)               | /id
           steps.w[input.n].id                                 | /id
           [steps.w, steps.w[1].id, steps.w[0].other]          | /id
+          steps.w.exists(t, has(t.reply.error))               | /reply
+          steps.w.map(t, t.?a.?b.orValue(t.c[?0].orValue(1))) | /c
           steps.w.map(t, input.list.map(t, t.id))             | ''
           """)
   void ofTheSecondReplyOfAList(String expression, String pointers) {
@@ -66,6 +68,15 @@ class NeededPartsTest {
 
     assertThat(needed(MANY + ", " + later, "1", 0))
         .containsExactly("/id", "/open", "/people/*/mail");
+  }
+
+  @Test
+  void notWhatALaterStepOnlyLooksForInItsItem() {
+    String later =
+        "{'id': 'l', 'tool': 't', 'for_each': 'steps.w.rows',"
+            + " 'args': {'a': '${{ has(item.reply.error) }}', 'b': '${{ item.?b.c.orValue(1) }}'}}";
+
+    assertThat(needed(ONE + ", " + later, "1", null)).containsExactly("/rows/*/reply");
   }
 
   @Test

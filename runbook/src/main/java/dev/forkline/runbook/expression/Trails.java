@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows selections past the ends of {@link Access}es: through loops, bindings, and the lists and
  * objects that an expression builds. It only advises a person who must make up an output, so what
- * it cannot follow is left out. No evaluation may rest on it.
+ * it cannot follow is left out, as is what an item may lack. No evaluation may rest on it.
  */
 public final class Trails {
   /** The key that stands for each item of a list, or each member of an object. */
@@ -87,7 +87,12 @@ public final class Trails {
           case ITEM -> item;
           default -> List.of();
         };
+    int left = access.hops().size();
     for (Access.Hop hop : access.hops()) {
+      boolean asks = hop.optional() || (--left == 0 && access.purpose() == Access.Purpose.PRESENCE);
+      if (asks && access.variable() == Variable.ITEM) {
+        return List.of();
+      }
       value = select(value, hop.key());
     }
     return value;
@@ -112,7 +117,10 @@ public final class Trails {
     List<Trail> follow(CelExpr node) {
       return switch (node.getKind()) {
         case IDENT -> named(node.ident().name());
-        case SELECT -> select(follow(node.select().operand()), node.select().field());
+        case SELECT -> {
+          List<Trail> operand = follow(node.select().operand());
+          yield node.select().testOnly() ? List.of() : select(operand, node.select().field());
+        }
         case CALL -> call(node.call());
         case LIST -> under(EACH, any(node.list().elements().stream().map(this::follow)));
         case MAP -> any(node.map().entries().stream().map(this::entry));
@@ -148,7 +156,7 @@ public final class Trails {
       List<List<Trail>> operands =
           Stream.concat(call.target().stream(), call.args().stream()).map(this::follow).toList();
       return switch (call.function()) {
-        case "_[_]", "_[?_]", "_?._" -> select(operands.getFirst(), keyOf(call.args().getLast()));
+        case "_[_]" -> select(operands.getFirst(), keyOf(call.args().getLast()));
         case "first", "last" -> select(operands.getFirst(), EACH);
         case "flatten" -> under(EACH, select(select(operands.getFirst(), EACH), EACH));
         case "_?_:_" -> any(operands.stream().skip(1));
