@@ -49,7 +49,9 @@ public final class Backup {
       try {
         Cut cut = backup.cut(metadata, clock, lastTryAt);
         if (cut != null) {
-          backup.write(cut, metadata, token, new ZipOutputStream(out));
+          // By bytes, since one file may take longer than leaders keep an unwanted checkpoint.
+          var zip = new ZipOutputStream(new Reminding(out, () -> backup.tell(false)));
+          backup.write(cut, metadata, token, zip);
           return;
         }
       } catch (CompletionException e) {
@@ -140,7 +142,6 @@ public final class Backup {
       for (var file : taken.files().entrySet()) {
         zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));
         copy(taken, file.getKey(), file.getValue(), zip);
-        tell(false);
       }
     }
     zip.finish();

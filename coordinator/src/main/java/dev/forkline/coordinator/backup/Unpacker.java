@@ -8,11 +8,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 
 /** Reads a backup from start to end, which checks every entry against its checksum. */
@@ -46,15 +48,21 @@ public final class Unpacker implements AutoCloseable {
    * for a name.
    */
   public void unpack(Manifest manifest, Predicate<Integer> wanted, Path into) throws IOException {
-    for (int i = 0; i < manifest.files(); i++) {
+    List<String> index = index();
+    for (int i = 1; i <= manifest.files(); i++) {
       try {
-        ZipEntry entry = zip.getNextEntry();
-        if (entry != null && entry.getName().equals(Manifest.VOLUMES_ENTRY)) {
+        String entry = nextName();
+        // No checksum covers a name, and a file under another would be missed, or be another
+        // shard's.
+        if (i >= index.size() || !entry.equals(index.get(i))) {
+          throw new ZipException("its index does not have the file " + entry);
+        }
+        if (entry.equals(Manifest.VOLUMES_ENTRY)) {
           Path snapshot = Files.createDirectories(into.resolve("" + Topology.METADATA));
           Files.copy(zip, snapshot.resolve(MetadataSnapshot.VOLUMES_FILE));
           continue;
         }
-        Matcher name = FILE.matcher(entry == null ? "" : entry.getName());
+        Matcher name = FILE.matcher(entry);
         if (!name.matches()) {
           throw new EOFException("a file is missing");
         }
@@ -66,6 +74,27 @@ public final class Unpacker implements AutoCloseable {
       } catch (EOFException | ZipException e) {
         throw damaged(e);
       }
+    }
+  }
+
+  /** The second copy of each name, which is at the file's end. */
+  private List<String> index() throws IOException {
+    try (var whole = new ZipFile(file.toFile())) {
+      return whole.stream().map(ZipEntry::getName).toList();
+    } catch (EOFException | ZipException e) {
+      throw damaged(e);
+    }
+  }
+
+  private String nextName() throws IOException {
+    try {
+      ZipEntry entry = zip.getNextEntry();
+      if (entry == null) {
+        throw new EOFException("a file is missing");
+      }
+      return entry.getName();
+    } catch (IllegalArgumentException notUtf8) {
+      throw damaged(notUtf8);
     }
   }
 
