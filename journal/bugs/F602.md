@@ -13,5 +13,5 @@ Three were leads of the tester of clients, and the last was read by another fixe
 
 - `FORKLINE_ADDRESS` beats `FORKLINE_DIR`. The manual now says so, and the tutorial unsets it.
 - A `status` event for a change that keeps the status can be 15 s late. That is unchanged, and the manual now says so.
-- `PendingWatches` knows a catalog by its revision, which can repeat after a lost majority. Until the next change it would then prepare the wrong alerts, which only costs time. It is unchanged, and was not run.
+- `PendingWatches` knows a catalog by its revision, which can repeat after a lost majority. That is [F214](F214.md).
 - Not followed: the adoption of a pending alert's preparation, and `forkline test` with jobs and MCP tools.

@@ -2,6 +2,7 @@ package dev.forkline.api.alerts;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.api.alerts.PendingSources.Source;
 import dev.forkline.coordinator.Coordinator;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.process.Threads;
@@ -19,13 +20,10 @@ import org.slf4j.LoggerFactory;
 public final class PendingWatches implements AutoCloseable {
   private static final long TICK_MILLIS = 250;
 
-  private record Source(String namespace, String tool) {}
-
   private final Coordinator coordinator;
   private final ScheduledExecutorService thread = Threads.pool("pending-alerts", 1);
+  private final PendingSources sources = new PendingSources();
   private Map<Source, PendingWatch> watches = Map.of();
-  private List<Source> sources = List.of();
-  private long revision = -1;
 
   public PendingWatches(Coordinator coordinator) {
     this.coordinator = coordinator;
@@ -36,7 +34,7 @@ public final class PendingWatches implements AutoCloseable {
     try {
       CatalogState catalog = coordinator.catalog().state();
       var running = new HashMap<Source, PendingWatch>();
-      for (Source source : sources(catalog).stream().filter(this::isOurs).toList()) {
+      for (Source source : sources.in(catalog).stream().filter(this::isOurs).toList()) {
         PendingWatch watch = watches.get(source);
         if (watch == null) {
           watch = new PendingWatch(coordinator, source.namespace(), source.tool());
@@ -48,21 +46,6 @@ public final class PendingWatches implements AutoCloseable {
     } catch (RuntimeException e) { // It would end the schedule, unseen.
       LoggerFactory.getLogger(PendingWatches.class).warn("Watching for pending alerts failed", e);
     }
-  }
-
-  /** It reads no namespace, since an idle one is only on the disk. */
-  private List<Source> sources(CatalogState catalog) {
-    if (catalog.revision() != revision) {
-      revision = catalog.revision();
-      sources =
-          catalog.namespaces().keySet().stream()
-              .flatMap(
-                  namespace ->
-                      catalog.volumes().sizeOf(namespace).watched().stream()
-                          .map(tool -> new Source(namespace, tool)))
-              .toList();
-    }
-    return sources;
   }
 
   private boolean isOurs(Source source) {
