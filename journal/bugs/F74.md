@@ -1,8 +1,26 @@
-# F74. An upgrade still changes some shared keys
+# F74. An upgrade still changed some shared keys
 
-Found by a tester of the fixes. It is what remains of [F13](F13.md) and [F22](F22.md). **It is open.**
+Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F22.md). **A part is open.**
 
 - **Showed.** A key read a field that a tool's `output` works out with `body.?severity == 'critical'`. Two workflows shared a page before the upgrade, and a third paged again within the window.
-- **Cause.** Only the key's own expression is evaluated in each dialect. A tool's `output` and a list's items keep the values of the workflow's own.
-- **Test.** `KeyAcrossReleasesTest.aKeyHoldsWhoseItemIsSpeltAnew` is marked as failing. A story has no worker, so it shows the bug with an item.
-- **Why it is open.** A leader never sees a raw reply, so each worker would have to send, and each step to store, every dialect's output. That was not tried. For items we tried pairing the lists of two dialects, and took it out again: it can pair unrelated items. And the former text is often that of many keys, which only [equal arguments](F71.md) tell apart. A repeated page does less harm than a lost one.
+- **Cause.** Only the key's own expression was evaluated in each dialect. A tool's `output` and a list's items kept the values of the workflow's own. And a coarser spelling counted only once its write had a receipt.
+- **Fix.** `FormerKeys` infers further spellings, which a claim asks about and is never granted. So a wrong inference cannot join two keys of new workflows, and it needs [equal arguments](F71.md) unless only an exponent differs.
+
+  | What changed | How its former value is found |
+  | --- | --- |
+  | A list's item | The list is evaluated in the original dialect too. |
+  | A comparison in a tool's `output` | There no optional equalled a constant, so `BlindComparisons` works the value out without the reply. |
+  | `string()` of a fraction, in either | The digits are written with their exponent again. |
+
+  A write that is open or in doubt now tells its key's shard the digest of its arguments.
+- **Test.** `FormerKeysTest`, and stories in `KeyAcrossReleasesTest`. The one of an item was marked as failing before. The finder's script holds from both releases, and so do those of F13, F22 and F71, 1 run of 1 each, before the part about open writes was added.
+- **Cost.** A keyed list is evaluated twice, and a key up to five times. Each inferred spelling is one more round trip. There are two sent fields of format 3.
+- **Open.** Three forms can still repeat once, and each has a story that is marked as failing.
+
+  | Form | Why |
+  | --- | --- |
+  | A coarser key whose arguments differ from run to run | No fix is possible. The earlier release stored one digest for `eu` and for `us`. With other arguments, a repeat of `eu` leaves the same state as a first page for `eu` after one for `us`, which must be sent. |
+  | A workflow that is running as the upgrade ends, and one that starts later | The first one's outputs were made by the old rules, and their replies are gone. So its new spelling cannot be known. For an item it could, but a wrong pairing in a claimed key would join two items, and lose a write. |
+  | An `output` whose former value came from the reply, as in `body.?a == 1 ? 'x' : body.b`, or from a loop | No leader has the reply. We traced a design in which workers send each dialect's output, and did not build it. That second value would have to pass through pages, jobs, shared reads, preparations and receipts, and be stored with each step, for ever. |
+
+  A repeated page does less harm than a lost one.

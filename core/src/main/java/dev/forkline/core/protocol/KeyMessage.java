@@ -66,8 +66,17 @@ public sealed interface KeyMessage {
   /** To the holder: the key is yours. It also asks how the write stands. */
   record Granted(KeyId key, WriteId holder) implements KeyMessage {}
 
-  /** To the key's shard: the holder's write is not settled. */
-  record Unsettled(KeyId key, WriteId holder, int revision, @Nullable Doubt doubt)
+  /**
+   * To the key's shard: the holder's write is not settled.
+   *
+   * @param argsDigest set if its workflow is of an earlier format, whose keys may be coarser
+   */
+  record Unsettled(
+      KeyId key,
+      WriteId holder,
+      int revision,
+      @Nullable Doubt doubt,
+      @Since(Formats.THIRD) @Nullable String argsDigest)
       implements KeyMessage {}
 
   /** To the key's shard: the holder's write was applied or, without a receipt, never will be. */
@@ -78,7 +87,16 @@ public sealed interface KeyMessage {
   record Recorded(KeyId key, WriteId holder) implements KeyMessage {}
 
   /** To a claimant: another write holds the key, and may be in doubt. */
-  record Taken(KeyId key, WriteId claimant, @Nullable Doubt doubt) implements KeyMessage {}
+  record Taken(
+      KeyId key,
+      WriteId claimant,
+      @Nullable Doubt doubt,
+      @Since(Formats.THIRD) @Nullable String argsDigest)
+      implements KeyMessage {
+    public Taken(KeyId key, WriteId claimant, @Nullable Doubt doubt) {
+      this(key, claimant, doubt, null);
+    }
+  }
 
   /** To a claimant: nobody holds this former spelling of its key, and nobody will. */
   @Since(Formats.THIRD)

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.core.history.StoredValues;
+import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Store;
 import dev.forkline.core.state.Submission;
 import dev.forkline.runbook.Json;
@@ -15,6 +16,7 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ConfirmedValues {
   final StoredValues stored;
   private final Runbook runbook;
+  private final Map<String, Json> tools;
   private final Submission.Origin origin;
   private final Dialect dialect;
   private final int inputBytes;
@@ -38,8 +41,9 @@ final class ConfirmedValues {
   private @Nullable Scope scope;
 
   /** With {@code committed}, the store has the input, and it is not read now. */
-  ConfirmedValues(Store store, Submission submission, Runbook runbook, boolean committed) {
-    this.runbook = runbook;
+  ConfirmedValues(Store store, Submission submission, Program program, boolean committed) {
+    runbook = Runbook.of(program.runbook());
+    tools = program.tools();
     stored = new StoredValues(store, submission);
     origin = originOf(submission);
     dialect = Dialect.of(submission.rules());
@@ -108,7 +112,7 @@ final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect);
+    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect).withTools(tools);
   }
 
   /** What a workflow's steps see as {@code workflow}: the same in every resume of it. */

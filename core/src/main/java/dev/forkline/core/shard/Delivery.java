@@ -493,6 +493,11 @@ final class Delivery {
     change(machine -> machine.withhold(call, context.now()));
   }
 
+  private @Nullable String argsDigest() {
+    boolean former = order().rules() == null && context.hasFormat(Formats.THIRD);
+    return former ? Digests.ofValue(args()) : null;
+  }
+
   void reportToKeyShard() {
     KeyId key = requireNonNull(order().sharedKey());
     Doubt doubt = doubt();
@@ -500,7 +505,7 @@ final class Delivery {
     KeyMessage report =
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
-              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
+              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt, argsDigest());
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order().id(), null);
           case Write.Stage.Applied(Json output, var error, _, long at) ->

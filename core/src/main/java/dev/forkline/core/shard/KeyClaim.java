@@ -7,12 +7,12 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.Json;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -159,16 +159,18 @@ final class KeyClaim {
   }
 
   /** A page that is repeated does less harm than one that is lost. */
-  private boolean mayBeAnothers(KeyId key, @Nullable Json args) {
-    // A doubt that it shows is one that it came to share under an earlier format.
+  private boolean mayBeAnothers(
+      KeyId key, @Nullable WriteId holder, Supplier<@Nullable String> argsDigest) {
+    // If it shows that write's doubt, it has come to share it already.
     return claim.former() != null
         && key.equals(claim.key())
-        && doubt == null
-        && !spellings.isSameWrite(args);
+        && (doubt == null || !doubt.write().equals(holder))
+        && !spellings.isSameWrite(key, argsDigest.get());
   }
 
   void on(KeyMessage.Taken taken) {
-    if (mayBeAnothers(taken.key(), null)) {
+    WriteId holder = taken.doubt() == null ? null : taken.doubt().write();
+    if (mayBeAnothers(taken.key(), holder, taken::argsDigest)) {
       giveUp(taken.key());
       askForNext();
     } else if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
@@ -180,7 +182,8 @@ final class KeyClaim {
   }
 
   void on(KeyMessage.Shared answer) {
-    if (mayBeAnothers(answer.key(), answer.receipt().args())) {
+    if (mayBeAnothers(
+        answer.key(), answer.holder(), () -> Digests.ofValue(answer.receipt().args()))) {
       askForNext();
     } else if (answer.key().equals(claim.key())) {
       leaveDoubt();

@@ -213,6 +213,12 @@ final class KeyGuard {
         long since =
             known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
         waiters.put(claimant, new Waiter(claim, since, context.now()));
+        if (claim.former() != null && news != null && news.argsDigest() == null) {
+          // That news may be from before the upgrade had ended.
+          news = null;
+          someUntold = true;
+          askHolder();
+        }
         tellTaken(claimant);
       }
     }
@@ -240,7 +246,7 @@ final class KeyGuard {
 
     private void tellTaken(WriteId claimant) {
       if (news != null) {
-        tell(id, claimant, new KeyMessage.Taken(id, claimant, news.doubt()));
+        tell(id, claimant, new KeyMessage.Taken(id, claimant, news.doubt(), news.argsDigest()));
       }
     }
 

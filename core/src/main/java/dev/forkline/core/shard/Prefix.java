@@ -76,7 +76,7 @@ final class Prefix {
     confirmedAt = submission.startedAt();
     stopwatch = new Stopwatch(submission.startedAt());
     runbook = Runbook.of(program.runbook());
-    values = new ConfirmedValues(context.store, submission, runbook, committed);
+    values = new ConfirmedValues(context.store, submission, program, committed);
   }
 
   /** Its submission is in the journal, so a large input need be held only until that commits. */

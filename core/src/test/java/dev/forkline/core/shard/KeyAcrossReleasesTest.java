@@ -12,8 +12,10 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.KnownBug;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shared key holds for its window, although an upgrade changes what its expression gives. */
@@ -101,7 +103,6 @@ class KeyAcrossReleasesTest {
   }
 
   @Test
-  @KnownBug("F74")
   void aKeyHoldsWhoseItemIsSpeltAnew() {
     String list = ", for_each: \"${{ [input.?region.orValue('all')] }}\"";
     Story story = keyed(Formats.SECOND, "cart/${{ item }}", "", list);
@@ -109,6 +110,92 @@ class KeyAcrossReleasesTest {
 
     story.stage.format = Formats.THIRD;
     shares(story, "b", "{}", "a");
+  }
+
+  @Test
+  void butNotForAnItemWithOtherArguments() {
+    String list = ", for_each: \"${{ [input.?region == 'eu' ? 'europe' : 'rest'] }}\"" + SAYS_ALL;
+    Story story = keyed(Formats.SECOND, "cart/${{ item }}", "", list);
+    pages(story, "a", "{'region':'us'}");
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "b", EU);
+  }
+
+  /** Its key reads what a tool's {@code output} works out. */
+  private static Story shaped(int format, String part) {
+    Story story = keyed(format, "cart/${{ steps.look.part }}", "- {id: look, tool: health}", "");
+    story.stage.redefine("health", "output", Map.of("part", "${{ " + part + " }}"));
+    return story;
+  }
+
+  private static void looks(Story story, String id, String part) {
+    story.submit(id);
+    story.reply("look", "{'part':'" + part + "'}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          1 | string(body.since)                        | 1.7992320005E9 | 1799232000.5
+          2 | body.?severity == 'critical' ? 'p1' : 'p3' | p3             | p1
+          """)
+  void aKeyHoldsThatReadsAnOutputWhichIsSpeltAnew(
+      int format, String part, String before, String after) {
+    Story story = shaped(format, part);
+    looks(story, "a", before);
+    story.endWrite(Story.success("{}"));
+
+    story.stage.format = Formats.THIRD;
+    looks(story, "b", after);
+    assertShared(story, "b", "a");
+
+    story.pass(WINDOW_MILLIS);
+    looks(story, "c", after);
+    story.endWrite(Story.success("{}"));
+    looks(story, "d", before);
+    assertThat(story.writes).hasSize(3);
+  }
+
+  /** The leader has neither the reply, nor what the original dialect would have made of it. */
+  @Test
+  @KnownBug("F74")
+  void evenIfItsFormerValueCameFromTheReply() {
+    Story story = shaped(Formats.SECOND, "body.?severity == 'critical' ? 'p1' : body.tier");
+    looks(story, "a", "gold");
+    story.endWrite(Story.success("{}"));
+
+    story.stage.format = Formats.THIRD;
+    looks(story, "b", "p1");
+    assertShared(story, "b", "a");
+  }
+
+  @Test
+  @KnownBug("F74")
+  void orIfAWorkflowFromBeforeTheUpgradeComesToItLast() {
+    Story story = shaped(Formats.SECOND, "body.?severity == 'critical' ? 'p1' : 'p3'");
+    story.submit("old");
+    story.stage.format = Formats.THIRD;
+    looks(story, "new", "p1");
+    story.endWrite(Story.success("{}"));
+
+    story.end(story.reads.getFirst(), Story.success("{'part':'p3'}"));
+
+    assertShared(story, "old", "new");
+  }
+
+  /** To its leader, this is the story of another region's page, which must not be swallowed. */
+  @Test
+  @KnownBug("F74")
+  void aCoarserSpellingHoldsForOtherArgumentsOfTheSameKey() {
+    Story story = keyed(Formats.SECOND, COARSER, "", ", args: {by: '${{ workflow.id }}'}");
+    pages(story, "a", EU);
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", EU, "a");
   }
 
   @Test
@@ -185,12 +272,56 @@ class KeyAcrossReleasesTest {
   }
 
   @Test
+  void norEndItsWaitForADoubtUnderItsOwnKey() {
+    Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
+    pages(story, "a", "{'region':'us'}");
+    story.stage.format = Formats.THIRD;
+    story.ask(Story.submission("b", EU));
+    story.endWrite(new Outcome.Unknown("no reply", 0));
+    story.ask(Story.submission("c", EU));
+
+    story.failOver();
+
+    assertThat(story.status("c")).isEqualTo(Status.IN_DOUBT);
+  }
+
+  @Test
   void butItHoldsForTheVerySameWrite() {
     Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
     pages(story, "a", EU);
 
     story.stage.format = Formats.THIRD;
     shares(story, "b", EU, "a");
+  }
+
+  @Test
+  void alsoWhileThatIsOpen() {
+    Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
+    story.ask(Story.submission("a", EU));
+    story.stage.format = Formats.THIRD;
+    story.ask(Story.submission("b", EU));
+
+    story.end(story.writes.getFirst(), Story.success("{}"));
+
+    assertShared(story, "b", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orInDoubt(boolean failsOver) {
+    Story story = keyed(Formats.SECOND, COARSER, "", SAYS_ALL);
+    story.ask(Story.submission("a", EU));
+    story.endWrite(new Outcome.Unknown("no reply", 0));
+    story.stage.format = Formats.THIRD;
+    story.ask(Story.submission("b", EU));
+    if (failsOver) {
+      story.failOver();
+    }
+    assertThat(story.status("b")).isEqualTo(Status.IN_DOUBT);
+
+    story.resolve("b", "wake", 1, "{}", false);
+
+    assertShared(story, "b", "a");
   }
 
   @Test
