@@ -8,4 +8,4 @@ Found by a tester of the fixes. It came with [U4](U4.md).
 - **Not chosen.** Locking every spelling in the order of their digests needs no fence. It would cost two more commits for ever, and let unrelated keys wait for each other.
 - **Test.** `KeyAcrossReleasesTest`. Its first story was marked as failing before, and the others were checked by mutation. The finder's script was run once, beside two other clusters on three cores, and was cut off after 110 s with no verdict. A later run held.
 - **Cost.** A key is evaluated three times. Where spellings differ, a claim takes one more round trip for each. A workflow from before the upgrade claims the revised spelling after it. A claim that crosses the rise can wait a second.
-- **Limits.** [F74](F74.md) is open. From reading, the fence is in memory until a node learns of the format, so it has a gap if the key's shard moves to a node that has not, and the claimant's has not either.
+- **Limits.** [F74](F74.md) is open. The fence had a gap at a change of leader, which is [F215](F215.md).

@@ -31,9 +31,9 @@ class SpanTest extends StoreFixture {
 
     var listed = new ArrayList<WorkflowKey>();
     var span = Span.of(Query.newest(Span.EVERYWHERE, limit));
-    for (List<Summary> page = store.list(span, _ -> true);
+    for (List<Summary> page = store.list(span, _ -> true, null);
         !page.isEmpty();
-        page = store.list(span, _ -> true)) {
+        page = store.list(span, _ -> true, null)) {
       page.forEach(row -> listed.add(row.key()));
       span = span.after(page.getLast().key().namespace(), page.getLast().cursor());
     }
@@ -61,7 +61,7 @@ class SpanTest extends StoreFixture {
     var listed = new ArrayList<WorkflowKey>();
     var span = Span.of(Query.newest(Span.EVERYWHERE, limit));
     for (int pages = 0; pages < 6; pages++) {
-      List<Summary> page = store.list(span, name -> !name.equals("team3"));
+      List<Summary> page = store.list(span, name -> !name.equals("team3"), null);
       page.forEach(row -> listed.add(row.key()));
       span = span.after(page.getLast().key().namespace(), page.getLast().cursor());
     }

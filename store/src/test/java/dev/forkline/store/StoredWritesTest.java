@@ -7,6 +7,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -53,6 +54,28 @@ class StoredWritesTest extends StoreFixture {
 
     apply(new Fact.WriteMoved(ID, state(new Write.Stage.Withdrawn(), true)));
     assertThat(listedPhase()).isNull();
+  }
+
+  @Test
+  void aDoubtFromBeforeABackupIsListedAsOneOfTheRestore() {
+    begin(Json.NULL);
+    apply(new Fact.WriteMoved(ID, state(new Write.Stage.InDoubt("500"), true)));
+    WORKFLOW.run(store, Json.NULL, 2);
+
+    Span all = Span.of(Query.newest("default", 9));
+    Summary row = store.list(all, _ -> true, new Restore("r1", 5)).getFirst();
+
+    assertThat(((Phase.Doubting) requireNonNull(row.phase())).doubt().restored()).isTrue();
+  }
+
+  @Test
+  void theEndOfOldClaimsOutlastsASnapshot() throws Exception {
+    assertThat(store.haveOldClaimsEnded()).isFalse();
+    apply(new Fact.OldClaimsEnded());
+
+    store.restore(snapshot("snapshot"));
+
+    assertThat(store.haveOldClaimsEnded()).isTrue();
   }
 
   @Test

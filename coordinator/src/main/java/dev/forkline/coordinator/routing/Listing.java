@@ -53,7 +53,11 @@ public final class Listing implements AutoCloseable {
         ask ->
             shards
                 .proveLead(ask.shard())
-                .thenApplyAsync(store -> new Page(store.list(ask.whole(), this::exists)), scans));
+                .thenApplyAsync(
+                    store ->
+                        new Page(
+                            store.list(ask.whole(), this::exists, metadata.catalog().restore())),
+                    scans));
   }
 
   /** A deleted namespace's history stays in the stores until it expires. */

@@ -35,19 +35,20 @@ final class KeyGuard {
   /** Open keys, and those whose last change is not committed yet. */
   private final Map<KeyId, Slot> slots = new LinkedHashMap<>();
 
-  /** Claims that found their keys free and their writes held. */
+  /** Claims that found their keys free, and wait for a release or for this node's catalog. */
   private final Set<KeyMessage.Claim> held = new LinkedHashSet<>();
 
   private final Alarms.Alarm recheck;
 
   /**
-   * Whether a claim has shown that the cluster has the third format, before this node's catalog.
+   * Whether a claim has shown that the cluster has the third format, maybe to an earlier leader.
    */
   private boolean upgraded;
 
   KeyGuard(Context context) {
     this.context = context;
     recheck = context.alarms.make(this::recheckHeld);
+    upgraded = context.store.haveOldClaimsEnded();
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
   }
 
@@ -89,9 +90,25 @@ final class KeyGuard {
     tell(claim.key(), claim.claimant(), new KeyMessage.Taken(claim.key(), claim.claimant(), null));
   }
 
+  /** That binds later leaders too, which may not have heard of the format yet. So it is logged. */
+  private void tellVacant(KeyMessage.Claim claim) {
+    if (!context.store.haveOldClaimsEnded()) {
+      if (!context.hasFormat(Formats.THIRD)) {
+        held.add(claim);
+        recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
+        return;
+      }
+      var ended = new Fact.OldClaimsEnded();
+      context.journal.record(claim.key().namespace(), ended, ended, 0);
+    }
+    tell(claim.key(), claim.claimant(), new KeyMessage.Vacant(claim.key(), claim.claimant()));
+  }
+
   private void recheckHeld() {
     for (KeyMessage.Claim claim : List.copyOf(held)) {
-      if (isHeld(claim)) {
+      if (claim.former() != null) {
+        onClaim(claim);
+      } else if (isHeld(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
         onClaim(claim.waitingSince(context.now()));
@@ -191,7 +208,7 @@ final class KeyGuard {
       if (!other && key != null && key.receipt() != null && wasMadeWithin(claim, key)) {
         tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (other || (free && claim.former() != null)) {
-        tell(id, claimant, new KeyMessage.Vacant(id, claimant));
+        tellVacant(claim);
       } else if (free && isOutdated(claim)) {
         tell(id, claimant, new KeyMessage.Taken(id, claimant, null));
       } else if (free && isHeld(claim)) {

@@ -36,6 +36,11 @@ public record Doubt(
     return new Doubt(write, attempt, senderStopped, reason, sent, restored);
   }
 
+  /** The same doubt, about a write that the cluster of a backup may have made. */
+  public Doubt ofRestore() {
+    return new Doubt(write, attempt, senderStopped, reason, args, true);
+  }
+
   /** The number that resolves it once its step has carried on, maybe with other items in doubt. */
   public int attemptOnceCarriedOn() {
     return numberOf(write.item(), attempt);

@@ -53,6 +53,10 @@ public sealed interface Fact {
   /** A shared key whose holder did not apply its write. */
   record KeyFreed(KeyId id) implements Fact {}
 
+  /** No key is granted any more to a claim of the first two formats, under any leader. */
+  @Since(Formats.THIRD)
+  record OldClaimsEnded() implements Fact {}
+
   /** What is now known of an alert's latest firing. */
   @Since(Formats.SECOND)
   record FiringChanged(Firing firing) implements Fact {}

@@ -24,6 +24,7 @@ public final class MemoryStore implements Store {
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
   private List<Allowance> allowances = List.of();
+  private boolean oldClaimsEnded;
 
   @Override
   public void apply(Batch batch) {
@@ -51,6 +52,7 @@ public final class MemoryStore implements Store {
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
+        case Fact.OldClaimsEnded _ -> oldClaimsEnded = true;
         case Fact.FiringChanged(var firing) -> firings.put(firing.alert(), firing);
         case Fact.Allowed allowed -> allowances = allowed.allowances();
         case Fact.Refills last ->
@@ -120,6 +122,11 @@ public final class MemoryStore implements Store {
   @Override
   public @Nullable Firing firing(WorkflowKey alert) {
     return firings.get(alert);
+  }
+
+  @Override
+  public boolean haveOldClaimsEnded() {
+    return oldClaimsEnded;
   }
 
   @Override

@@ -54,6 +54,9 @@ public interface Store {
   /** The keys without a receipt, in a repeatable order. */
   List<SharedKey> openKeys();
 
+  /** Whether it has had a {@link Fact.OldClaimsEnded}. */
+  boolean haveOldClaimsEnded();
+
   /** The latest firing of the alert whose fingerprint is this key's id. */
   @Nullable Firing firing(WorkflowKey alert);
 
