@@ -115,6 +115,12 @@ final class Context {
     emit(new Effect.Send(worker, message));
   }
 
+  /** {@link Alarms#NEVER} if {@code allowedMillis} is 0. */
+  long deadline(Submission workflow, long allowedMillis) {
+    long startedAt = workflow.startedAt();
+    return allowedMillis > 0 ? endOf(startedAt, startedAt + allowedMillis) : Alarms.NEVER;
+  }
+
   /** Tells a shard something about a key, once the facts that it rests on are committed. */
   void tell(int shard, KeyId key, KeyMessage message) {
     journal.then(key.namespace(), () -> keyLinks.send(shard, message));

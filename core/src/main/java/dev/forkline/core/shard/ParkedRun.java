@@ -11,6 +11,7 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,20 +37,25 @@ final class ParkedRun {
   private final long deadline;
   private final Alarms.Alarm alarm;
   private final @Nullable ParkedNotices notices;
+  private final UnloadedProgram unloaded;
+  private final String nonce;
   private final Runnable onEndCommitted;
 
   /** Another leader may yet use these, so only its end gives them back. */
   private final Set<KeyMessage.Granted> grants = new LinkedHashSet<>();
 
-  /** {@code prefix} is null if it cannot be loaded. Its deadline and notices are then unknown. */
+  /** {@code prefix} is null if it cannot be loaded. Only {@code unloaded} is then known of it. */
   ParkedRun(
       Services services,
       Submission submission,
       Progress progress,
       @Nullable Prefix prefix,
+      UnloadedProgram unloaded,
       String cause,
       Runnable onEndCommitted) {
     this.onEndCommitted = onEndCommitted;
+    this.unloaded = unloaded;
+    nonce = submission.nonce();
     context = services.context();
     writes = services.writes();
     key = submission.key();
@@ -57,8 +63,9 @@ final class ParkedRun {
     logbook = new Logbook(services, submission, progress, () -> {});
     step = prefix == null ? "" : prefix.isWhole() ? "output" : prefix.next().id();
     reason = "it is set aside, because it makes its leader meet a bug (" + cause + ")";
-    // It may fail only once its write is settled, which a parked one cannot be.
-    deadline = prefix == null || hasParkedWrite ? Alarms.NEVER : prefix.deadline();
+    long due = prefix == null ? unloaded.deadline() : prefix.deadline();
+    // No workflow fails while its write's outcome is unknown, and a parked write learns nothing.
+    deadline = writes.hasParkedUnknown(submission) ? Alarms.NEVER : due;
     alarm = context.alarms.make(this::review);
     notices = prefix == null ? null : new ParkedNotices(services, prefix, logbook, this::wake);
     alarm.ringBy(deadline);
@@ -137,8 +144,17 @@ final class ParkedRun {
 
   /** Returns false if the notice is still to be sent. */
   private boolean tell(boolean cleared, boolean ofFailure, String at, String why) {
-    return notices != null
-        && notices.send(new OwedNotice(ofFailure, at, why, cleared || logbook.isCleared()));
+    var news = new OwedNotice(ofFailure, at, why, cleared || logbook.isCleared());
+    if (notices != null) {
+      return notices.send(news);
+    }
+    // Until its deadline, that is left to a leader that can load it.
+    boolean late = context.now() >= deadline;
+    if (late && unloaded.wants(news)) {
+      var notice = new WriteId(key, nonce, WriteId.NOTICE_PREFIX + context.nextName(), 0);
+      Notices.reportLost(context, notice, "its workflow cannot be loaded");
+    }
+    return late;
   }
 
   /** A later leader takes a doubt that is shown for one that has had its notice. */

@@ -281,9 +281,7 @@ final class Prefix {
 
   /** {@link Alarms#NEVER} if it has none. */
   long deadline() {
-    long allowed = runbook.deadlineMillis();
-    long startedAt = submission.startedAt();
-    return allowed > 0 ? context.endOf(startedAt, startedAt + allowed) : Alarms.NEVER;
+    return context.deadline(submission, runbook.deadlineMillis());
   }
 
   long bytes() {

@@ -45,11 +45,8 @@ final class Runs {
       add(
           submission,
           progress,
-          () -> {
-            Program program = programs.computeIfAbsent(submission.program(), store::program);
-            return Prefix.stored(
-                context, submission, requireNonNull(program), progress.committed());
-          },
+          () -> requireNonNull(programs.computeIfAbsent(submission.program(), store::program)),
+          program -> Prefix.stored(context, submission, program, progress.committed()),
           null);
     }
   }
@@ -78,7 +75,8 @@ final class Runs {
     add(
             submission,
             progress.withClearedFor(cleared ? context.restoreId() : null),
-            () -> {
+            () -> program,
+            _ -> {
               var prefix = new Prefix(context, submission, program, steps);
               prefix.onLogged();
               return prefix;
@@ -98,18 +96,25 @@ final class Runs {
   }
 
   private Logbook add(
-      Submission submission, Progress progress, Supplier<Prefix> load, @Nullable Reads prepared) {
+      Submission submission,
+      Progress progress,
+      Supplier<Program> program,
+      Function<Program, Prefix> load,
+      @Nullable Reads prepared) {
     WorkflowKey key = submission.key();
     Function<String, Optional<Prefix>> unloaded =
         cause -> {
-          park(submission, progress, null, cause);
+          park(submission, progress, null, outline(submission, program), cause);
           return Optional.empty();
         };
     Optional<Prefix> prefix =
-        context.node.suspects().surviving(key, () -> Optional.of(load.get()), unloaded);
+        context
+            .node
+            .suspects()
+            .surviving(key, () -> Optional.of(load.apply(program.get())), unloaded);
     String cause = services.writes().whyParked(submission);
     if (prefix.isPresent() && cause != null) {
-      park(submission, progress, prefix.get(), cause);
+      park(submission, progress, prefix.get(), UnloadedProgram.UNREADABLE, cause);
     } else if (prefix.isPresent()) {
       var run =
           new Run(
@@ -122,20 +127,35 @@ final class Runs {
     return requireNonNull(logbook(key));
   }
 
+  private UnloadedProgram outline(Submission submission, Supplier<Program> program) {
+    return context
+        .node
+        .suspects()
+        .surviving(
+            submission.key(),
+            () -> UnloadedProgram.of(context, submission, program.get()),
+            _ -> UnloadedProgram.UNREADABLE);
+  }
+
   private void park(WorkflowKey key, String cause) {
     Run run = requireNonNull(live.get(key));
     Prefix prefix = run.prefix();
     // To end the term for this would gain nothing: the next leader would park it in the same way.
     context.node.suspects().finishing(key, run::letGo, run.reads()::count);
     live.remove(key);
-    park(prefix.submission(), run.progress(), prefix, cause);
+    park(prefix.submission(), run.progress(), prefix, UnloadedProgram.UNREADABLE, cause);
   }
 
   private void park(
-      Submission submission, Progress progress, @Nullable Prefix prefix, String cause) {
+      Submission submission,
+      Progress progress,
+      @Nullable Prefix prefix,
+      UnloadedProgram unloaded,
+      String cause) {
     WorkflowKey key = submission.key();
     parked.put(
-        key, new ParkedRun(services, submission, progress, prefix, cause, () -> remove(key)));
+        key,
+        new ParkedRun(services, submission, progress, prefix, unloaded, cause, () -> remove(key)));
   }
 
   /** Has this node's next leaders park whatever threw. */

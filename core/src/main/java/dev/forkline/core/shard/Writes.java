@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's writes that are not forgotten yet, and the way to each for a worker's reports. */
@@ -32,7 +33,9 @@ final class Writes {
   /**
    * Those that throw, and why. They stay as the log has them, and their workers keep their news.
    */
-  private final Map<WriteId, String> parked = new LinkedHashMap<>();
+  private final Map<WriteId, Parked> parked = new LinkedHashMap<>();
+
+  private record Parked(String cause, Write.State state) {}
 
   Writes(Context context) {
     this.context = context;
@@ -44,7 +47,8 @@ final class Writes {
     Suspects suspects = context.node.suspects();
     Optional.ofNullable(suspects.against(id))
         .or(() -> suspects.surviving(id.workflow(), () -> compileTool(write), Optional::of))
-        .ifPresentOrElse(cause -> parked.put(id, cause), () -> add(write, true));
+        .ifPresentOrElse(
+            cause -> parked.put(id, new Parked(cause, write.state())), () -> add(write, true));
   }
 
   private static Optional<String> compileTool(Write write) {
@@ -58,11 +62,25 @@ final class Writes {
 
   /** Null unless a write of one of its steps is parked, and so the workflow must be. */
   @Nullable String whyParked(Submission workflow) {
+    return parkedOf(workflow).map(Parked::cause).findFirst().orElse(null);
+  }
+
+  /** Whether a parked write of one of its steps may be at its tool, or is in doubt. */
+  boolean hasParkedUnknown(Submission workflow) {
+    return parkedOf(workflow).map(Parked::state).anyMatch(this::isUnknown);
+  }
+
+  private boolean isUnknown(Write.State state) {
+    return !WriteMachine.isSettled(state.stage())
+        && (!(state.stage() instanceof Write.Stage.Due)
+            || state.doubted()
+            || !context.isCleared(state.clearedFor()));
+  }
+
+  private Stream<Parked> parkedOf(Submission workflow) {
     return parked.entrySet().stream()
         .filter(it -> !it.getKey().isNotice() && it.getKey().nonce().equals(workflow.nonce()))
-        .map(Map.Entry::getValue)
-        .findFirst()
-        .orElse(null);
+        .map(Map.Entry::getValue);
   }
 
   /**

@@ -12,7 +12,6 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Status;
-import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -110,9 +109,13 @@ class ParkingTest {
   }
 
   private static void breakProgram(Story story) {
+    breakProgram(story, "{}");
+  }
+
+  private static void breakProgram(Story story, String runbook) {
     String digest = requireNonNull(story.store().submission(Story.key("a"))).program();
     Program sound = requireNonNull(story.store().program(digest));
-    story.log(new Fact.ProgramLogged(new Program(digest, Json.parse("{}"), sound.tools())));
+    story.log(new Fact.ProgramLogged(new Program(digest, Story.json(runbook), sound.tools())));
     story.failOver();
   }
 
@@ -177,6 +180,41 @@ class ParkingTest {
     story.pass(61_000);
 
     assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+  }
+
+  @Test
+  void itsDeadlineHoldsIfThatWriteHasCertainlyTakenNoEffect() {
+    Story story = story("deadline: 1m\nsteps: [{id: tell, tool: chat}]");
+    story.submit("a");
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
+    story.suspects.note(bug, story.writes.getLast().write());
+    story.failOver();
+
+    story.pass(61_000);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+
+    story.suspects = Suspects.none();
+    story.failOver();
+    story.pass(1000);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.store().writes()).isEmpty();
+  }
+
+  @Test
+  void oneThatCannotBeLoadedFailsAtItsDeadlineAndItsNoticeIsReportedLost() {
+    Story story = story(TIMED);
+    story.submit("a");
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    breakProgram(story, "{'deadline':'1m','on_failure':{}}");
+    story.pass(59_000);
+    assertParked(story, "a");
+
+    story.pass(2000);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.forOperators).filteredOn(Effect.NoticeLost.class::isInstance).hasSize(1);
   }
 
   private static final String TIMED =
