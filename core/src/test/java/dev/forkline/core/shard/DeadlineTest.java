@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
+import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,25 @@ class DeadlineTest {
     story.pass(7_000);
 
     assertThat(story.permits.patientUntil).containsExactly(turnAt + 800);
+  }
+
+  /** In serial mode its page would leave at once, and the wait would end 0.5 s early. */
+  @Test
+  @KnownBug("F54")
+  void theyHoldNoneWhoseLaterStepsNeedNearlyAllOfThatTime() {
+    var story =
+        new Story(
+            "deadline: 10s\nsteps: [{id: wake, tool: page}, {id: rest, wait: 9500ms}, {id: tell, tool: chat}]");
+    story.permits.full = true;
+    story.submit("a");
+    story.pass(story.permits.patientUntil.getFirst() - story.now());
+    story.permits.full = false;
+    story.admit();
+    story.endWrite(Story.success("{}"));
+
+    story.pass(9_600);
+
+    assertThat(story.writes).hasSize(2);
   }
 
   @Test
