@@ -86,7 +86,7 @@ final class RestoreDrill {
   }
 
   /** It may be refused, if the word for another who shares its key has settled it. */
-  private void sendOn(Api api, JsonNode row) {
+  void sendOn(Api api, JsonNode row) {
     JsonNode doubt = row.path("in_doubt");
     String id = row.path("id").asText();
     boolean first = decided.add(id); // Its later writes go, even if this one is another workflow's.
