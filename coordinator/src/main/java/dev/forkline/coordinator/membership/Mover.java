@@ -176,11 +176,14 @@ public final class Mover implements AutoCloseable {
     } else {
       return false;
     }
+    // A sick node cannot wait for a steady heir: it counts that time in pulses, which all but stop.
+    long fitMillis = shedding == Shedding.ALL ? 0 : FIT_MILLIS;
     String heir =
         wanted.members().stream()
-            .filter(id -> canInherit(id, status) && suits.test(id))
+            .filter(id -> canInherit(id, status, fitMillis) && suits.test(id))
             .min(
-                Comparator.<String, Boolean>comparing(id -> !id.equals(wanted.leader()))
+                Comparator.<String, Boolean>comparing(id -> !mesh.hasBeenFit(id, FIT_MILLIS))
+                    .thenComparing(id -> !id.equals(wanted.leader()))
                     .thenComparingLong(id -> shardsOf(id, topology)))
             .orElse(null);
     if (heir == null) {
@@ -201,7 +204,9 @@ public final class Mover implements AutoCloseable {
   private void lead(Log log, GroupStatus status, Topology topology) {
     int group = log.group();
     Assignment wanted = topology.group(group);
-    if (!wanted.moving() && group != Topology.METADATA && canInherit(wanted.leader(), status)) {
+    if (!wanted.moving()
+        && group != Topology.METADATA
+        && canInherit(wanted.leader(), status, FIT_MILLIS)) {
       if (!isBusy(log) || invitations.isInvited(group)) {
         handOver(log, wanted.leader());
       }
@@ -233,11 +238,11 @@ public final class Mover implements AutoCloseable {
   }
 
   /** A node that hears no peer cannot tell who is fit, but any that follows its log does better. */
-  private boolean canInherit(String id, GroupStatus status) {
+  private boolean canInherit(String id, GroupStatus status, long fitMillis) {
     boolean blind = !metadata.isCurrent() && mesh.live().size() == 1;
     return status.members().stream().anyMatch(member -> member.id().equals(id))
         && status.lag().getOrDefault(id, Long.MAX_VALUE) <= MAX_LAG_ENTRIES
-        && (blind || mesh.hasBeenFit(id, FIT_MILLIS));
+        && (blind || mesh.hasBeenFit(id, fitMillis));
   }
 
   /** Those that it leads, or is being handed. */

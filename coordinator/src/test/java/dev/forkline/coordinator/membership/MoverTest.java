@@ -41,8 +41,23 @@ class MoverTest {
   /** Node a leads shard 0, in which d is to take the place of c, and never catches up. */
   @Test
   @Timeout(60)
-  @SuppressWarnings("NullAway") // Nothing is busy or measured, so no shard and no door is asked.
   void aLeaderThatMustGoDoesNotWaitForANewcomer() throws Exception {
+    mustGoAfter(30);
+
+    assertThat(host.notes).containsExactly("change to [a, b, d]", "hand over to b");
+  }
+
+  /** A starved node's pulses all but stop, so no peer would seem to have been fit for long. */
+  @Test
+  @Timeout(60)
+  void norForAnHeirToHaveBeenFitForLong() throws Exception {
+    mustGoAfter(0);
+
+    assertThat(host.notes).containsExactly("change to [a, b, d]", "hand over to b");
+  }
+
+  @SuppressWarnings("NullAway") // Nothing is busy or measured, so no shard and no door is asked.
+  private void mustGoAfter(int pulses) throws Exception {
     Topology three =
         Topology.found("test", 1, 3, Stream.of("a", "b", "c").map(MoverTest::contact).toList());
     Topology moving =
@@ -62,7 +77,7 @@ class MoverTest {
     Stores.open(root.resolve("stores"), Retention.DEFAULT, () -> 0).close(); // Loads the library.
     try (var trio = new Trio();
         var archive = Archive.keepingAll(root.resolve("shelf"))) {
-      trio.pulse(30);
+      trio.pulse(pulses);
       Mesh mesh = trio.mesh("a");
       var shelf = new VolumeStore(archive);
       var founding = Metadata.founding(moving, CatalogState.initial());
@@ -90,7 +105,6 @@ class MoverTest {
         awaitNotes(2);
       }
     }
-    assertThat(host.notes).containsExactly("change to [a, b, d]", "hand over to b");
   }
 
   private void awaitNotes(int count) throws InterruptedException {
