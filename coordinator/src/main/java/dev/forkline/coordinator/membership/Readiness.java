@@ -19,7 +19,28 @@ public final class Readiness {
   /** What the node waits for, in words for an operator; null if it is ready. */
   public static @Nullable String check(
       String self, List<GroupStatus> replicas, MetadataCopy metadata, ClusterClock clock) {
-    Topology topology = metadata.topology();
+    return check(self, replicas, metadata.topology(), metadata.isCurrent(), clock);
+  }
+
+  /**
+   * A replica that is moving away is sent no entries, and so may not recover before its move has
+   * ended, which can take any time. That does not keep its node from leading other shards.
+   */
+  public static boolean allowsLeading(
+      String self,
+      List<GroupStatus> replicas,
+      @Nullable Topology topology,
+      boolean current,
+      ClusterClock clock) {
+    return topology != null && check(self, replicas, topology.settled(), current, clock) == null;
+  }
+
+  private static @Nullable String check(
+      String self,
+      List<GroupStatus> replicas,
+      @Nullable Topology topology,
+      boolean current,
+      ClusterClock clock) {
     if (topology != null && !topology.coordinators().containsKey(self)) {
       if (topology.removed().contains(self)) {
         return "This coordinator has been removed, and can be stopped.";
@@ -33,7 +54,7 @@ public final class Readiness {
     if (behind != null) {
       return behind;
     }
-    if (topology == null || !metadata.isCurrent()) {
+    if (topology == null || !current) {
       return "The metadata group has no leader that this coordinator can reach.";
     }
     String missing = replicaMissing(self, replicas, topology);

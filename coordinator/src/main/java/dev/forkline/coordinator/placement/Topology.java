@@ -148,6 +148,13 @@ public record Topology(
     return group(group).moves() == move ? assign(group, group(group).arrived()) : this;
   }
 
+  /** As it will be once every open move has ended. */
+  public Topology settled() {
+    var next = new TreeMap<>(groups);
+    next.replaceAll((_, group) -> group.arrived());
+    return new Topology(clusterId, shards, replicas, coordinators, removed, next);
+  }
+
   /** Drops the removed coordinators that hold nothing any more. */
   Topology withoutDeparted() {
     var next = new TreeMap<>(coordinators);

@@ -2,6 +2,7 @@ package dev.forkline.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
@@ -41,9 +42,24 @@ class ReadinessTest {
     assertThat(behind(Role.FOLLOWER, THREE)).isEqualTo("Shard 0: something");
   }
 
+  @Test
+  void onlyAReplicaThatStaysKeepsItsNodeFromLeading() {
+    var clock = new ClusterClock(0, () -> 0);
+    clock.align(1);
+
+    assertThat(Readiness.allowsLeading("c", unready(Role.RECOVERING), MOVING, true, clock))
+        .isTrue();
+    assertThat(Readiness.allowsLeading("c", List.of(), MOVING, true, clock)).isTrue();
+    assertThat(Readiness.allowsLeading("b", unready(Role.RECOVERING), MOVING, true, clock))
+        .isFalse();
+  }
+
   private static @Nullable String behind(Role role, Topology topology) {
-    var replica = new GroupStatus(0, role, null, 1, 1, List.of(), false, "something", Map.of());
-    return Readiness.replicaBehind("c", List.of(replica), topology);
+    return Readiness.replicaBehind("c", unready(role), topology);
+  }
+
+  private static List<GroupStatus> unready(Role role) {
+    return List.of(new GroupStatus(0, role, null, 1, 1, List.of(), false, "something", Map.of()));
   }
 
   private static Topology arrived(Topology topology, int group) {
