@@ -108,6 +108,10 @@ class PagesTest extends Rig {
           """
           {'since': body.next, 'limit': args.?limit.orValue(100)} | Rejected
           {'since': body.?next.orValue(args.?since.orValue(0))}   | Rejected
+          {'since': body.next, 'page': args.?page.orValue(1) + 1} | Rejected
+          {'at': {'page': args.at.page + 1, 'id': string(body.next)}} | Rejected
+          {'page': args.?page.orValue(1) + 1, 'n': body.next > 0 ? 17 : null} | Succeeded
+          {'from': args.?from.orValue(0) + body.next}             | Succeeded
           {'at': {'page': args.at.page + 1}}                      | Succeeded
           {'page': args.?page.orValue(1) + 1, 'limit': 100}       | Succeeded
           """)

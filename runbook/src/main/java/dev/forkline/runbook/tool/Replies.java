@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Endpoint;
@@ -26,6 +27,7 @@ import dev.forkline.runbook.json.Usage;
 import java.nio.charset.CharacterCodingException;
 import java.util.EnumMap;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -203,30 +205,26 @@ public record Replies(
   }
 
   private JsonNode evaluate(OnReply expression, ToolReply reply, UnaryOperator<Json> seen) {
+    return expression.value().render(Bindings.of(dialect, values(expression, reply, seen)));
+  }
+
+  private Function<Variable, JsonNode> values(
+      OnReply expression, ToolReply reply, UnaryOperator<Json> seen) {
     var values = new EnumMap<Variable, JsonNode>(Variable.class);
     // At once, since an || or an ?. would pass over the error of a body that cannot be read.
     if (reply.isSuccess() && expression.body() != null) {
       values.put(Variable.BODY, body(expression.body(), reply.body(), seen));
     }
-    return expression
-        .value()
-        .render(
-            Bindings.of(
-                dialect,
-                wanted ->
-                    values.computeIfAbsent(
-                        wanted,
-                        variable ->
-                            switch (variable) {
-                              case STATUS -> IntNode.valueOf(reply.status());
-                              case ARGS -> args(seen);
-                              case HEADERS -> seen.apply(headers(expression, reply)).tree();
-                              default ->
-                                  body(
-                                      Objects.requireNonNull(expression.body()),
-                                      reply.body(),
-                                      seen);
-                            })));
+    return wanted ->
+        values.computeIfAbsent(
+            wanted,
+            variable ->
+                switch (variable) {
+                  case STATUS -> IntNode.valueOf(reply.status());
+                  case ARGS -> args(seen);
+                  case HEADERS -> seen.apply(headers(expression, reply)).tree();
+                  default -> body(Objects.requireNonNull(expression.body()), reply.body(), seen);
+                });
   }
 
   private JsonNode body(Usage usage, Payload body, UnaryOperator<Json> seen) {
@@ -281,29 +279,32 @@ public record Replies(
     return KeyOrder.ofValue(parts.setAll(changes), dialect);
   }
 
-  /**
-   * Whether this page was reached by a count, which may find the end only by asking past it. Only
-   * numbers have changed, and the same reply would move them on again, as it would no cursor.
-   */
+  /** Whether this page was reached by a count, which may find the end only by asking past it. */
   public boolean countsOnFrom(Json before, Endpoint.Pages pages, ToolReply lastReply) {
-    JsonNode now = argsSent().tree();
+    OnReply next = pages.next();
     try {
-      return differInNumbersOnly(before.tree(), now)
+      return next != null
           && nextPage(pages, lastReply) instanceof ObjectNode again
-          && again
-              .propertyStream()
-              .anyMatch(it -> !Json.sameValue(it.getValue(), now.path(it.getKey())));
+          && PageCounts.isCount(
+              before.tree(), argsSent().tree(), again, () -> onShifted(next, lastReply));
     } catch (ExpressionException e) {
       return false;
     }
   }
 
-  private static boolean differInNumbersOnly(JsonNode before, JsonNode after) {
-    return after.isObject()
-        ? after
-            .propertyStream()
-            .allMatch(it -> differInNumbersOnly(before.path(it.getKey()), it.getValue()))
-        : after.equals(before) || after.asText().matches("\\d+(\\.0)?");
+  private JsonNode onShifted(OnReply next, ToolReply reply) {
+    Function<Variable, JsonNode> real = values(next, reply, UnaryOperator.identity());
+    var shifted = new EnumMap<Variable, JsonNode>(Variable.class);
+    Function<Variable, JsonNode> values =
+        variable ->
+            variable == Variable.BODY || variable == Variable.HEADERS
+                ? shifted.computeIfAbsent(variable, real.andThen(PageCounts::shifted))
+                : real.apply(variable);
+    try {
+      return next.value().render(Bindings.of(dialect, values));
+    } catch (ExpressionException e) {
+      return MissingNode.getInstance();
+    }
   }
 
   /** The arguments of this page's request. */

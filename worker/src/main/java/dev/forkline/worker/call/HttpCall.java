@@ -3,14 +3,11 @@ package dev.forkline.worker.call;
 import static dev.forkline.worker.call.CallThreads.INLINE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Destination;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.tool.Links;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
@@ -49,13 +46,8 @@ final class HttpCall {
   private final Verdicts.AnswerReader reader;
   private final Executor thread;
   private final Consumer<Outcome> report;
-  private final PagedList list = new PagedList();
-  private Verdicts verdicts;
+  private final Paging paging;
   private int redirects;
-
-  /** Whether the page before has said that the one which is asked for exists. */
-  private boolean announced;
-
   private boolean timedOut;
 
   HttpCall(
@@ -68,7 +60,7 @@ final class HttpCall {
       Consumer<Outcome> report) {
     this.http = http;
     this.first = first;
-    this.verdicts = part.verdicts();
+    this.paging = new Paging(part.verdicts());
     this.pass = part.pass();
     this.signer = signer;
     this.maker = maker;
@@ -105,15 +97,15 @@ final class HttpCall {
     signer.heard(ending);
     // Only a reply leaves this thread, so a late one cannot overtake its time-out.
     if (!(ending instanceof Ending.Replied reply)) {
-      report.accept(verdicts.of(ending));
+      report.accept(paging.verdicts().of(ending));
       return;
     }
     Runnable read =
         () -> {
           Outcome outcome;
           try {
-            outcome = verdicts.brokenOff(reply);
-            outcome = outcome != null ? outcome : next(request, verdicts.read(reply));
+            outcome = paging.verdicts().brokenOff(reply);
+            outcome = outcome != null ? outcome : next(request, paging.verdicts().read(reply));
           } catch (RuntimeException | StackOverflowError e) {
             outcome = Verdicts.unreadable(e);
           }
@@ -129,8 +121,8 @@ final class HttpCall {
     ReplyRoom room = first.room();
     Executor reader = CallThreads.forReply(reply, room.line(), thread);
     boolean mayGrow =
-        verdicts.tool().endpoint().output() != null
-            || list.pages() > 0
+        paging.verdicts().tool().endpoint().output() != null
+            || paging.pages() > 0
             || !Codings.of(reply.headers()).isEmpty();
     boolean queues = !reader.equals(INLINE);
     if (queues) {
@@ -144,7 +136,7 @@ final class HttpCall {
           int more = Math.max(0, Limits.MAX_OUTPUT_BYTES - reply.body().length);
           if (!mayGrow
               || room.isAmple()
-              || verdicts.staysSmall(reply, list.bytes())
+              || paging.verdicts().staysSmall(reply, paging.bytes())
               || room.take(more, () -> reader.execute(read))) {
             read.run();
           }
@@ -154,19 +146,16 @@ final class HttpCall {
   /** The call's outcome, or null if another request has been sent. */
   private @Nullable Outcome next(Request request, ToolReply reply) {
     String location = REDIRECTS.contains(reply.status()) ? reply.headers().apply("Location") : null;
-    if (location != null && !first.write() && !verdicts.isJudged(reply)) {
+    if (location != null && !first.write() && !paging.verdicts().isJudged(reply)) {
       return redirect(request, reply.status(), location);
     }
     redirects = 0;
-    Outcome outcome = verdicts.of(reply, reader);
-    Endpoint.Pages pages = verdicts.tool().endpoint().pages();
+    Outcome outcome = paging.verdicts().of(reply, reader);
+    Endpoint.Pages pages = paging.verdicts().tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
-      // An outcome that takes a 404 for "there are none" is wrong about a page that was announced.
-      return announced && !reply.isSuccess()
-          ? failure("after page " + list.pages() + ": " + verdicts.describe(reply))
-          : turnPage(request, reply, page.output(), pages);
+      return turnPage(request, paging.after(reply, page.output(), pages));
     }
-    if (list.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
+    if (paging.pages() > 0 && outcome instanceof Outcome.NotApplied wait) {
       // To start again from the first page would meet the same limit at the same page.
       long pause = Math.max(wait.retryAfterMillis(), MIN_PAUSE_MILLIS);
       if (http.now() + pause < first.dueAt()) {
@@ -197,41 +186,28 @@ final class HttpCall {
     }
   }
 
-  private @Nullable Outcome turnPage(
-      Request request, ToolReply reply, Json output, Endpoint.Pages pages) {
+  private @Nullable Outcome turnPage(Request request, Paging.Next next) {
+    first.room().hold(paging.bytes());
     try {
-      list.add(output);
-      first.room().hold(list.bytes());
-      JsonNode next = verdicts.replies().nextPage(pages, reply);
-      if (next == null) {
-        return new Outcome.Succeeded(list.whole(), null);
+      switch (next) {
+        case Paging.End(var outcome) -> {
+          return outcome;
+        }
+        case Paging.Again(var args) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
+        case Paging.Follow(var address) ->
+            send(Links.follow(request, address, home()), Long.MAX_VALUE, INLINE);
       }
-      if (list.pages() == pages.max()) {
-        // A part of a list would pass for all of it.
-        return failure("there are more than " + pages.max() + " pages");
-      }
-      Request following;
-      if (next instanceof ObjectNode changes) {
-        Json before = verdicts.replies().argsSent();
-        verdicts = verdicts.forPage(verdicts.replies().cursorAfter(pages, changes));
-        announced = !verdicts.replies().countsOnFrom(before, pages, reply);
-        following = maker.requestFor(verdicts.replies().argsSent());
-      } else {
-        announced = true;
-        following = Links.follow(request, next.textValue(), home());
-      }
-      send(following, Long.MAX_VALUE, INLINE);
       return null;
-    } catch (ExpressionException | IllegalArgumentException | RequestException e) {
-      return failure("after page " + list.pages() + ": " + e.getMessage());
+    } catch (IllegalArgumentException | RequestException e) {
+      return paging.failure(String.valueOf(e.getMessage()));
     }
   }
 
   private Destination home() {
-    return Destination.of(verdicts.tool().url());
+    return Destination.of(paging.verdicts().tool().url());
   }
 
   private Outcome failure(String why) {
-    return new Outcome.Rejected(verdicts.quote(why), false);
+    return new Outcome.Rejected(paging.verdicts().quote(why), false);
   }
 }
