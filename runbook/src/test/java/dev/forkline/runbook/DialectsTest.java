@@ -4,11 +4,13 @@ import static dev.forkline.runbook.Fixtures.json;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
 import static dev.forkline.runbook.Fixtures.tool;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.tool.MediaType;
 import dev.forkline.runbook.tool.Outcome;
 import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.Replies;
@@ -82,6 +84,20 @@ class DialectsTest {
         .isEqualTo(Outcome.APPLIED);
     assertThat(new Replies(chat, Dialect.REVISED, json("{}"), it -> it, 9).outcome(refusal))
         .isEqualTo(Outcome.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text/html, OK <b>7</b>, Other, Unreadable", "application/x-ndjson, 7, Value, Other"})
+  void aReplyIsReadInItsCallsDialectToo(String type, String body, String original, String revised) {
+    Tool gateway = tool("effect: write\nurl: http://h");
+    byte[] bytes = body.getBytes(UTF_8);
+
+    assertThat(Payload.of(gateway, Dialect.ORIGINAL, 200, MediaType.of(type), bytes))
+        .asString()
+        .startsWith(original);
+    assertThat(Payload.of(gateway, Dialect.REVISED, 200, MediaType.of(type), bytes))
+        .asString()
+        .startsWith(revised);
   }
 
   @ParameterizedTest

@@ -23,7 +23,12 @@ class UnusualRepliesTest extends Rig {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      value = {"Please <a href=x>sign in</a> | Rejected", "ok, 1 < 2, owner <none> | Succeeded"})
+      value = {
+        "Please <a href=x>sign in</a> | Rejected",
+        "ok, 1 < 2, owner <none> | Succeeded",
+        "OK queued<br> | Succeeded",
+        "Expired.<br />Sign in | Rejected"
+      })
   void aPageNeedNotStartWithATag(String body, String outcome) throws Exception {
     server.script = request -> request.reply(200, body, "Content-Type: text/html");
 

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.JsonScan;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -30,7 +31,7 @@ public sealed interface Payload {
   record Unreadable(String why) implements Payload {}
 
   /** Reads a body from which any content coding has been taken off. */
-  static Payload of(Tool tool, int status, MediaType type, byte[] body) {
+  static Payload of(Tool tool, Dialect dialect, int status, MediaType type, byte[] body) {
     boolean asText = tool.endpoint().textReplies();
     try {
       byte[] utf8 = inUtf8(type, body);
@@ -41,12 +42,13 @@ public sealed interface Payload {
         return new Value(Json.NULL);
       }
       boolean plain = type.name().equals("text/plain");
-      Json json = (plain || isLines(type)) && !opensStructure(utf8) ? null : parsed(utf8);
+      boolean lines = dialect == Dialect.REVISED && isLines(type);
+      Json json = (plain || lines) && !opensStructure(utf8) ? null : parsed(utf8);
       if (json != null) {
         return new Value(json);
       }
       String text = decode(utf8, UTF_8);
-      return plain ? new Value(quoted(text)) : undeclared(status, type, utf8, text);
+      return plain ? new Value(quoted(text)) : undeclared(dialect, status, type, utf8, text);
     } catch (IllegalArgumentException e) {
       return new Unreadable("the reply cannot be decoded: " + e.getMessage());
     }
@@ -61,7 +63,8 @@ public sealed interface Payload {
     return Stream.of("ndjson", "jsonl", "json-seq").anyMatch(type.name()::contains);
   }
 
-  private static Payload undeclared(int status, MediaType type, byte[] utf8, String text) {
+  private static Payload undeclared(
+      Dialect dialect, int status, MediaType type, byte[] utf8, String text) {
     if (opensStructure(utf8)) {
       JsonScan.Shape shape = JsonScan.shapeOf(utf8);
       if (shape == JsonScan.Shape.CUT_OFF) {
@@ -72,7 +75,7 @@ public sealed interface Payload {
       }
     }
     // With an error's status, a page does not pass for an answer.
-    if (status / 100 == 2 && isPage(type, text)) {
+    if (status / 100 == 2 && isPage(dialect, type, text)) {
       return new Unreadable(
           "the reply is not JSON but an HTML page, perhaps for signing in."
               + " If the tool is meant to read pages, give it replies: text");
@@ -81,13 +84,15 @@ public sealed interface Payload {
   }
 
   /**
-   * Webhooks answer a bare "ok" as text/html, or "owner &lt;none&gt;", and gateways send their
-   * pages under any type.
+   * Webhooks answer a bare "ok" as text/html, or "ok&lt;br&gt;" or "owner &lt;none&gt;", and
+   * gateways send their pages under any type.
    */
-  private static boolean isPage(MediaType type, String text) {
+  private static boolean isPage(Dialect dialect, MediaType type, String text) {
+    String inside =
+        "|<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|hr|img|h[1-6])[\\s/>]|<br\\s*+/?>\\s*+[^\\s<]|<[a-z]++\\s++[a-z-]++=";
     String sign =
         type.name().contains("html")
-            ? "^\\s*+<|<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|br|hr|img|h[1-6])[\\s/>]|<[a-z]++\\s++[a-z-]++="
+            ? "^\\s*+<" + (dialect == Dialect.REVISED ? inside : "")
             : "^\\s*+<(!doctype\\s+html|html)";
     return Pattern.compile("(?i)" + sign).matcher(text).find();
   }

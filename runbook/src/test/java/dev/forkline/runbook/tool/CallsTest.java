@@ -84,9 +84,14 @@ class CallsTest {
       byte[] seven = {'7'};
       Object body =
           payload
-              .getMethod("of", tool, int.class, media, byte[].class)
+              .getMethod("of", tool, dialect, int.class, media, byte[].class)
               .invoke(
-                  null, plain, 200, media.getMethod("of", String.class).invoke(null, ""), seven);
+                  null,
+                  plain,
+                  revised,
+                  200,
+                  media.getMethod("of", String.class).invoke(null, ""),
+                  seven);
       Object output =
           replies
               .getMethod("output", reply)

@@ -34,7 +34,7 @@ class RepliesTest {
     return new ToolReply(
         status,
         name -> name.equalsIgnoreCase("etag") ? "v1" : null,
-        Payload.of(to.tool(), status, MediaType.of(type), body),
+        Payload.of(to.tool(), to.dialect(), status, MediaType.of(type), body),
         body);
   }
 
