@@ -11,6 +11,7 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
+import dev.forkline.testkit.KnownBug;
 import java.net.URLDecoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,17 @@ class KeyOrderTest {
     Request request =
         Requests.build(tool, dialect, json("{'sort':" + WRITTEN + "}"), null, _ -> null);
     return URLDecoder.decode(request.target() + new String(request.body(), UTF_8), UTF_8);
+  }
+
+  @Test
+  @KnownBug("H12")
+  void inTheNamesOfArgumentsThatAreTheBody() throws RequestException {
+    Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {time: 1, host: 2}}]");
+    Json args = ((Demand.Calls) runbook.steps().getFirst().evaluate(scope(runbook, "{}"))).args();
+
+    assertThat(Requests.build(tool(READ), Dialect.REVISED, args, null, _ -> null).body())
+        .asString(UTF_8)
+        .isEqualTo(WRITTEN);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static dev.forkline.runbook.Fixtures.tool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.testkit.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** An argument that no request holds stops a call if it looks misnamed, and only then. */
 class UnsentArgsTest {
   private static final String INPUT =
-      "{'slip':{'selecter':'a'},'other':{'app':'a'},'pod':{'name':'a','uid':'b','ipv4':'c','code':1,'grace':null}}";
+      "{'slip':{'selecter':'a'},'other':{'app':'a'},'mixed':{'name':'a','selecter':'b'},'pod':{'name':'a','uid':'b','ipv4':'c','code':1,'grace':null}}";
 
   private static String fields(String given) {
     String effect = given.startsWith("method: GET") ? "read" : "write";
@@ -100,6 +101,24 @@ class UnsentArgsTest {
             refusal(
                 tool(fields(before)), tool(fields(after)), "{f: <input.other>}", Dialect.ORIGINAL))
         .contains("never sends");
+  }
+
+  /** It looks just like a pod with a "code" and no "node", whose write must leave. */
+  @Test
+  @KnownBug("F63")
+  void aSlipAmongSeveralFieldsOfDataStopsAWrite() {
+    Tool scale = tool(fields("body: {n: <args.p.name>, s: <args.p.?selector>}"));
+
+    assertThat(refusal(scale, scale, "{p: <input.mixed>}", Dialect.REVISED)).isNotNull();
+  }
+
+  /** It looks just like a misspelt filter, without which a DELETE must not leave. */
+  @Test
+  @KnownBug("F63")
+  void aChanceLikenessStopsNoDeletion() {
+    Tool evict = tool(fields("method: DELETE; query: {s: <args.p.name>, n: <args.p.?node>}"));
+
+    assertThat(refusal(evict, evict, "{p: <input.pod>}", Dialect.REVISED)).isNull();
   }
 
   @Test
