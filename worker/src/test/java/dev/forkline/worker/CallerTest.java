@@ -10,6 +10,7 @@ import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.call.Originals;
 import dev.forkline.worker.http.Http;
 import dev.forkline.worker.http.Proxies;
 import dev.forkline.worker.http.ReplyRoom;
@@ -45,7 +46,8 @@ class CallerTest {
   private Caller caller(Map<String, String> environment) {
     EventLoop loop = network.bootstrap().config().group().next();
     var http = new Http(network.bootstrap(), new Proxies(environment), loop, clock::get);
-    return new Caller(http, new Secrets(null, Map.of()), new McpCarrier(), loop);
+    var originals = new Originals(StandInLeader.TOKEN, _ -> {});
+    return new Caller(http, new Secrets(null, Map.of()), new McpCarrier(), originals, loop);
   }
 
   private static ToolCall call(Json tool, @Nullable String key) {

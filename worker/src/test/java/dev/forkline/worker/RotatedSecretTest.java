@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.worker.secret.Secrets;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +40,29 @@ class RotatedSecretTest extends Rig {
     assertThat(server.seen)
         .hasSize(2)
         .allMatch(seen -> (seen.line() + seen.body()).contains("first-key"));
+  }
+
+  @Test
+  void anotherWorkerSendsTheSameBytesByTheirFingerprintAndNoOthers() throws Exception {
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(502, "");
+    putSecret("KEY", "first-key");
+    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
+    var fingerprint = leader.await(Uplink.Fingerprint.class, it -> it.original().equals(original));
+    leader.outcomeOf(original);
+    worker.close();
+    leader.close();
+    leader = new StandInLeader("c1");
+    worker = leader.startWorker(new Secrets(directory, Map.of()));
+    leader.read(tool("read"), "{}"); // It takes the original's number.
+
+    leader.send(new Downlink.Compare(fingerprint));
+    assertThat(resend(tool, original)).isInstanceOf(Outcome.Unknown.class);
+    putSecret("KEY", "second-key");
+
+    assertThat(resend(tool, original)).asString().contains("Rejected", "has changed");
+    assertThat(server.seen).filteredOn(seen -> seen.body().contains("first-key")).hasSize(2);
+    assertThat(server.seen).noneMatch(seen -> seen.body().contains("second-key"));
   }
 
   /** The original may never have left, and the write can then be sent anew. */

@@ -13,6 +13,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.room.Room;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -75,6 +76,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
+  private final Fingerprints fingerprints = new Fingerprints();
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean cutOff;
@@ -140,6 +142,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
+  public boolean hasFingerprint(CallId original) {
+    return fingerprints.of(original) != null;
+  }
+
+  @Override
   public ReadRoom readRoom() {
     return intake.reads;
   }
@@ -170,6 +177,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     WorkerLink link = byId.get(worker);
     if (link != null) {
+      fingerprints.aheadOf(message).ifPresent(link::send);
       link.order(message, mayLeave);
     }
   }
@@ -245,6 +253,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
+      case Uplink.Fingerprint fingerprint -> fingerprints.add(fingerprint);
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {

@@ -1,6 +1,7 @@
 package dev.forkline.core.port;
 
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public interface Workers {
   /** The same for their steps' evaluated arguments. */
   default ArgsRoom argsRoom() {
     return ArgsRoom.unlimited();
+  }
+
+  /** Whether this node can let any worker compare a resend's bytes with this attempt's. */
+  default boolean hasFingerprint(CallId original) {
+    return false;
   }
 
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */

@@ -337,7 +337,7 @@ final class Delivery {
       rebind();
       kept.putDown();
     }
-    WorkerId bound = machine().boundWorker();
+    WorkerId bound = boundWorker();
     if (bound != null && !context.node.workers().takesCalls(bound)) {
       awaitBoundWorker(bound);
       return;
@@ -371,6 +371,16 @@ final class Delivery {
       return;
     }
     release(worker, ticket);
+  }
+
+  /** A resend prefers its original's worker, since another may have a newer secret. */
+  private @Nullable WorkerId boundWorker() {
+    Write.Attempt original = machine().toEqual();
+    Workers workers = context.node.workers();
+    return original == null
+            || (!workers.takesCalls(original.worker()) && workers.hasFingerprint(original.call()))
+        ? null
+        : original.worker();
   }
 
   private void awaitBoundWorker(WorkerId bound) {
@@ -464,8 +474,8 @@ final class Delivery {
     // An earlier attempt's late success may have settled it while this intent was on its way.
     if (WriteMachine.isSettled(state.stage())) {
       senders.onEnded(call, new Outcome.NotSent(), 0);
-    } else if (mustWait()) {
-      // A commit can take seconds, in which a hold may have been answered.
+    } else if (mustWait() || !context.node.workers().takesCalls(worker)) {
+      // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
     } else if (state.attempts() == 1 && isRedefined()) {
       withhold(call);

@@ -6,7 +6,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Restore;
-import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.Json;
@@ -241,14 +240,16 @@ final class WriteMachine {
     stage = new Write.Stage.Released(attempt, now);
   }
 
-  /** The one worker that can tell whether the next attempt has the same bytes, or null for any. */
-  @Nullable WorkerId boundWorker() {
-    return original != null && isUnsure() ? original.worker() : null;
+  /** The attempt whose bytes the next must be known to have, or null if any worker may send it. */
+  Write.@Nullable Attempt toEqual() {
+    return isUnsure() ? original : null;
   }
 
   void onBoundWorkerGone() {
     if (stage instanceof Write.Stage.Due(_, String reason)) {
-      giveUp(reason + "; its request holds a secret, so no other worker may send it again");
+      giveUp(
+          reason
+              + "; its request holds a secret, and no other worker can tell if its own is the same");
     }
   }
 

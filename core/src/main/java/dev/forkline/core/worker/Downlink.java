@@ -56,4 +56,8 @@ public sealed interface Downlink {
   /** The calls of an {@link Uplink.Calling} must make no further request. */
   @Since(Formats.THIRD)
   record Barred(String namespace, Json tool, String why) implements Downlink {}
+
+  /** Goes ahead of a resend that must equal that attempt. */
+  @Since(Formats.THIRD)
+  record Compare(Uplink.Fingerprint fingerprint) implements Downlink {}
 }

@@ -3,6 +3,7 @@ package dev.forkline.core.worker;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import org.jspecify.annotations.Nullable;
@@ -45,4 +46,18 @@ public sealed interface Uplink {
    */
   @Since(Formats.THIRD)
   record Calling(String namespace, Json tool) implements Uplink {}
+
+  /**
+   * To every coordinator, as a write with a secret in its bytes is first sent. With it, another
+   * worker can tell whether a resend is the same. It must never be stored or shown.
+   *
+   * @param digest of the request, under a key that is derived from the cluster's token
+   */
+  @Since(Formats.THIRD)
+  record Fingerprint(CallId original, String digest) implements Uplink {
+    @Override
+    public String toString() {
+      return "the fingerprint of " + original;
+    }
+  }
 }

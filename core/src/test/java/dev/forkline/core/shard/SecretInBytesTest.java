@@ -9,8 +9,10 @@ import dev.forkline.core.state.WorkerId;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Only the worker that sent a write with a secret in it can tell whether a resend is the same. */
+/** A write with a secret in it is resent only by a worker that can tell whether it is the same. */
 class SecretInBytesTest {
   private static final WorkerId OTHER = new WorkerId("w1", "first");
   private static final Outcome UNKNOWN = new Outcome.Unknown("HTTP 502", 0);
@@ -71,6 +73,49 @@ class SecretInBytesTest {
     story.resolve("a", "act", 1, null, false);
 
     assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
+    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherResendsItByItsFingerprintOnceThatWorkerHasDied(boolean withItsLeader) {
+    story.stage.fingerprints.add(attempt(0));
+    story.stage.away.add(Story.WORKER);
+    story.stage.workerStopped = true;
+    if (withItsLeader) {
+      story.failOver();
+    }
+
+    story.pass(withItsLeader ? 1500 : 3500);
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
+    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(0));
+  }
+
+  @Test
+  void orDrainsButNotBefore() {
+    story.stage.fingerprints.add(attempt(0));
+    story.endWrite(UNKNOWN);
+    story.pass(1000);
+    story.stage.away.add(Story.WORKER);
+    story.endWrite(UNKNOWN);
+    story.pass(2000);
+
+    assertThat(story.writers).containsExactly(Story.WORKER, Story.WORKER, OTHER);
+  }
+
+  @Test
+  void aWorkerThatDiesWhileTheIntentIsCommittedBindsNothing() {
+    story.replicating = false;
+    story.send(Story.submission("b", "{}"));
+    story.stage.away.add(OTHER);
+    story.stage.picked = Story.WORKER;
+    story.replicating = true;
+
+    story.pass(10);
+
+    assertThat(story.writers).containsExactly(Story.WORKER, Story.WORKER);
     assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(1));
   }
 

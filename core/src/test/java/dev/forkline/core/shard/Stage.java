@@ -12,6 +12,7 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
@@ -46,6 +47,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   /** Workers that take no calls. */
   final Set<WorkerId> away = new HashSet<>();
+
+  /** The attempts whose workers have told this node a digest of their bytes. */
+  final Set<CallId> fingerprints = new HashSet<>();
 
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
@@ -211,6 +215,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public boolean hasFingerprint(CallId original) {
+    return fingerprints.contains(original);
   }
 
   @Override

@@ -53,7 +53,7 @@ class WriteAsGivenTest {
 
   @Test
   @KnownBug("F25")
-  void aWriteWithASecretInItsBodyIsResentAfterItsWorkerHasDied() {
+  void aWriteWithASecretIsResentThoughItsWorkerDiedBeforeItToldItsFingerprint() {
     var story = new Story("steps: [{id: act, tool: ticket}]");
     story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
     story.submit("a");

@@ -4,23 +4,38 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
- * Digests of the latest writes that have a secret in their bytes, which a resend must equal. None
- * leaves the worker, since whoever has one can test guesses at the secret. Thread-safe.
+ * Digests of the latest writes that have a secret in their bytes, which a resend must equal. They
+ * are keyed, so that whoever reads a link cannot test guesses at the secret. Thread-safe.
  */
-final class Originals {
+public final class Originals {
   private static final int MAX_REMEMBERED = 65_536;
 
-  private final Cache<CallId, HashCode> digests =
+  private final Cache<CallId, String> digests =
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
+  private final HashFunction keyed;
+  private final Consumer<Uplink.Fingerprint> announce;
+
+  /** {@code announce} hears of each original before it leaves, on any thread. */
+  public Originals(String clusterToken, Consumer<Uplink.Fingerprint> announce) {
+    keyed = Hashing.hmacSha256(("fingerprints " + clusterToken).getBytes(UTF_8));
+    this.announce = announce;
+  }
+
+  /** Of an original that another worker may have sent. */
+  public void remember(Uplink.Fingerprint fingerprint) {
+    digests.put(fingerprint.original(), fingerprint.digest());
+  }
 
   /** Remembers an original, and refuses a resend that is not known to equal its own. */
   void check(ToolCall call, Request request) throws RequestException, IOException {
@@ -28,18 +43,21 @@ final class Originals {
     if (original == null) {
       return;
     }
-    HashCode digest =
-        Hashing.sha256()
+    String digest =
+        keyed
             .newHasher()
+            .putString(String.valueOf(call.idempotencyKey()), UTF_8)
             .putInt(request.body().length)
             .putBytes(request.body())
             .putString(request.target(), UTF_8)
-            .hash();
+            .hash()
+            .toString();
     if (original.equals(call.id())) {
       digests.put(original, digest);
+      announce.accept(new Uplink.Fingerprint(original, digest));
       return;
     }
-    HashCode sent = digests.getIfPresent(original);
+    String sent = digests.getIfPresent(original);
     if (sent == null) {
       // The original came too late to be made, as after a pause. Its leader will hear that.
       throw new IOException(
