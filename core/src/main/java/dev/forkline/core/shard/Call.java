@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.guard.Gate;
@@ -61,6 +62,10 @@ final class Call implements Outlook.Call {
   private @Nullable String error;
   private @Nullable String setback;
   private int tries;
+
+  /** Whether its tries are counted on from an earlier leader's, and so hold those it adopts. */
+  private boolean countsOn;
+
   private int failures;
   private int unsent;
   private int asksForRoom;
@@ -68,6 +73,9 @@ final class Call implements Outlook.Call {
   private long adoptsFrom = Long.MAX_VALUE;
   private long keptFrom = Long.MAX_VALUE;
   private long queuedAt;
+
+  /** Until when its tool may be working on an attempt that this leader cannot follow. */
+  private long unseenUntil;
 
   /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
   private @Nullable Attempt abandoned;
@@ -141,6 +149,8 @@ final class Call implements Outlook.Call {
   /** Goes on with the retries that an earlier leader logged. */
   void inherit(Progress.Retry logged, long skewMillis) {
     time.inherit(logged, skewMillis, context.now());
+    tries = Math.max(tries, requireNonNullElse(logged.tries(), 0));
+    countsOn = true;
     failures++;
     if (logged.abandoned() != null && abandoned == null) {
       abandoned = standIn(logged.abandoned(), context.now());
@@ -153,7 +163,7 @@ final class Call implements Outlook.Call {
       return null;
     }
     long since = ticket != null && isQueueingExcused() ? queuedAt : room.waitingSince();
-    return time.toLog(item, version.tool(), since, abandoned == null ? null : abandoned.id);
+    return time.toLog(item, version.tool(), since, abandoned == null ? null : abandoned.id, tries);
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */
@@ -399,7 +409,10 @@ final class Call implements Outlook.Call {
     }
     attempts.add(attempt);
     keepIfAdopted(attempt);
-    tries++;
+    if (attempt.kind == Attempt.Kind.ADOPTED) {
+      mayHaveUnseenCopy(); // The attempt beside it may have failed, or be with a silent worker.
+    }
+    tries += countsOn && attempt.kind == Attempt.Kind.ADOPTED ? 0 : 1;
     leaveQueue();
   }
 
@@ -463,9 +476,14 @@ final class Call implements Outlook.Call {
 
   /** Whether the tool may have rejected it only because it had the same request open. */
   private boolean mayBeForACopy(Attempt rejected, boolean conflict) {
-    return rejected.doubled
-        && (conflict
-            || attempts.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(Call::isAtTool));
+    return conflict
+        ? rejected.doubled || rejected.sentAt < unseenUntil
+        : rejected.doubled
+            && attempts.stream().takeWhile(it -> !it.equals(rejected)).anyMatch(Call::isAtTool);
+  }
+
+  private void mayHaveUnseenCopy() {
+    unseenUntil = context.now() + limits.timeoutMillis();
   }
 
   private static boolean isAtTool(Attempt attempt) {
@@ -616,6 +634,9 @@ final class Call implements Outlook.Call {
 
   void onLost(Attempt attempt) {
     boolean onlyOne = inTurn && isAwaited(attempt) && open() == 1;
+    if (isAtTool(attempt)) {
+      mayHaveUnseenCopy();
+    }
     attempt.lost = true;
     if (onlyOne) {
       time.stalledSince(Math.max(attempt.sentAt, reads.turnAt()));

@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.speculation.EqualItems;
@@ -67,6 +68,7 @@ final class ReadTurn implements Turn {
     Progress.Round reached = log.round();
     round = reached == null ? 0 : reached.number();
     roundAt = reached == null ? entry.turnAt() : Math.max(entry.turnAt(), reached.dueAt());
+    crowdedMillis = reached == null ? 0 : requireNonNullElse(reached.crowdedMillis(), 0L);
     if (step.poll() != null || log.inherits()) {
       this.entry = entry.since(cameAt());
     }
@@ -93,7 +95,8 @@ final class ReadTurn implements Turn {
             lastRoundEndedAt(),
             roundAt - freshFor + Math.min(freshFor / 4, FRESHNESS_SLACK_MILLIS));
     List<Call> calls = items.advance(call -> giveTurn(call, freshFrom));
-    log.note(calls);
+    boolean polls = step.poll() != null && !calls.isEmpty();
+    log.note(calls, polls ? crowdedMillis + calls.getFirst().crowdedMillis() : 0);
     var outputs = new ArrayList<Json>(calls.size());
     long bytes = 0;
     Roster roster = demand.roster();
@@ -230,7 +233,7 @@ final class ReadTurn implements Turn {
     run.reads().onRoundAnswered(step);
     round++;
     roundAt = next;
-    log.noteRound(round, next);
+    log.noteRound(round, next, crowdedMillis);
     run.wakeAt(next);
     return rest();
   }

@@ -30,7 +30,9 @@ final class RetryLog {
   /** The round that an earlier leader had reached, by this one's clock. */
   Progress.@Nullable Round round() {
     Progress.Round logged = logbook.progress().round();
-    return logged == null ? null : new Progress.Round(logged.number(), logged.dueAt() + skewMillis);
+    return logged == null
+        ? null
+        : new Progress.Round(logged.number(), logged.dueAt() + skewMillis, logged.crowdedMillis());
   }
 
   boolean inherits() {
@@ -44,8 +46,11 @@ final class RetryLog {
     }
   }
 
-  /** Logs where the calls of the first items stand, if that is news. */
-  void note(List<Call> calls) {
+  /**
+   * Logs where the calls of the first items stand, and how far a poll's end has moved, if that is
+   * news.
+   */
+  void note(List<Call> calls, long crowdedMillis) {
     var retries = new ArrayList<Progress.Retry>(0);
     for (int item = 0; item < calls.size(); item++) {
       Progress.Retry retry = calls.get(item).retryToLog(item);
@@ -54,11 +59,18 @@ final class RetryLog {
       }
     }
     retries.addAll(inherited.values());
-    log(retries.isEmpty() ? null : List.copyOf(retries), logbook.progress().round());
+    Progress.Round round = logbook.progress().round();
+    if (crowdedMillis > 0) {
+      round =
+          round == null
+              ? new Progress.Round(0, 0, crowdedMillis)
+              : new Progress.Round(round.number(), round.dueAt(), crowdedMillis);
+    }
+    log(retries.isEmpty() ? null : List.copyOf(retries), round);
   }
 
-  void noteRound(int number, long dueAt) {
-    log(null, new Progress.Round(number, dueAt));
+  void noteRound(int number, long dueAt, long crowdedMillis) {
+    log(null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
   }
 
   private void log(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {

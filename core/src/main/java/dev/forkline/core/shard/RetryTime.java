@@ -137,16 +137,18 @@ final class RetryTime {
    * began a wait that does not count, or the end of time.
    */
   Progress.@Nullable Retry toLog(
-      int item, String tool, long waitingSince, @Nullable CallId abandoned) {
+      int item, String tool, long waitingSince, @Nullable CallId abandoned, int tries) {
     if (!hasStarted()) {
-      return allowedAt == 0 ? null : new Progress.Retry(item, tool, until, allowedAt, 0, null);
+      return allowedAt == 0
+          ? null
+          : new Progress.Retry(item, tool, until, allowedAt, 0, null, tries);
     }
     long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
     // The time of an attempt that it has given up on is the tool's, with or without a leader.
     boolean unknown = dueAt == NOT_DUE && unknownFrom > 0 && abandoned == null;
     long since = Math.min(waitingSince, unknown ? unknownFrom : dueAt);
     since = since == NOT_DUE ? 0 : Math.floorDiv(since, LOGGED_MILLIS) * LOGGED_MILLIS;
-    return new Progress.Retry(item, tool, rounded, allowedAt, since, abandoned);
+    return new Progress.Retry(item, tool, rounded, allowedAt, since, abandoned, tries);
   }
 
   void dropPause() {

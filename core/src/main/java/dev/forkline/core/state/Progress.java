@@ -45,6 +45,7 @@ public record Progress(
    * @param tool the digest of the definition that was called
    * @param waitingSince from when on a next leader counts none of the time, or 0
    * @param abandoned an attempt whose outcome no longer counts
+   * @param tries how many attempts have been made
    */
   @Since(Formats.THIRD)
   public record Retry(
@@ -53,17 +54,18 @@ public record Progress(
       long until,
       long notBefore,
       long waitingSince,
-      @Nullable CallId abandoned) {
-    private static final int BYTES = 180;
+      @Nullable CallId abandoned,
+      @Nullable Integer tries) {
+    private static final int BYTES = 190;
   }
 
   /** When that item began to wait for its shared key. It shares a write whose window ends later. */
   @Since(Formats.THIRD)
   public record KeyWait(int item, long since) {}
 
-  /** A poll's next round. */
+  /** A poll's next round, and by how much guesses that crowded it out have moved its end. */
   @Since(Formats.THIRD)
-  public record Round(int number, long dueAt) {}
+  public record Round(int number, long dueAt, @Nullable Long crowdedMillis) {}
 
   /** The item is the step's own. With a shared key, {@code write} may be another workflow's. */
   @Since(Formats.THIRD)

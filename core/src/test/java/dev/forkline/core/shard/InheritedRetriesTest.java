@@ -8,6 +8,8 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new leader goes on with a read's retries and a poll's rounds where the last one left off. */
 class InheritedRetriesTest {
@@ -42,6 +44,40 @@ class InheritedRetriesTest {
     story.skewMillis = 500;
 
     assertThat(millisUntilItEnds(story, ERROR, 1_500)).isBetween(10_000L, 10_800L);
+  }
+
+  @Test
+  void itsErrorCountsTheAttemptsOfEveryLeader() {
+    var story = started("tool: logs, retry_for: 10s");
+
+    millisUntilItEnds(story, ERROR, 1_500);
+
+    assertThat(story.get("a").steps().getFirst().error())
+        .endsWith("(gave up after " + story.reads.size() + " attempts)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPollKeepsTheTimeForWhichGuessesCrowdedItOut(boolean inThatRound) {
+    var story = started("tool: owners, until: output.ok, every: 1s, for: 10s");
+    story.permits.crowded = true;
+    long start = story.now();
+    for (int sent = 1; story.now() < start + 15_000; sent++) {
+      story.end(story.reads.getLast(), ERROR);
+      while (story.reads.size() == sent) {
+        story.pass(100);
+      }
+    }
+    story.permits.crowded = false;
+    if (!inThatRound) {
+      story.reply("look", "{'ok': false}");
+    }
+    story.failOver();
+    story.pass(1_000);
+
+    story.reply("look", "{'ok': false}");
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
   }
 
   @Test

@@ -1,0 +1,86 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.FromWorker;
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.Test;
+
+/** A tool's 409 to a copy of a request fails no step, whichever node is lost meanwhile. */
+class ConflictTest {
+  private static final Outcome CONFLICT = new Outcome.Rejected("HTTP 409", true);
+
+  private final Story story = new Story("steps: [{id: look, tool: logs, timeout: 5s}]");
+
+  private void aNewLeaderAdoptsOnlyTheHedge() {
+    story.submit("a");
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    ToWorker.Read hedge = story.reads.getLast();
+    story.failOver(new FromWorker.HeldRead(hedge.call().id(), hedge.version(), false, 1, null, 0));
+  }
+
+  private void conflictForSeconds(int seconds) {
+    for (int i = 0; i < 10 * seconds; i++) {
+      story.end(story.reads.getLast(), CONFLICT);
+      story.pass(100);
+    }
+  }
+
+  private void assertTheNextReplyCounts() {
+    story.pass(4_000);
+    story.reply("look", "1");
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+  }
+
+  @Test
+  void aHedgeThatIsAdoptedAloneIsSentAgain() {
+    aNewLeaderAdoptsOnlyTheHedge();
+
+    conflictForSeconds(2);
+
+    assertTheNextReplyCounts();
+  }
+
+  @Test
+  void soIsTheReadThatReplacesOneWhoseWorkerWasLost() {
+    story.stage.planning = false;
+    story.submit("a");
+    story.on(new Event.WorkerLost(Story.WORKER));
+    assertThat(story.reads).hasSize(2);
+
+    conflictForSeconds(2);
+
+    assertTheNextReplyCounts();
+  }
+
+  @Test
+  void oneThatOutlastsTheTimeOutOfAnyCopyFailsTheStep() {
+    aNewLeaderAdoptsOnlyTheHedge();
+
+    conflictForSeconds(15);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void aNewLeaderKnowsThatAWriteWasAResend() {
+    var write = new Story("steps: [{id: act, tool: ticket}]");
+    write.submit("a");
+    write.pass(8_000);
+    assertThat(write.writes).hasSize(2);
+    write.failOver();
+
+    write.endWrite(CONFLICT);
+    write.pass(1_000);
+    write.end(write.writes.getFirst(), Story.success("{}"));
+
+    assertThat(write.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(write.writes)
+        .extracting(it -> it.call().idempotencyKey())
+        .hasSize(3)
+        .containsOnly(write.writes.getFirst().call().idempotencyKey());
+  }
+}
