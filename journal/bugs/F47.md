@@ -6,4 +6,4 @@ Found by a tester of the core, and by a tester of clients.
 - **Cause.** Only the key's leader knew who waited. Its successor stored the receipt before the sharer had asked again, and by then the key was free.
 - **Fix.** A claim shares a receipt if it began to wait within that window, whenever it arrives. A receipt that comes late stays in the store for a day.
 - **Test.** `LateResolveTest.aSharerTakesItThoughItsLeaderIsLostBeforeItHears`, checked by mutation, and the store's `ExpiryTest`. The second finder's script holds, 1 run of 1. The first's was not run.
-- **Limit, from reading.** If a newer workflow takes the free key first, the sharer that asks again shares that page instead. It sends none.
+- **What was left.** A newer workflow could take the free key first, which is [F311](F311.md).

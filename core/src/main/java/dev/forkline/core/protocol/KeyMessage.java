@@ -45,6 +45,7 @@ public sealed interface KeyMessage {
    * @param since when it began to wait, under whichever leader
    * @param former set if this is only how an earlier format spelt the step's key. It is then never
    *     granted, and is {@link Vacant} unless it was granted under such a format
+   * @param doubted the holder whose doubt its step shows
    */
   record Claim(
       KeyId key,
@@ -52,14 +53,29 @@ public sealed interface KeyMessage {
       long windowMillis,
       @Since(Formats.THIRD) @Nullable String runbook,
       @Since(Formats.THIRD) @Nullable Long since,
-      @Since(Formats.THIRD) @Nullable Boolean former)
+      @Since(Formats.THIRD) @Nullable Boolean former,
+      @Since(Formats.THIRD) @Nullable WriteId doubted)
       implements KeyMessage {
     public Claim(KeyId key, WriteId claimant, long windowMillis) {
       this(key, claimant, windowMillis, null, null, null);
     }
 
+    public Claim(
+        KeyId key,
+        WriteId claimant,
+        long windowMillis,
+        @Nullable String runbook,
+        @Nullable Long since,
+        @Nullable Boolean former) {
+      this(key, claimant, windowMillis, runbook, since, former, null);
+    }
+
     public Claim waitingSince(long time) {
-      return new Claim(key, claimant, windowMillis, runbook, time, former);
+      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted);
+    }
+
+    public Claim showing(WriteId holder) {
+      return new Claim(key, claimant, windowMillis, runbook, since, former, holder);
     }
   }
 

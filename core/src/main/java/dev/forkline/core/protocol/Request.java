@@ -181,6 +181,18 @@ public sealed interface Request {
     }
   }
 
+  /**
+   * Follows a {@link ResolveShared} that was accepted, if its word covers the sharer's later
+   * writes.
+   */
+  @Since(Formats.THIRD)
+  record SendRest(Get then) implements Request {
+    @Override
+    public WorkflowKey key() {
+      return then.key();
+    }
+  }
+
   /** Approves or refuses an approval step. */
   record Decide(WorkflowKey key, String step, boolean approved, String comment, String by)
       implements Request {}

@@ -1,5 +1,6 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.forkline.core.codec.Formats;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * former spelling of the key, whose window may still be open.
  */
 final class KeyClaim {
+  private static final long VERDICT_MILLIS = 5000;
+
   private final Context context;
   private final Run run;
   private final KeySpellings spellings;
@@ -40,6 +43,7 @@ final class KeyClaim {
   private @Nullable Long since;
 
   private long askAt;
+  private long verdictDueBy;
   private boolean asked;
   private boolean clearing;
   private KeyMessage.@Nullable Shared shared;
@@ -84,7 +88,9 @@ final class KeyClaim {
         claim = claim.waitingSince(since);
       }
       asked = true;
-      context.tellKeyShard(claim.key(), claim);
+      boolean shows = doubt != null && claim.runbook() != null;
+      context.tellKeyShard(
+          claim.key(), shows ? claim.showing(requireNonNull(doubt).write()) : claim);
     }
     run.wakeAt(askAt);
   }
@@ -125,9 +131,35 @@ final class KeyClaim {
     }
   }
 
-  /** A person's word on the doubt, which is on its way to the holder, covers the later writes. */
+  /**
+   * A person's word that would cover the later writes is on its way to the holder, who may refuse
+   * it. If the step went on meanwhile, its next write would ask again.
+   */
+  void awaitVerdict() {
+    verdictDueBy = context.now() + VERDICT_MILLIS;
+  }
+
+  /** Whether only that keeps its step from going on. The workflow is then woken in time. */
+  boolean awaitsVerdict() {
+    boolean waits = isAnswered() && context.now() < verdictDueBy;
+    if (waits) {
+      run.wakeAt(verdictDueBy);
+    }
+    return waits;
+  }
+
+  private boolean isAnswered() {
+    return isGranted() || shared != null;
+  }
+
+  /** The holder has accepted that word. */
   void clearOnceSettled() {
+    verdictDueBy = 0;
     clearing = true;
+    if (doubt == null || isAnswered()) {
+      leaveDoubt();
+    }
+    run.wake();
   }
 
   /** Cleared any sooner, a step could carry on past a doubt that nobody has settled. */

@@ -55,10 +55,40 @@ final class KeyGuard {
   void onClaim(KeyMessage.Claim claim) {
     held.remove(claim);
     upgraded |= claim.runbook() != null;
+    if (sharesDisplaced(claim)) {
+      return;
+    }
     Slot slot = slot(claim.key());
     slot.someUntold |= slot.news == null;
     slot.claim(claim);
     slot.dropIfSettled();
+  }
+
+  /** Where a late receipt is kept once its key has passed on. It is never claimed. */
+  private static KeyId displacedId(KeyId key, WriteId holder) {
+    String workflow = holder.workflow().id();
+    String item = Integer.toString(holder.item());
+    String digest = Digests.of(key.digest(), workflow, holder.nonce(), holder.step(), item);
+    return new KeyId(key.namespace(), key.tool(), digest);
+  }
+
+  /** Answers a claim that waited on an earlier holder, whose receipt it has not logged. */
+  private boolean sharesDisplaced(KeyMessage.Claim claim) {
+    if (claim.doubted() == null) {
+      return false;
+    }
+    KeyId id = displacedId(claim.key(), claim.doubted());
+    Slot unstored = slots.get(id);
+    SharedKey kept = unstored != null ? unstored.key : context.store.key(id);
+    if (kept == null || !wasMadeWithin(claim, kept)) {
+      return false;
+    }
+    tell(
+        claim.key(),
+        claim.claimant(),
+        new KeyMessage.Shared(
+            claim.key(), claim.claimant(), kept.holder(), requireNonNull(kept.receipt())));
+    return true;
   }
 
   /**
@@ -215,6 +245,7 @@ final class KeyGuard {
         keepWaiting(claim);
       } else if (key == null || free) {
         Boolean revised = claim.runbook() == null ? null : true;
+        displaceLateReceipt();
         change(new SharedKey(id, claimant, claim.windowMillis(), null, revised, null));
         askHolder();
       } else if (context.now() >= key.expiresAt()) {
@@ -237,6 +268,21 @@ final class KeyGuard {
           askHolder();
         }
         tellTaken(claimant);
+      }
+    }
+
+    private void displaceLateReceipt() {
+      if (key != null && key.keptUntil() != null && context.now() < key.keptUntil()) {
+        Slot kept = slot(displacedId(id, key.holder()));
+        kept.change(
+            new SharedKey(
+                kept.id,
+                key.holder(),
+                key.windowMillis(),
+                key.receipt(),
+                key.revised(),
+                key.keptUntil()));
+        kept.dropIfSettled();
       }
     }
 

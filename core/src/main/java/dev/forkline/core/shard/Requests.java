@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
@@ -116,6 +117,7 @@ final class Requests {
       }
       case Request.Decide decide -> run != null && run.decide(decide) ? null : undecided(decide);
       case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
+      case Request.SendRest word -> sendRest(word);
       case Request.Resume resume -> Resumption.of(resume, services);
     };
   }
@@ -234,12 +236,27 @@ final class Requests {
     }
     Run run = runs.get(key);
     KeyClaim claim = run == null ? null : run.claim();
-    if (claim != null && resolve.sendRest() != null && !lacksForce(doubt, resolve)) {
-      claim.clearOnceSettled();
+    boolean rest = resolve.sendRest() != null && context.hasFormat(Formats.THIRD);
+    if (claim != null && rest && !lacksForce(doubt, resolve)) {
+      claim.awaitVerdict();
     }
+    var state =
+        new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed());
     return new Reply.Elsewhere(
         new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
-        new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed()));
+        rest ? new Request.SendRest(state) : state);
+  }
+
+  private Reply sendRest(Request.SendRest word) {
+    Run run = runs.caughtUp(word.key());
+    KeyClaim claim = run == null ? null : run.claim();
+    Logbook logbook = runs.logbook(word.key());
+    if (claim != null) {
+      claim.clearOnceSettled();
+    } else if (logbook != null && !logbook.progress().status().isEnded()) {
+      logbook.clear();
+    }
+    return new Reply.Elsewhere(word.then(), null);
   }
 
   /** Null unless the step carried on past that doubt, and the write was another workflow's. */

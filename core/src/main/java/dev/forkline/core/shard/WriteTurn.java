@@ -231,6 +231,9 @@ final class WriteTurn implements Turn {
         if (sharedKey != null && claim == null) {
           claim = new KeyClaim(entry.context(), run, sharedKey, id, step.idempotencyWindowMillis());
         }
+        if (claim != null && claim.awaitsVerdict()) {
+          return Verdict.RUNNING;
+        }
         if (claim != null && !claim.isGranted()) {
           return pollClaim(claim);
         }

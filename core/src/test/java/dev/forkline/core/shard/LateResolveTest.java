@@ -3,11 +3,14 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One resolve settles a doubt for all who shared it within its window, however late it comes. */
 class LateResolveTest {
@@ -51,6 +54,32 @@ class LateResolveTest {
     var key = new KeyId("default", "page", Digests.of("k"));
     assertThat(requireNonNull(story.store().key(key)).forgottenAt())
         .isGreaterThan(story.now() + 3_600_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void andThoughALaterWorkflowHasTakenTheKeyByThen(boolean laterIsApplied) {
+    shareADoubtPastItsWindow();
+    story.submit("c");
+    story.deliveringKeyMail = false;
+    story.send(new Request.Resolve(Story.key("a"), "wake", 1, Story.json("{}"), false, "test"));
+    while (story.writes.size() < 2) {
+      KeyMessage next = story.keyMail.remove();
+      if (next instanceof KeyMessage.Numbered sent && sent.message() instanceof KeyMessage.Shared) {
+        next = new KeyMessage.Numbered(0, sent.term(), sent.number(), sent.oldest(), null);
+      }
+      story.on(new Event.Told(next));
+    }
+    story.keyMail.clear();
+    story.deliveringKeyMail = true;
+    story.failOver();
+
+    story.end(
+        story.writes.get(1),
+        laterIsApplied ? Story.success("{}") : new Outcome.Rejected("400", false));
+
+    assertThat(story.writes.size()).as("pages").isEqualTo(2);
+    assertThat(story.get("b").steps().getFirst().sharedFrom()).isEqualTo("a");
   }
 
   @Test

@@ -103,7 +103,15 @@ final class People {
     boolean force = world.strikes(Fault.FORCED_RESOLVE) || world.now() > world.calmAt() + 40_000;
     Boolean sendRest = (doubt.restored() != null && dice.chance(0.3)) ? true : null;
     var word = new Request.Resolve(shownBy, step, number, effect, force, NAME, sendRest);
-    desk.ask(word, request -> request instanceof Request.Get || isStillTrue(doubt, word), _ -> {});
+    desk.ask(word, request -> arrives(request, doubt, word), _ -> {});
+  }
+
+  private boolean arrives(Request part, Doubt doubt, Request.Resolve word) {
+    if (part instanceof Request.SendRest) {
+      oracle.sendingRest(part.key());
+      return true;
+    }
+    return part instanceof Request.Get || isStillTrue(doubt, word);
   }
 
   /** A word that was final when spoken always arrives. A hasty one is taken back if it must be. */

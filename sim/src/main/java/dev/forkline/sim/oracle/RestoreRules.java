@@ -30,9 +30,14 @@ final class RestoreRules {
 
   void resolving(Deed deed, Request.Resolve word) {
     decided.add(deed);
-    if (word.sendRest() != null) {
-      sentOn.add(word.key());
+    if (word.sendRest() != null && word.key().equals(deed.order.id().workflow())) {
+      sendingRest(word.key());
     }
+  }
+
+  /** A sharer's word counts only once the key's holder has accepted it. */
+  void sendingRest(WorkflowKey workflow) {
+    sentOn.add(workflow);
   }
 
   void checkRelease(Deed deed) {

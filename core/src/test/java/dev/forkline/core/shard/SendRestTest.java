@@ -1,0 +1,62 @@
+package dev.forkline.core.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** After a restore, a sharer's later writes go unasked only on a word that the holder accepted. */
+class SendRestTest {
+  private final Story story =
+      new Story(
+          """
+          steps:
+            - {id: wake, tool: page, idempotency_key: k, idempotency_window: 2h}
+            - {id: tell, tool: chat}
+          """);
+
+  @BeforeEach
+  void restoreTwoThatShareAPage() {
+    story.submit("holder");
+    story.submit("sharer");
+    story.restore(story.batches.size());
+  }
+
+  /** It has reached the sharer's shard, and not yet the holder's. */
+  private Reply.Elsewhere sendRest() {
+    int attempt = story.doubt("sharer").attempt();
+    var word =
+        new Request.Resolve(
+            Story.key("sharer"), "wake", attempt, Story.json("{}"), false, "test", true);
+    return (Reply.Elsewhere) requireNonNull(story.answers.get(story.send(word)));
+  }
+
+  @Test
+  void oneThatIsRefusedClearsNothing() {
+    Reply.Elsewhere late = sendRest();
+    story.resolve("holder", "wake", story.doubt("holder").attempt(), "{}", false);
+
+    assertThat(story.ask(late.next())).isInstanceOf(Reply.Refused.class);
+    story.pass(10_000);
+
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.doubt("sharer").write().step()).isEqualTo("tell");
+  }
+
+  @Test
+  void oneThatIsAcceptedCountsThoughTheReceiptOvertakesIt() {
+    Reply.Elsewhere word = sendRest();
+    story.ask(word.next());
+    story.pass(100);
+
+    story.ask(requireNonNull(word.then()));
+
+    assertThat(story.writes.getLast().call().step()).isEqualTo("tell");
+    assertThat(story.status("sharer")).isEqualTo(Status.RUNNING);
+    assertThat(story.status("holder")).isEqualTo(Status.IN_DOUBT);
+  }
+}
