@@ -61,6 +61,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
+import dev.forkline.replication.GroupStatus;
 import dev.forkline.replication.Host;
 import dev.forkline.replication.HostConfig;
 import dev.forkline.replication.Log;
@@ -291,7 +292,7 @@ final class Parts {
     pulse.every(NamespaceDeletion.EVERY_MILLIS, deletion::reopenAbandoned);
     pulse.every(Upgrade.EVERY_MILLIS, upgrade::check);
     pulse.every(Mesh.BEAT_MILLIS, () -> mesh.beat(isFitToLead()));
-    pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(whyNotCaughtUp() == null));
+    pulse.every(Invitations.EVERY_MILLIS, () -> invitations.check(hasCaughtUpToLead()));
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
@@ -354,7 +355,13 @@ final class Parts {
   }
 
   private boolean isFitToLead() {
-    return preloader.isWarm() && health.finding().fit() && whyNotCaughtUp() == null;
+    return preloader.isWarm() && health.finding().fit() && hasCaughtUpToLead();
+  }
+
+  private boolean hasCaughtUpToLead() {
+    return whyClosed() == null
+        && Readiness.allowsLeading(
+            config.id(), replicas(), metadata.topology(), metadata.isCurrent(), clock);
   }
 
   private int members() {
@@ -426,11 +433,16 @@ final class Parts {
   }
 
   private @Nullable String whyNotCaughtUp() {
-    String closed = stopping ? "This coordinator is stopping." : door.closedFor();
-    return closed != null
-        ? closed
-        : Readiness.check(
-            config.id(), host.logs().stream().map(Log::status).toList(), metadata, clock);
+    String closed = whyClosed();
+    return closed != null ? closed : Readiness.check(config.id(), replicas(), metadata, clock);
+  }
+
+  private @Nullable String whyClosed() {
+    return stopping ? "This coordinator is stopping." : door.closedFor();
+  }
+
+  private List<GroupStatus> replicas() {
+    return host.logs().stream().map(Log::status).toList();
   }
 
   NodeStatus status() {
