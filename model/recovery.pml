@@ -8,10 +8,12 @@
  * of members are not modelled, but N may be 2 or 4, as when a dead member has been dropped.
  *
  * With SET_ASIDE, any number may lose their logs instead, but each notes where its own ended, as
- * recovery.Past does. A poll may then skip a term too, as it does when a majority is empty.
+ * recovery.Past does. A poll may then skip a term too, as it does when a majority is empty. A running
+ * follower that lacks a committed entry may also delete its log, to make room for a snapshot.
  *
- * Up to three replicas, nothing is bounded but terms and entries. With more, two replicas stand for
- * election, and there are RESTARTS restarts in all; with FAREWELL, they are all the leaver's.
+ * Up to three replicas, nothing is bounded but terms and entries, and a later poll may lower a bound.
+ * With more, two replicas stand for election, and there are RESTARTS restarts in all; with FAREWELL,
+ * they are all the leaver's.
  * In the smallest searches, a poll asks one replica a step. Otherwise it hears them all at one
  * moment, which is what Poll.steadySince is for.
  */
@@ -22,7 +24,7 @@
 #define FAREWELL
 #endif
 
-#if defined(BUG_SET_ASIDE_AND_FORGET) || defined(BUG_NOTE_GOES_TOO_SOON)
+#if defined(BUG_SET_ASIDE_AND_FORGET) || defined(BUG_NOTE_GOES_TOO_SOON) || defined(BUG_MAKE_ROOM_AT_ANY_TIME)
 #define SET_ASIDE
 #endif
 
@@ -91,9 +93,19 @@ byte held[N];
 #define MAY_LOSE(r) (SIZE(short_of_data | BIT(r)) <= N / 2)
 #endif
 #if defined(SET_ASIDE) && !defined(BUG_SET_ASIDE_AND_FORGET)
-#define PAST_ALLOWS(r) (owed[r] >= held[r])
+#define MAY_OWE(r, last) ((last) >= held[r])
 #else
-#define PAST_ALLOWS(r) true
+#define MAY_OWE(r, last) true
+#endif
+#ifdef BUG_MAKE_ROOM_AT_ANY_TIME
+#define LACKS(r) true
+#else
+#define LACKS(r) (!STARTS(disk[r].log, committed))
+#endif
+#ifdef BUG_POLL_AGAIN_A_MAJORITY
+#define MOST MAX(LAST(disk[me].log), LAST(disk[(me + 1) % N].log))
+#else
+#define MOST MAX(LAST(disk[0].log), MAX(LAST(disk[1].log), LAST(disk[N - 1].log)))
 #endif
 
 #ifdef BUG_FORGET_TERMS
@@ -289,10 +301,22 @@ end:
   :: d_step { UNSTARTED(me) && disk[me].log != 0 ->
        held[me] = MAX(held[me], LAST(disk[me].log)); disk[me].log = 0; forget_answers(me) }
   :: d_step { trust[me] == SUSPECT && ENOUGH(me) && floor[me] < TERMS -> floor[me]++ }
+  :: d_step { trust[me] != SUSPECT && role[me] == FOLLOWER && disk[me].log != 0 && LACKS(me) ->
+       owed[me] = MAX(owed[me], LAST(disk[me].log)); trust[me] = BOUND; disk[me].log = 0 }
+#endif
+
+#if N <= 3
+  /* What it owed may never have committed, and be gone. Then nobody could get its vote. */
+  :: d_step { trust[me] == BOUND && MOST < owed[me] && MAY_OWE(me, MOST) ->
+       owed[me] = MOST;
+       for (other : 0 .. N - 1) {
+         floor[me] = MAX(floor[me], MAX(disk[other].term, (trust[other] == SUSPECT -> 0 : floor[other])))
+       }
+       other = 0; holding(me) }
 #endif
 
 #ifdef POLL_IN_STEPS
-  :: d_step { trust[me] == SUSPECT && ENOUGH(me) && PAST_ALLOWS(me) -> bind(me) }
+  :: d_step { trust[me] == SUSPECT && ENOUGH(me) && MAY_OWE(me, owed[me]) -> bind(me) }
 #else
   :: atomic { trust[me] == SUSPECT -> choose_askees(me); d_step {
        for (other : 0 .. N - 1) {
