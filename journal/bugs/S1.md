@@ -12,9 +12,10 @@ Found by a review of that code, by a model. The tester of the replicated core sh
   | --- | --- | --- |
   | 14 | Even ones from 3036 to 3120 | Before the fix of [F42](F42.md). In 13, running replicas waited for each other's answers, as there. The other had no leader. |
   | 1 | 3216 | [F105](F105.md) |
-  | 5 | 3277, 3278, 3281, 3288, 3294 | No lasting leader for a minute, all while a fault run and a build shared the cores, and the seeds had the lower priority. The groups held election after election, with a time-out of 150 ms. We take it for starvation, and have not shown that. |
+  | 5 | 3277, 3278, 3281, 3288, 3294 | No lasting leader for a minute, all while a fault run and a build shared the cores, and the seeds had the lower priority. The groups held election after election, with a time-out of 150 ms. That is starvation: see below. |
 
   None lost an entry, or had two leaders in a term. Only the last 24 had the fix of F105.
+- **The five, again.** We ran them at once on about a twentieth of a core, and freed that core whenever one had waited its minute. Two did, one of them in the same state as before. Each then ended its move within 1.7 s, and all five lost nothing. So those two groups were slow, and not stuck. The first failures kept no more than their last state.
 - **Case.** `replicas/split-brain.mjs` held, then held. It is a race. Both stories of `truncation-forgets-members.patch` passed.
 - **Cost.** One more call into Ratis for a request that overwrites entries.
 - **On the way.** Putting the members back after the call was dropped: the election timer could fire in between. Reading that code also showed that Ratis appends outside its lock, so a vote could be given on the log without entries that were then acknowledged. `Intake` now looks at the term again before it acknowledges. `VoteDuringAppendTest` holds an append at that point and votes meanwhile. It failed without that look, as does `BUG_ACKNOWLEDGE_AFTER_A_VOTE` in the model.
