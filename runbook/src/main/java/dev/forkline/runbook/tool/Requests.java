@@ -51,6 +51,18 @@ public final class Requests {
     return build(tool, dialect, args, idempotencyKey, NullNode.getInstance(), secrets);
   }
 
+  /** The same for a notice, which is better sent without a parameter than lost. */
+  public static Request ofNotice(
+      Tool tool,
+      Dialect dialect,
+      Json args,
+      @Nullable String idempotencyKey,
+      Function<String, @Nullable String> secrets)
+      throws RequestException {
+    var values = values(tool.endpoint(), args, idempotencyKey, NullNode.getInstance(), secrets);
+    return render(tool, args, Bindings.of(dialect, values), tool.deletes());
+  }
+
   /** The same, for a request about a job. */
   public static Request build(
       Tool tool,
@@ -60,11 +72,16 @@ public final class Requests {
       JsonNode jobId,
       Function<String, @Nullable String> secrets)
       throws RequestException {
+    var values = values(tool.endpoint(), args, idempotencyKey, jobId, secrets);
+    return render(tool, args, Bindings.of(dialect, values), tool.effect() == ToolEffect.WRITE);
+  }
+
+  private static Request render(Tool tool, Json args, Bindings bindings, boolean keepsFilters)
+      throws RequestException {
     Endpoint endpoint = tool.endpoint();
-    Bindings bindings =
-        Bindings.of(dialect, values(endpoint, args, idempotencyKey, jobId, secrets));
+    Dialect dialect = bindings.dialect();
     // A filter that is left out makes "delete none of these" into "delete all".
-    boolean needsItems = dialect == Dialect.REVISED && tool.effect() == ToolEffect.WRITE;
+    boolean needsItems = dialect == Dialect.REVISED && keepsFilters;
     try {
       if (dialect == Dialect.REVISED && tool.flaw() != null) {
         throw new IllegalArgumentException(tool.flaw());
