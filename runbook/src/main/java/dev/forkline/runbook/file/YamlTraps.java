@@ -19,8 +19,9 @@ final class YamlTraps {
 
   private static final Pattern LOST_NUMBER = Pattern.compile("(?s) #\\d.*");
 
-  /** {@code key: ticket #${{ input.ticket }}}, wherever it stands. */
-  private static final Pattern LOST_PLACEHOLDER = Pattern.compile("(?s)[ \\t]+#+ ?\\$\\{\\{.*");
+  /** {@code key: ticket #${{ input.ticket }}}, wherever it stands, even on the next line. */
+  private static final Pattern LOST_PLACEHOLDER =
+      Pattern.compile("(?s)([ \\t]+#+ ?|[ \\t]*\\r?\\n[ \\t]+#)\\$\\{\\{.*");
 
   /** {@code text: tell #ops}, which counts in {@link #FREE_TEXT}. */
   private static final Pattern LOST_WORD = Pattern.compile("(?s)[ \\t]#+[^\\s#].*");
@@ -74,8 +75,8 @@ final class YamlTraps {
     return source.length() <= Limits.MAX_EXPRESSION_CHARS
         && Lexemes.of(source).comments().stream()
             .flatMap(comment -> Stream.of(unescaped(comment).split("//")))
-            .map(String::strip)
-            .anyMatch(words -> lines.stream().noneMatch(each -> each.contains(words)))
+            .map(words -> Pattern.compile("//\\s*+" + Pattern.quote(words.strip())))
+            .anyMatch(comment -> lines.stream().noneMatch(comment.asPredicate()))
         && Vocabulary.of(source).hasVariable();
   }
 
@@ -152,7 +153,7 @@ final class YamlTraps {
   }
 
   void checkComment(ScalarEvent plain, boolean isText, int line) {
-    String rest = plain.getEndMark().map(YamlTraps::restOfLine).orElse("");
+    String rest = plain.getEndMark().map(YamlTraps::rest).orElse("");
     if ((plain.getValue().isEmpty() ? LOST_VALUE : LOST_NUMBER).matcher(rest).matches()
         || LOST_PLACEHOLDER.matcher(rest).matches()
         || (isText && LOST_WORD.matcher(rest).matches() && isFreeText(to.pointer().toString()))) {
@@ -163,12 +164,11 @@ final class YamlTraps {
     }
   }
 
-  /** Only the start of the rest, since one line may hold a whole large document. */
-  private static String restOfLine(Mark mark) {
+  /** Only the start of what follows, since one line may hold a whole large document. */
+  private static String rest(Mark mark) {
     int[] buffer = mark.getBuffer();
     int end = mark.getPointer();
-    while (end < buffer.length
-        && (buffer[end] == ' ' || buffer[end] == '\t' || buffer[end] == '#')) {
+    while (end < buffer.length && " \t\r\n#".indexOf(buffer[end]) >= 0) {
       end++;
     }
     end = Math.min(buffer.length, end + Placeholders.OPEN.length());

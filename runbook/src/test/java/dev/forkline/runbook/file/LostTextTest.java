@@ -20,6 +20,7 @@ class LostTextTest {
         STEP + "  idempotency_window: 1m\n  idempotency_key: ticket #${{ input.ticket }}",
         STEP + "  idempotency_window: 1m\n  idempotency_key: ticket  # ${{ input.ticket }}",
         STEP + "  idempotency_window: 1m\n  idempotency_key: tell #ops",
+        STEP + "  args:\n    text: see the ticket\n      #${{ input.ticket }} now",
         STEP + "  for_each:\n  - tell #ops",
         STEP + "x-text: &text tell\t#ops",
         STEP + "output: tell ##ops",
@@ -48,6 +49,7 @@ class LostTextTest {
         STEP + "  if: input.errors > 100 // an outage\n    && input.env != 'prod'\n",
         STEP + "  if: 'input.errors > 100 // it''s bad\n    && input.prod'\n",
         STEP + "  args:\n    n: >\n      At ${{ input.a // one\n      + input.b }}\n",
+        STEP + "  if: >\n    input.errors > 100 //\n    && input.prod\n",
         "x-guard: &guard >-\n  input.a // one\n  && input.b\n" + STEP + "  if: *guard",
         TOOL + "outcome: >\n  status == 404 // gone\n  ? 'applied' : null\n"
       })
@@ -86,6 +88,8 @@ class LostTextTest {
             + "  timeout: 5s #slow\n  if: input.a #why\n  description: >\n  args:\n    a: b # see ${{ c }}",
         STEP + "  if: |\n    input.a // one\n    && input.b // two\n",
         STEP + "  if: >\n    input.a == 'http://h'\n    && input.b // two\n    // three\n",
+        STEP + "  if: >\n    input.a\n    && input.b //\n    //see http://h\n",
+        STEP + "  args:\n    a: b\n    #c: ${{ d }}\n    e: f\n    # ${{ g }} is gone\n",
         STEP + "  if: 'input.a\n    && input.b // it''s the last'\n",
         STEP + "  args:\n    text: >\n      input at http://h/${{ input.a }}\n      and more\n"
       })
