@@ -241,6 +241,22 @@ class ClientCommandsTest {
   }
 
   @Test
+  void trueReplyThatLacksWhatIsLookedForCanBeInsistedOn() throws IOException {
+    String runbook =
+        "{kind: runbook, name: checks, steps: [{id: wake, tool: page, args: {who: lost}}],"
+            + " output: '${{ has(steps.wake.error) }}'}";
+    client("apply", Files.writeString(directory.resolve("checks.yaml"), runbook)).exits(0);
+    client("run", "checks", "--id", "true").exits(Exit.NEEDS_PERSON);
+
+    assertThat(client("resolve", "true", "--applied", "--output", "{}").exits(Exit.REFUSED).err())
+        .contains("--force");
+    client("resolve", "true", "--applied", "--output", "{}", "--force").exits(0);
+
+    assertThat(client("watch", "true", "--json").exits(0).json().path("output"))
+        .hasToString("false");
+  }
+
+  @Test
   void doubtWhoseStepCarriedOnIsResolvedByItsNumber() {
     client("run", "keyed", "--id", "carried").exits(Exit.NEEDS_PERSON);
 

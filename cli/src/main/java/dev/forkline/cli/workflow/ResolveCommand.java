@@ -43,7 +43,8 @@ public final class ResolveCommand extends WorkflowCommand {
 
   @Option(
       names = "--force",
-      description = "With --not-applied: even if its worker might still send it.")
+      description =
+          "Even if the output lacks what is read later, or, with --not-applied, if its worker might still send it.")
   boolean force;
 
   @Option(
@@ -69,8 +70,8 @@ public final class ResolveCommand extends WorkflowCommand {
   @Override
   protected int run(Cluster cluster) throws InterruptedException {
     bulk.check(id, terminal);
-    if (applied == notApplied || (applied ? force : output != null)) {
-      throw terminal.misuse("Give either --applied [--output JSON] or --not-applied [--force].");
+    if (applied == notApplied || (notApplied && output != null)) {
+      throw terminal.misuse("Give either --applied [--output JSON] or --not-applied.");
     }
     ObjectNode verdict =
         applied
@@ -110,7 +111,7 @@ public final class ResolveCommand extends WorkflowCommand {
           NeededOutput.missing(WorkflowView.neededOutput(state).stream(), verdict.path("output"));
       if (!missing.isEmpty()) {
         throw new IllegalArgumentException(
-            "This is read later of the write's output: %s. Give it with --output JSON, or give --output null, which may fail a workflow for good."
+            "This is read later of the write's output: %s. Give it with --output JSON, or add --force if the tool's reply lacks it too. Without it, a workflow may fail for good."
                 .formatted(NeededOutput.describe(missing)));
       }
     }
@@ -171,9 +172,9 @@ public final class ResolveCommand extends WorkflowCommand {
     }
   }
 
-  /** Whether the person has said that the output is null, whatever reads it. */
+  /** Whether the person has said that this is the output, whatever reads it. */
   private boolean insists(ObjectNode verdict) {
-    return output != null && verdict.path("output").isNull();
+    return force || (output != null && verdict.path("output").isNull());
   }
 
   private int resolveAll(Cluster cluster, ObjectNode verdict) throws InterruptedException {
