@@ -230,13 +230,36 @@ class ReroutedFiringTest {
   void aMendedRouteRunsForAnEarlierStartThatIsSeenToFireStill(String runbook) {
     deliverTo("usual", FAILS);
     routeTo("spare", FAILS);
-    team.settled(team.post("/alertmanager", RELAPSE).expect(200).at("/alerts/0/workflow").asText());
+    settle(RELAPSE);
     routeTo(runbook, PAGES);
 
     assertThat(resultOf(DELIVERY)).as("it may only be late").isEqualTo("repeat");
     assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
     assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
     assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
+  }
+
+  @Test
+  void aMendedRouteRunsOnceForAPairWhicheverOfItsStartTimesComes() {
+    routeTo("usual", FAILS);
+    settle(RELAPSE);
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+
+    deliverTo("mended", FAILS);
+
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
+    assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
+    assertThat(runbooksRun()).containsExactlyInAnyOrder("usual", "mended");
+  }
+
+  @Test
+  void anEarlierFiringThatRanLastDoesNotRunAgainOnceItIsSeenToFireStill() {
+    routeTo("usual", FAILS);
+    refuse(DELIVERY);
+    settle(RELAPSE);
+    deliverTo("mended", FAILS);
+
+    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
   }
 
   @Test
@@ -305,7 +328,11 @@ class ReroutedFiringTest {
 
   private String deliverTo(String runbook, String text) {
     routeTo(runbook, text);
-    String id = team.post("/alertmanager", DELIVERY).expect(200).at("/alerts/0/workflow").asText();
+    return settle(DELIVERY);
+  }
+
+  private String settle(String delivery) {
+    String id = team.post("/alertmanager", delivery).expect(200).at("/alerts/0/workflow").asText();
     team.settled(id);
     return id;
   }

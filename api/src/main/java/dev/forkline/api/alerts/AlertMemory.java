@@ -25,8 +25,9 @@ final class AlertMemory {
    * @param answeredAt when that workflow started
    * @param possibleRepeat whether the cluster of a backup may have answered it, unknown to this one
    * @param noted the last workflow that the firing names, even if a restore has lost it
-   * @param later whether it began after the delivered alert did, and nothing shows that they
-   *     overlap
+   * @param later whether it began after the delivered alert did, and that may be a firing of its
+   *     own. A start time that is first heard once this one has had a workflow is taken for a
+   *     peer's.
    * @param own the id that the delivered start time has chosen as a firing of its own
    * @param justHeard whether its first delivery may still be starting its workflow
    */
@@ -78,13 +79,15 @@ final class AlertMemory {
       }
     }
     long startsAt = firing == null ? alert.startsAt() : firing.startsAt();
-    boolean later = apart && alert.startsAt() < startsAt;
     String own = firing == null ? null : firing.chosenEarlier(alert.startsAt());
     boolean justHeard =
         firing != null
             && inThirdFormat()
             && firing.lastHeardAt() - firing.firstHeardAt() < STARTING_MILLIS;
     Firing.Response stored = firing == null ? null : firing.response();
+    // Before the third format, nothing tells an earlier firing from the other server of a pair.
+    boolean later =
+        apart && alert.startsAt() < startsAt && (own != null || stored == null || !inThirdFormat());
     Firing.Response response =
         stored != null
             ? stored

@@ -114,11 +114,7 @@ public final class Webhook {
     String own =
         requireNonNullElse(known.own(), alert.workflowId(route.runbook(), alert.startsAt()));
     Fate ownFate = alert.startsAt() == known.startsAt() ? null : memory.fate(own);
-    if (ownFate != null
-        && (known.later()
-            || (response == null
-                ? settles(ownFate.asResponse(own), route)
-                : ownFate.status() != Status.FAILED))) {
+    if (ownFate != null && (known.later() || standsFor(known, ownFate, own, route))) {
       return new Taken(alert.fingerprint(), Result.REPEAT, own);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
@@ -155,6 +151,13 @@ public final class Webhook {
   /** Only another runbook follows a workflow, and only one that has failed. */
   private static boolean settles(Firing.Response response, AlertRoute route) {
     return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
+  }
+
+  /** Whether a workflow under another of the firing's start times leaves nothing to run. */
+  private static boolean standsFor(
+      AlertMemory.Known known, Fate fate, String id, AlertRoute route) {
+    boolean ranLast = known.response() == null || fate.startedAt() > known.answeredAt();
+    return ranLast ? settles(fate.asResponse(id), route) : fate.status() != Status.FAILED;
   }
 
   /**
