@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,26 @@ class BulkTest {
     assertThat(team.run("own", "lone").get("next_step").has("needed_by_sharers")).isFalse();
     assertThat(resolve(applied(""), "sender").findValuesAsText("error")).hasSize(1);
     assertThat(resolve(applied(", 'force': true"), "sender").findValuesAsText("error")).isEmpty();
+  }
+
+  @Test
+  void aRefusalAfterATryWithNoAnswerMayBeThatTrysOwnWork() {
+    team.run("w", "lone");
+    String body =
+        "{'outcome': 'applied', 'workflows': [{'id': 'w', 'step': 'wake', 'attempt': 1}]}"
+            .replace('\'', '"');
+    Function<String, JsonNode> tryAs =
+        mark ->
+            team.send("POST", "/bulk/resolve", body, "Forkline-Request", "a".repeat(16) + mark)
+                .expect(200)
+                .at("/workflows/0");
+    assertThat(tryAs.apply("").has("error")).isFalse();
+
+    assertThat(tryAs.apply("; again").path("unavailable").asBoolean()).isTrue();
+    assertThat(tryAs.apply("").fieldNames())
+        .toIterable()
+        .contains("error")
+        .doesNotContain("unavailable");
   }
 
   @Test

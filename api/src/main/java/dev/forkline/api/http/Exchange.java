@@ -101,6 +101,11 @@ public final class Exchange {
     return routing.request().getHeader(name);
   }
 
+  /** Whether its sender says that an earlier try of it got no clear answer. */
+  public boolean followsAnUnansweredTry() {
+    return RequestMark.saysAgain(routing.request());
+  }
+
   public Fields query() {
     try {
       return Fields.ofQuery(routing.queryParams());

@@ -1,5 +1,7 @@
 package dev.forkline.api.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.runbook.Json;
 import io.vertx.core.http.HttpMethod;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 record RequestMark(String command, boolean again) {
   static final String HEADER = "Forkline-Request";
   private static final Pattern FORM = Pattern.compile("([A-Za-z0-9_-]{16,64})(; ?again)?");
+
+  static boolean saysAgain(HttpServerRequest request) {
+    Matcher parts = FORM.matcher(requireNonNullElse(request.getHeader(HEADER), ""));
+    return parts.matches() && parts.group(2) != null;
+  }
 
   /** Null if it has none. A POST has none: its repeat would show a secret that was never stored. */
   static @Nullable RequestMark of(HttpServerRequest request, Token token, byte[] body) {

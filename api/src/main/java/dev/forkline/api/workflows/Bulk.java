@@ -92,7 +92,14 @@ public final class Bulk {
     if (count > 0) {
       exchange.changes().note("%s %d workflows at once".formatted(verb, count));
     }
-    return Answer.ok(new Result(false, items, false, null));
+    return Answer.ok(
+        new Result(
+            false,
+            exchange.followsAnUnansweredTry()
+                ? items.stream().map(BulkItem::unsure).toList()
+                : items,
+            false,
+            null));
   }
 
   /** Does some work that blocks for several things at a time. */

@@ -79,6 +79,14 @@ record BulkItem(
         unavailable);
   }
 
+  /** After a try with no answer, a refusal may be that try's own work. */
+  BulkItem unsure() {
+    return error == null || unavailable != null
+        ? this
+        : refused(
+            key(), new ProblemException(503, error + " An earlier try may have taken effect."));
+  }
+
   /** The workflow that a request's item names. It may be any row of a preview or a listing. */
   static WorkflowKey key(Exchange exchange, Fields item) {
     item.only(
