@@ -2,10 +2,6 @@ package dev.forkline.cli.trial;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Endpoint;
@@ -13,15 +9,12 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.tool.MediaType;
-import dev.forkline.runbook.tool.Payload;
-import dev.forkline.runbook.tool.Replies;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
-import dev.forkline.runbook.tool.ToolReply;
+import dev.forkline.worker.call.Paging;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Ending;
+import dev.forkline.worker.secret.Keyring;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.BitSet;
@@ -56,9 +49,12 @@ final class Cast {
     Tool tool = Tool.of(call.tool());
     Dialect dialect = Dialect.of(call.rules());
     Endpoint.Pages pages = tool.endpoint().pages();
-    ArrayNode list = JsonNodeFactory.instance.arrayNode();
     Json args = call.args();
-    for (int page = 1; ; page++) {
+    boolean write = tool.effect() == ToolEffect.WRITE;
+    Keyring keyring = new Secrets(null, Map.of()).keyring("");
+    var paging =
+        new Paging(new Verdicts(tool, dialect, args, null, write, call.resend() != null, keyring));
+    while (true) {
       try {
         // Only to learn whether the arguments can be sent at all.
         var _ = Requests.build(tool, dialect, args, call.idempotencyKey(), _ -> "secret");
@@ -66,55 +62,31 @@ final class Cast {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }
       Cue.Answer reply = reply(call.step(), args);
-      Outcome outcome = judge(reply, tool, dialect, args);
+      Outcome outcome = judge(reply, paging.verdicts());
       if (pages == null
-          || !(reply instanceof Cue.Http(int status, byte[] body))
-          || !(outcome instanceof Outcome.Succeeded part)) {
+          || !(reply instanceof Cue.Http http)
+          || !(outcome instanceof Outcome.Succeeded page)) {
         return outcome;
       }
-      if (!(part.output().tree() instanceof ArrayNode items)) {
-        return new Outcome.Rejected("page " + page + ": its output is not a list", false);
-      }
-      list.addAll(items);
-      JsonNode next;
-      try {
-        next =
-            new Replies(tool, dialect, args, value -> value, Long.MAX_VALUE)
-                .nextPage(
-                    pages,
-                    new ToolReply(
-                        status,
-                        _ -> null,
-                        Payload.of(tool, status, MediaType.of(null), body),
-                        body));
-      } catch (ExpressionException e) {
-        return new Outcome.Rejected("page " + page + ": " + e.getMessage(), false);
-      }
-      if (next == null) {
-        return new Outcome.Succeeded(Json.of(list), null);
-      }
-      if (page == pages.max()) {
-        return new Outcome.Rejected("there are more than " + pages.max() + " pages", false);
-      }
-      if (next instanceof ObjectNode changes) {
-        args = Json.of(((ObjectNode) args.tree()).setAll(changes));
+      switch (paging.after(paging.verdicts().read(replied(http)), page.output(), pages)) {
+        case Paging.End(var whole) -> {
+          return whole;
+        }
+        case Paging.Again(var changed) -> args = changed;
+        case Paging.Follow _ -> {}
       }
     }
   }
 
-  private static Outcome judge(Cue.Answer reply, Tool tool, Dialect dialect, Json args) {
-    var verdicts =
-        new Verdicts(
-            tool,
-            dialect,
-            args,
-            tool.effect() == ToolEffect.WRITE,
-            new Secrets(null, Map.of()).keyring(""));
+  private static Ending.Replied replied(Cue.Http reply) {
+    return new Ending.Replied(reply.status(), EmptyHttpHeaders.INSTANCE, reply.body(), false);
+  }
+
+  private static Outcome judge(Cue.Answer reply, Verdicts verdicts) {
     return switch (reply) {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
-      case Cue.Http(int status, byte[] body) ->
-          verdicts.of(new Ending.Replied(status, EmptyHttpHeaders.INSTANCE, body, false));
+      case Cue.Http http -> verdicts.of(replied(http));
       case Cue.Silence _, Cue.Decision _ -> verdicts.of(new Ending.TimedOut());
     };
   }

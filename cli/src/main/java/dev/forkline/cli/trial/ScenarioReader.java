@@ -84,7 +84,7 @@ final class ScenarioReader {
   private static Cue.Answer answer(String kind, Field reply) {
     Field field = reply.get(kind);
     return switch (kind) {
-      case "output" -> new Cue.Output(Json.of(field.node()));
+      case "output" -> new Cue.Output(Json.inOrder(field.node()));
       case "status" -> new Cue.Http(field.integer(200, 599, 200), body(reply.get("body")));
       case "fails" -> new Cue.Failure(requireNonNullElse(field.text(), ""));
       case "approved" -> {
@@ -107,7 +107,7 @@ final class ScenarioReader {
     JsonNode node = body.node();
     return node.isTextual() || !body.present()
         ? node.asText().getBytes(UTF_8)
-        : Json.of(node).bytes();
+        : Json.inOrder(node).bytes();
   }
 
   private Expectation expectation(Field expect) {
@@ -155,7 +155,7 @@ final class ScenarioReader {
   }
 
   private static @Nullable Json value(Field field) {
-    return field.present() ? Json.of(field.node()) : null;
+    return field.present() ? Json.inOrder(field.node()) : null;
   }
 
   private static long time(Field field, long otherwise) {
