@@ -6,5 +6,5 @@ Found by a tester of the clients, a model.
 - **Cause.** The client knows that a refusal after an unanswered try proves nothing, but a bulk answer is a 200 with the refusals in its rows.
 - **Fix.** A bulk request that is marked `; again` has each refused row marked `unavailable`, so the command exits with 5.
 - **Test.** `BulkTest`, which failed before.
-- **Case.** CASE
+- **Case.** It holds, 1 run of 1.
 - **Cost.** A true refusal in such a request is reported as unknown.

@@ -6,5 +6,5 @@ Found by a tester of the clients, a model. The fixes of [F78](F78.md) and [F79](
 - **Cause.** The delivery first ran as a firing of its own, and later, once the two were seen to overlap, as the present one, which knew nothing of that workflow.
 - **Fix.** A start time that is first heard once the present firing has had a workflow always stands for that firing. And where a start time has had a workflow of its own, the later of the two workflows decides.
 - **Test.** `ReroutedFiringTest`, two of whose tests failed before.
-- **Case.** CASE
+- **Case.** It holds, 1 run of 1, as do those of F1, F67, F78 and F79.
 - **Cost.** An earlier firing that was never taken before the present one gives its input to a mended route, if its delivery comes first.
