@@ -1,25 +1,44 @@
 // Answers questions about the faults of a run, and about the rig's own delays.
 export function historyOf({ spans, lags, toolLags, episodes, canaries }) {
   const during = (list, from, to) => list.filter((span) => span.from <= to && (span.to ?? Infinity) >= from);
-  const troubles = episodes.filter(({ name }) => !name.startsWith('no fault')).map(({ began, settled }) => ({ from: began, to: settled }));
-  troubles.push(...canaries.filter(({ whole }) => whole > 1500).map(({ began, whole }) => ({ from: began, to: began + whole })));
-  const lost = (span) => span.kind !== 'term';
-  const coordinators = (span) => span.node.startsWith('c');
+  const troubles = episodes
+    .filter(({ name }) => !name.startsWith("no fault"))
+    .map(({ began, settled }) => ({ from: began, to: settled }));
+  troubles.push(
+    ...canaries.filter(({ whole }) => whole > 1500).map(({ began, whole }) => ({ from: began, to: began + whole })),
+  );
+  const lost = (span) => span.kind !== "term";
+  const coordinators = (span) => span.node.startsWith("c");
   return {
     /** No fault for 12 s before or during, the cluster had settled and was quick, and the rig kept up. */
-    calm: (from, to) => !during(spans, from - 12_000, to).length && !during(troubles, from - 2000, to).length && [lags, toolLags].flatMap((list) => during(list, from, to)).every((lag) => lag.to - lag.from < 300),
-    harmed: (node, from, to, kinds) => during(spans, from, to).some((span) => span.node === node && (!kinds || kinds.includes(span.kind))),
-    pausedFor: (node, from, to) => during(spans, from, to).filter((span) => span.node === node && span.kind === 'pause').reduce((sum, span) => sum + Math.min(to, span.to ?? to) - Math.max(from, span.from), 0),
+    calm: (from, to) =>
+      !during(spans, from - 12_000, to).length &&
+      !during(troubles, from - 2000, to).length &&
+      [lags, toolLags].flatMap((list) => during(list, from, to)).every((lag) => lag.to - lag.from < 300),
+    harmed: (node, from, to, kinds) =>
+      during(spans, from, to).some((span) => span.node === node && (!kinds || kinds.includes(span.kind))),
+    pausedFor: (node, from, to) =>
+      during(spans, from, to)
+        .filter((span) => span.node === node && span.kind === "pause")
+        .reduce((sum, span) => sum + Math.min(to, span.to ?? to) - Math.max(from, span.from), 0),
     harmedWorkers: (from, to) => during(spans, from, to).some((span) => !coordinators(span) && lost(span)),
     /** How late a tool may have been in noting this time. */
     lag: (at) => during(toolLags, at - 300, at + 100).reduce((sum, lag) => sum + lag.to - lag.from, 0),
     /** The length of the pause that this node came out of within the last half second, or 0. */
-    wokeFrom: (node, at) => Math.max(0, ...during(spans, at - 500, at).filter((span) => span.node === node && span.kind === 'pause').map((span) => (span.to ?? at) - span.from)),
+    wokeFrom: (node, at) =>
+      Math.max(
+        0,
+        ...during(spans, at - 500, at)
+          .filter((span) => span.node === node && span.kind === "pause")
+          .map((span) => (span.to ?? at) - span.from),
+      ),
     /** Whether this node had only just begun to work. */
-    cold: (node, at) => at < episodes[0].began || during(spans, at - 40_000, at).some((span) => span.node === node && ['kill', 'term'].includes(span.kind)),
+    cold: (node, at) =>
+      at < episodes[0].began ||
+      during(spans, at - 40_000, at).some((span) => span.node === node && ["kill", "term"].includes(span.kind)),
     /** How often all coordinators were down together, and came back at about this time. */
     restartsOfAll(from, to) {
-      const down = spans.filter((span) => coordinators(span) && ['kill', 'term'].includes(span.kind));
+      const down = spans.filter((span) => coordinators(span) && ["kill", "term"].includes(span.kind));
       const all = down.filter((span) => down.filter((other) => Math.abs(other.from - span.from) < 100).length >= 3);
       return Math.ceil(during(all, from - 60_000, to).length / 5);
     },
