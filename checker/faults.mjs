@@ -833,7 +833,7 @@ export const EPISODES = {
   },
   "wrong-clock-on-a-worker": {
     clocks: true,
-    async deal(d, all, [w]) {
+    async deal(d, _all, [w]) {
       await d.term(w);
       d.clock(w, wrongBy(d.draw));
       d.start(w);
