@@ -17,10 +17,16 @@ export function historyOf({ spans, lags, toolLags, episodes, canaries }) {
       [lags, toolLags].flatMap((list) => during(list, from, to)).every((lag) => lag.to - lag.from < 300),
     harmed: (node, from, to, kinds) =>
       during(spans, from, to).some((span) => span.node === node && (!kinds || kinds.includes(span.kind))),
-    pausedFor: (node, from, to) =>
-      during(spans, from, to)
-        .filter((span) => span.node === node && span.kind === "pause")
-        .reduce((sum, span) => sum + Math.min(to, span.to ?? to) - Math.max(from, span.from), 0),
+    /** A node can be paused twice over, and that time counts once. */
+    pausedFor(node, from, to) {
+      let [sum, counted] = [0, from];
+      for (const span of during(spans, from, to).filter((one) => one.node === node && one.kind === "pause")) {
+        const end = Math.max(counted, Math.min(to, span.to ?? to));
+        sum += Math.max(0, end - Math.max(counted, span.from));
+        counted = end;
+      }
+      return sum;
+    },
     harmedWorkers: (from, to) => during(spans, from, to).some((span) => !coordinators(span) && lost(span)),
     /** How late a tool may have been in noting this time. */
     lag: (at) => during(toolLags, at - 300, at + 100).reduce((sum, lag) => sum + lag.to - lag.from, 0),

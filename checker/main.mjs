@@ -235,6 +235,7 @@ const record = {
   ops: { calls: seen.ops, plays: stage.plays },
 };
 const over = now();
+let whole = true;
 writeFileSync(join(scratch, "record-before-epilogues.json"), JSON.stringify({ ...record, later: [] }));
 for (const name of options.epilogues
   .split(",")
@@ -250,7 +251,10 @@ for (const name of options.epilogues
   const patience = setTimeout(() => {
     stage.stopped = true;
   }, 300_000);
-  await EPILOGUES[name](stage, record).catch((error) => console.log(`It broke: ${error.stack}`));
+  await EPILOGUES[name](stage, record).catch((error) => {
+    console.log(`It broke: ${error.stack}`);
+    whole = false;
+  });
   clearTimeout(patience);
 }
 await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
@@ -260,7 +264,7 @@ record.later = Object.values(later)
   .filter(({ arrived }) => arrived > over)
   .sort((a, b) => a.arrived - b.arrived);
 writeFileSync(join(scratch, "record.json"), JSON.stringify(record));
-const ok = report(JSON.parse(JSON.stringify(record)), options.examples);
+const ok = report(JSON.parse(JSON.stringify(record)), options.examples) && whole;
 if (ok && !options.keep) rmSync(scratch, { recursive: true });
 else console.log(`The record, logs and data are in ${scratch}`);
 process.exit(ok ? 0 : 1);

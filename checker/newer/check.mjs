@@ -526,7 +526,7 @@ function failure({ rule, history }, { name, final, own, tries }, step, entry, ne
   if (faulty.length && (!TOOLS[step.tool].share_for || final.mode === "serial"))
     rule("the tool gets the whole of retry_for", over - Math.max(turn, attempts[0].arrived) >= limit - 300, where);
   // After an outage, a last attempt is fair. A whole new series is not.
-  // From 0.2.0 the cluster's own delays extend it: in a fault, a gap counts for as long as it outlasts the longest backoff and the Retry-After.
+  // The cluster's own delays extend it: in a fault, a gap counts for as long as it outlasts the longest backoff and the Retry-After.
   const stalled = (upTo) =>
     attempts
       .slice(1, upTo + 1)

@@ -292,7 +292,7 @@ function randomRun(world, play) {
 function truth({ rule, history, record: { epoch } }, entry, step, opsOf, own, book) {
   const { next_step: next, waiting, retrying, in_doubt: doubt, status, input } = entry.json;
   if (!next && !waiting && !retrying && !doubt) return;
-  // From 0.2.0 an ended workflow shows the doubt of a write of its own that it carried on past, and that still holds a shared key.
+  // An ended workflow shows the doubt of a write of its own that it carried on past, and that still holds a shared key.
   if (doubt && ended(status)) {
     const at = book.steps.findIndex(({ id }) => id === doubt.step);
     const [past, shown, item] = [book.steps[at], entry.json.steps[at], Math.floor(doubt.attempt / 1000)];
