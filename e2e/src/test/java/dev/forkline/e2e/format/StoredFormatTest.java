@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Opens each fixture with today's code, and finishes what it left open. */
 class StoredFormatTest {
   private static final Set<String> ENDED = Set.of("completed", "failed", "cancelled");
+  private static final List<String> HALF_DONE_LISTS = List.of("listing", "stopped:r1");
 
   private final ToolServer tools = Fixture.serveTools();
   private LocalCluster cluster;
@@ -81,7 +81,7 @@ class StoredFormatTest {
     cluster.up();
     cluster.forkline("release", "cluster").exits(0);
     var unsure = new ArrayList<>(List.of("retrying", "resending"));
-    unsure.addAll(halfDoneLists(fixture.seen()));
+    unsure.addAll(HALF_DONE_LISTS);
     for (String id : unsure) {
       new Workflow(cluster.api(), id).entersDoubt();
     }
@@ -90,7 +90,7 @@ class StoredFormatTest {
     for (String id : unsure) {
       new Workflow(cluster.api(), id).resolve("outcome: 'not_applied'").is(200);
     }
-    for (String id : halfDoneLists(fixture.seen())) {
+    for (String id : HALF_DONE_LISTS) {
       var workflow = new Workflow(cluster.api(), id);
       await(id + " asks about its last item")
           .until(() -> workflow.state().at("/in_doubt/args/item").asInt() == 4);
@@ -167,7 +167,7 @@ class StoredFormatTest {
     assertThat(tools.tool("page").calls()).isEmpty();
     assertThat(tools.tool("broken").calls()).isEmpty();
     assertThat(tools.tool("large").calls()).isEmpty();
-    for (String id : halfDoneLists(seen)) {
+    for (String id : HALF_DONE_LISTS) {
       assertThat(tools.tool("each").callsOf(new Workflow(api, id)))
           .extracting(call -> call.args().path("item").asInt())
           .containsExactly(3, 4);
@@ -177,11 +177,6 @@ class StoredFormatTest {
           .extracting(Call::key)
           .containsExactly(seen.path("keys").path(tool).asText());
     }
-  }
-
-  /** The first format's fixture has none. */
-  private static List<String> halfDoneLists(JsonNode seen) {
-    return Stream.of("listing", "stopped:r1").filter(seen.path("workflows")::has).toList();
   }
 
   /** Does what each workflow that waits for a person needs. */
