@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.cli.terminal.Exit;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +25,31 @@ class RareAnswersTest {
                   .exits(exit)
                   .out())
           .contains("Group 1: " + outcome);
+    }
+  }
+
+  @Test
+  void anApplyIsUndoneThoughAnOlderNodeHasStoredAnotherText(@TempDir Path directory)
+      throws IOException {
+    String tool = "{kind: tool, name: %s, effect: read, url: 'http://a.test/'}\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("tools.yaml"), tool.formatted("a") + "---\n" + tool.formatted("b"));
+    UnaryOperator<String> script =
+        request -> request.endsWith("/tools/b") ? "" : "{'digest': 'its own', 'allow': ['*']}";
+    try (var node = new StandInNode(script)) {
+      assertThat(
+              forkline(
+                      "apply",
+                      file,
+                      "--address",
+                      node.address(),
+                      "--token",
+                      "t",
+                      "--retry-for",
+                      "1ms")
+                  .err())
+          .contains("tool a is deleted again");
     }
   }
 

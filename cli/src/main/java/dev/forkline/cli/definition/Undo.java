@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts back what an {@code apply} has changed before it was stopped. */
 final class Undo {
-  /** {@code before} is null if the document was new. */
-  private record Change(Document document, @Nullable JsonNode before) {}
+  /**
+   * @param digest the cluster's, since an older node stores another text than the file's
+   * @param before null if the document was new
+   */
+  private record Change(Document document, String digest, @Nullable JsonNode before) {}
 
   private final Cluster cluster;
   private final StoredDefinitions stored;
@@ -26,8 +29,8 @@ final class Undo {
     this.terminal = terminal;
   }
 
-  void add(Document applied, @Nullable JsonNode before) {
-    changes.add(new Change(applied, before));
+  void add(Document applied, String digest, @Nullable JsonNode before) {
+    changes.add(new Change(applied, digest, before));
   }
 
   /** A tool and its callers are checked against each other, so one may have to wait for another. */
@@ -59,7 +62,7 @@ final class Undo {
     Document document = change.document();
     String label = StoredDefinitions.label(document);
     Request route = stored.route(document);
-    if (!cluster.send(route).path("digest").asText().equals(document.source().digest())) {
+    if (!cluster.send(route).path("digest").asText().equals(change.digest())) {
       terminal.note(label + " is left as it is, since someone else has changed it meanwhile.");
       return;
     }

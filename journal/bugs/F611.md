@@ -1,0 +1,10 @@
+# F611. Through an older node, a refused `apply` was not undone
+
+Found by a tester of the clients, a model.
+
+- **Showed.** Against the last release, a tool whose body had unsorted keys stayed changed, and the command said that someone else had changed it.
+- **Cause.** The undo compared the stored digest with the file's, but that release stores the keys sorted.
+- **Fix.** It compares with the digest in the answer to its own change.
+- **Test.** `RareAnswersTest`, which fails without the fix.
+- **Case.** It holds, 1 run of 1.
+- **Cost.** None.
