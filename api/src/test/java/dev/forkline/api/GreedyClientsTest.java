@@ -15,6 +15,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpVersion;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ class GreedyClientsTest {
       new Rig(
           Tracing.RELAY,
           new ApiLimits.Patience(NEVER, NEVER, NEVER, Duration.ofSeconds(1)),
-          new ApiLimits.Memory(1 << 20, 1 << 20));
+          new ApiLimits.Memory(1 << 20, 1 << 20, 1 << 20));
   private static final int TOO_MANY = 600;
 
   private final Vertx vertx = Vertx.vertx();
@@ -120,6 +121,52 @@ class GreedyClientsTest {
     quiet.get("/workflows/w?wait=10ms&while=waiting").expect(200);
     http.close().await();
     Rig.until(() -> crowd.get("/workflows/w?wait=10ms&while=waiting").status() == 200);
+  }
+
+  @Test
+  void aBodyIsRefusedForItsTreeAndNotForItsText() {
+    Client team = RIG.namespace();
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    String values = Collections.nCopies(30_000, "{}").toString();
+    String submission = "{'runbook': 'nap', 'input': {'a': %s}}";
+    String runbook = "{'steps': [{'id': 'a', 'tool': 'echo', 'args': {'a': %s}}]}";
+
+    assertThat(team.put("/workflows/w", submission.formatted(values)).detail(413)).contains("heap");
+    team.put("/runbooks/r", runbook.formatted(values)).expect(413);
+
+    team.put("/workflows/w", submission.formatted("'" + values + "'")).expect(201);
+    team.put("/runbooks/r", runbook.formatted("'" + values + "'")).expect(201);
+  }
+
+  @Test
+  void soIsADefinitionForItsAliasesOrItsLines() {
+    Client team = RIG.namespace();
+    String runbook =
+        "steps: [{id: a, tool: echo, args: {a: &a %s, b: [%s]}}]"
+            .formatted(Collections.nCopies(100, "{}"), "*a, ".repeat(100));
+
+    team.put("/runbooks/r", runbook).expect(413);
+    team.put("/runbooks/r", "steps: [{id: a, tool: echo}]" + "\n#".repeat(100_000)).expect(413);
+  }
+
+  @Test
+  void oneLargeTreeIsInHandAtATime() {
+    Client team = RIG.namespace();
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    String body =
+        "{'runbook': 'nap', 'input': {'a': %s}}".formatted(Collections.nCopies(35_000, 1));
+    var meanwhile = new AtomicInteger();
+    RIG.leader =
+        _ -> {
+          RIG.leader = _ -> null;
+          meanwhile.set(team.put("/workflows/second", body).status());
+          return null;
+        };
+
+    team.put("/workflows/first", body).expect(201);
+
+    assertThat(meanwhile).hasValue(503);
+    team.put("/workflows/second", body).expect(201);
   }
 
   private static Stream<Integer> many() {

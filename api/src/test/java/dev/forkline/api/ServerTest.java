@@ -84,13 +84,37 @@ class ServerTest {
     Duration never = Duration.ofHours(1);
     var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
     var open = new ArrayList<Socket>();
-    try (Server _ = start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20))) {
+    try (Server _ = start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20, 1 << 20))) {
       for (int i = 0; i < 5; i++) {
         open.add(sockets.createSocket("127.0.0.1", port));
         Sockets.offer(open.getLast(), "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(3000));
       }
 
       Rig.until(() -> open.stream().anyMatch(Sockets::hasNews));
+      for (Socket socket : open) {
+        socket.close();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoRecordsOfTlsAndFramesOfHttp2(boolean secure, @TempDir Path directory) throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
+    String begun =
+        secure
+            ? "\u0016\3\1\77\0"
+            : "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\0\0\0\4\0\0\0\0\0" + "\0\77\0\1\0\0\0\0\1";
+    Duration never = Duration.ofHours(1);
+    var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
+    var open = new ArrayList<Socket>();
+    try (Server _ = start(tls, patience, new ApiLimits.Memory(1 << 16, 1 << 20, 1 << 20))) {
+      for (int i = 0; i < 10; i++) {
+        open.add(new Socket("127.0.0.1", port));
+        Sockets.offer(open.getLast(), begun + "\1".repeat(15_000));
+      }
+
+      Rig.until(() -> open.stream().anyMatch(Sockets::isCutOff));
       for (Socket socket : open) {
         socket.close();
       }

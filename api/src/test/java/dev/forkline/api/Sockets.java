@@ -18,6 +18,19 @@ final class Sockets {
     }
   }
 
+  /** Whether the node has hung up. What it has sent is skipped. */
+  static boolean isCutOff(Socket socket) {
+    try {
+      socket.setSoTimeout(1);
+      var _ = socket.getInputStream().readAllBytes();
+      return true;
+    } catch (SocketTimeoutException stillOpen) {
+      return false;
+    } catch (IOException reset) {
+      return true;
+    }
+  }
+
   /** Whether the node has answered, or has hung up. */
   static boolean hasNews(Socket socket) {
     try {

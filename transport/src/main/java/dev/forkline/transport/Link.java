@@ -36,6 +36,11 @@ public interface Link {
     parcel.onGone().run();
   }
 
+  /** Of the messages that are queued and have not left, apart from parcels. */
+  default long waitingBytes() {
+    return 0;
+  }
+
   boolean isOpen();
 
   void close();

@@ -116,6 +116,11 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
   }
 
   @Override
+  public long waitingBytes() {
+    return backlogBytes.get();
+  }
+
+  @Override
   public boolean isOpen() {
     return open;
   }

@@ -46,7 +46,7 @@ public final class Runbooks {
     String name = exchange.path("name");
     Namespace in = exchange.definitions();
     Map<String, ToolEffect> effects = in.effects();
-    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange.bodyBytes(), in);
+    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange, in);
     effects.keySet().retainAll(Runbook.of(source).tools());
     ProgramSize.checkRunbook(in, source, effects.keySet());
     boolean created =

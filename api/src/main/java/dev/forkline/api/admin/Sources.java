@@ -1,7 +1,9 @@
 package dev.forkline.api.admin;
 
+import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ParsingTurns;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.api.http.TreeCost;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.file.Document;
@@ -16,13 +18,17 @@ import java.util.stream.Collectors;
 final class Sources {
   private Sources() {}
 
-  static Json read(Document.Kind kind, String name, byte[] body, Namespace in) {
+  static Json read(Document.Kind kind, String name, Exchange exchange, Namespace in) {
+    byte[] body = exchange.bodyBytes();
+    exchange.holdForTree(TreeCost.ofDefinition(body));
     Reading reading =
         ParsingTurns.take(body, () -> Documents.readBody(kind, name, body, in.effects(), in::tool));
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }
-    return reading.documents().getFirst().source();
+    Json source = reading.documents().getFirst().source();
+    exchange.holdForTree(TreeCost.ofJson(source.bytes())); // Aliases can make it far larger.
+    return source;
   }
 
   static ProblemException refusal(int status, String introduction, List<Problem> problems) {

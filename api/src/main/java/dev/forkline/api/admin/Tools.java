@@ -42,7 +42,7 @@ public final class Tools {
   public static Answer put(Exchange exchange) {
     String name = exchange.path("name");
     Namespace in = exchange.definitions();
-    Json source = Sources.read(Document.Kind.TOOL, name, exchange.bodyBytes(), in);
+    Json source = Sources.read(Document.Kind.TOOL, name, exchange, in);
     String barred = in.hosts() == null ? null : in.hosts().objection(Tool.of(source));
     if (barred != null) {
       throw new ProblemException(403, "The " + barred + ".");

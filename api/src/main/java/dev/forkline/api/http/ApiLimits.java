@@ -26,10 +26,12 @@ public final class ApiLimits {
    *
    * @param unreadBytes with answers that they have not taken
    * @param openBytes with open requests, and again with long polls and event streams
+   * @param treeBytes with the tree of one body
    */
-  public record Memory(long unreadBytes, long openBytes) {
-    public static final Memory DEFAULT =
-        new Memory(Runtime.getRuntime().maxMemory() / 8, Runtime.getRuntime().maxMemory() / 6);
+  public record Memory(long unreadBytes, long openBytes, long treeBytes) {
+    private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+    public static final Memory DEFAULT = new Memory(HEAP / 8, HEAP / 6, HEAP / 2);
   }
 
   /**

@@ -78,8 +78,10 @@ final class BodyReader {
     var parts = new ArrayList<Buffer>();
     var share = new Share(maxBytes);
     answered.whenComplete((_, _) -> share.giveBack());
+    InputMeter input = ConnectionWatch.of(request).input();
     request.handler(
         part -> {
+          input.settle();
           if (whole.isDone()) {
             return;
           }

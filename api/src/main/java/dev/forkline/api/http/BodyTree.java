@@ -11,6 +11,7 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.KeyOrder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 
 /** Makes the tree of a JSON body, once it has seen that the tree will be within the limits. */
 final class BodyTree {
@@ -46,14 +47,14 @@ final class BodyTree {
 
   private BodyTree() {}
 
-  /** An empty body counts as an empty object. */
-  static ObjectNode of(byte[] body, Value large) {
+  /** An empty body counts as an empty object. {@code room} throws if a tree does not fit. */
+  static ObjectNode of(byte[] body, Value large, LongConsumer room) {
     return body.length == 0
         ? JsonNodeFactory.instance.objectNode()
-        : ParsingTurns.take(body, () -> parse(body, large));
+        : ParsingTurns.take(body, () -> parse(body, large, room));
   }
 
-  private static ObjectNode parse(byte[] body, Value large) {
+  private static ObjectNode parse(byte[] body, Value large, LongConsumer room) {
     Json text;
     try {
       text = Json.parse(body);
@@ -65,6 +66,9 @@ final class BodyTree {
     }
     if (text.size() > ApiLimits.MAX_SMALL_BODY_BYTES) {
       measure(text, large);
+    }
+    if (text.size() > ParsingTurns.MAX_INLINE_BYTES) {
+      room.accept(TreeCost.ofJson(text.bytes()));
     }
     var tree = (ObjectNode) text.tree();
     if (tree.hasNonNull(large.name())) {

@@ -22,6 +22,7 @@ final class ConnectionWatch {
 
   private final Channel channel;
   private final Backlog.Account unread;
+  private final InputMeter input;
   private final long idleNanos;
   private final long periodNanos;
   private int open;
@@ -30,6 +31,7 @@ final class ConnectionWatch {
   private ConnectionWatch(Channel channel, ApiLimits.Patience patience, Backlog backlog) {
     this.channel = channel;
     unread = backlog.open(this::hangUp);
+    input = new InputMeter(unread);
     idleNanos = patience.idle().toNanos();
     periodNanos = patience.firstHeaders().toNanos();
     deadline = System.nanoTime() + periodNanos;
@@ -61,6 +63,10 @@ final class ConnectionWatch {
     return unread;
   }
 
+  InputMeter input() {
+    return input;
+  }
+
   /** Counts bytes against this client until it has taken them, or its stream has ended. */
   void holdUntil(Future<?> over, long bytes) {
     if (!over.isComplete()) {
@@ -76,6 +82,7 @@ final class ConnectionWatch {
 
   void begin() {
     open++;
+    input.settle();
   }
 
   void end() {

@@ -42,7 +42,7 @@ final class Dispatcher {
     this.coordinator = coordinator;
     this.gatekeeper = gatekeeper;
     patience = settings.patience();
-    open = new OpenRequests(settings.memory().openBytes());
+    open = new OpenRequests(settings.memory());
     this.parking = parking;
     this.listener = listener;
     bodies = new BodyReader(patience.body());
@@ -223,6 +223,8 @@ final class Dispatcher {
               }
             });
     over.future().onComplete(_ -> vertx.cancelTimer(timer));
+    InputMeter input = ConnectionWatch.of(request).input();
+    request.handler(_ -> input.settle());
     request.endHandler(_ -> over.tryComplete());
     request.exceptionHandler(_ -> over.tryComplete());
   }

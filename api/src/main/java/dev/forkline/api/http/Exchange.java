@@ -129,7 +129,7 @@ public final class Exchange {
   }
 
   private Fields read(BodyTree.Value large) {
-    ObjectNode tree = BodyTree.of(body, large);
+    ObjectNode tree = BodyTree.of(body, large, this::holdForTree);
     hold(tree);
     if (body.length > ParsingTurns.MAX_INLINE_BYTES) {
       readmit(); // It may have waited for its turn.
@@ -141,6 +141,13 @@ public final class Exchange {
   public void hold(long bytes) {
     if (seat != null) {
       seat.grow(bytes);
+    }
+  }
+
+  /** The same for a tree that it is about to build, or a 413 if the heap is too small for it. */
+  public void holdForTree(long bytes) {
+    if (seat != null) {
+      seat.growForTree(bytes);
     }
   }
 

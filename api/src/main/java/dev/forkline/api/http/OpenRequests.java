@@ -13,12 +13,17 @@ final class OpenRequests {
 
   private static final int HEADER_BYTES = 64;
 
+  /** A node has no more threads that build trees, so smaller ones need no counting. */
+  private static final int TREES_AT_ONCE = 10;
+
   private final long mostAtOnce;
+  private final long maxTreeBytes;
   private final Seats working;
   private final Seats waiting;
 
-  /** {@code maxBytes} is for each of the two kinds. */
-  OpenRequests(long maxBytes) {
+  OpenRequests(ApiLimits.Memory memory) {
+    long maxBytes = memory.openBytes();
+    maxTreeBytes = memory.treeBytes();
     mostAtOnce = maxBytes / 2;
     working = new Seats(maxBytes, "This node has too many open requests. Ask another.");
     waiting =
@@ -54,6 +59,22 @@ final class OpenRequests {
               before.run();
               added.run();
             };
+      }
+    }
+
+    /**
+     * Makes room for a tree that is about to be built, here and then at the leader. Throws a 413 if
+     * there can never be any, and a 503 while another large one is in hand.
+     */
+    void growForTree(long treeBytes) {
+      if (treeBytes > maxTreeBytes) {
+        throw new ProblemException(
+            413,
+            "This body has so many values that reading it takes about %d MiB, and this node allows %d. Make it smaller, or give the coordinators more heap."
+                .formatted(treeBytes >> 20, maxTreeBytes >> 20));
+      }
+      if (treeBytes > maxTreeBytes / TREES_AT_ONCE) {
+        grow(treeBytes);
       }
     }
 

@@ -65,7 +65,10 @@ public final class Server implements AutoCloseable {
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
     var transport =
-        new WatchedTransport(settings.patience(), new Backlog(settings.memory().unreadBytes()));
+        new WatchedTransport(
+            settings.patience(),
+            new Backlog(settings.memory().unreadBytes()),
+            settings.tls() != null);
     vertx = Vertx.builder().with(options).withTransport(transport).build();
   }
 

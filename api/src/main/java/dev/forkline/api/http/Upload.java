@@ -34,7 +34,12 @@ public final class Upload extends InputStream {
     this.share = share;
     this.patience = patience;
     request.pause();
-    request.handler(arrived -> next.complete(arrived));
+    InputMeter input = ConnectionWatch.of(request).input();
+    request.handler(
+        arrived -> {
+          input.settle();
+          next.complete(arrived);
+        });
     request.endHandler(_ -> next.complete(END));
     request.exceptionHandler(_ -> next.completeExceptionally(BodyReader.brokeOff()));
   }

@@ -31,8 +31,8 @@ final class WatchedTransport extends NioTransport implements Transport {
   /** An idle connection takes about a quarter of this. */
   private static final long HEAP_FOR_EACH = 16 << 10;
 
-  private static final long MAX_CONNECTIONS =
-      Math.min(MAX_SOCKETS, Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH);
+  /** One takes 10 KiB, or 12 KiB with HTTP/2. */
+  private static final long HEAP_FOR_EACH_WITH_TLS = 32 << 10;
 
   private static final Http1ServerConfig HTTP1 =
       new Http1ServerConfig()
@@ -44,9 +44,12 @@ final class WatchedTransport extends NioTransport implements Transport {
 
   private final ApiLimits.Patience patience;
   private final Backlog backlog;
+  private final long maxConnections;
   private final AtomicInteger connections = new AtomicInteger();
 
-  WatchedTransport(ApiLimits.Patience patience, Backlog backlog) {
+  WatchedTransport(ApiLimits.Patience patience, Backlog backlog, boolean tls) {
+    long each = tls ? HEAP_FOR_EACH_WITH_TLS : HEAP_FOR_EACH;
+    maxConnections = Math.min(MAX_SOCKETS, Runtime.getRuntime().maxMemory() / each);
     this.backlog = backlog;
     this.patience = patience;
   }
@@ -63,7 +66,7 @@ final class WatchedTransport extends NioTransport implements Transport {
           protected void initChannel(Channel listener) {
             listener
                 .pipeline()
-                .addFirst(new Lobby(() -> MAX_CONNECTIONS - connections.get()), new Watcher());
+                .addFirst(new Lobby(() -> maxConnections - connections.get()), new Watcher());
           }
         });
   }
@@ -73,7 +76,9 @@ final class WatchedTransport extends NioTransport implements Transport {
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       var channel = (Channel) accepted;
       var watch = ConnectionWatch.attach(channel, patience, backlog);
-      channel.pipeline().addFirst(new UpgradeGuard(new MeteredDecoder(HTTP1, watch.account())));
+      channel
+          .pipeline()
+          .addFirst(watch.input(), new UpgradeGuard(new MeteredDecoder(HTTP1, watch.account())));
       context.fireChannelRead(channel); // Gives it its event loop.
       if (!channel.isOpen()) {
         return; // A server that is stopping closes it instead.

@@ -15,7 +15,7 @@ class WatchedTransportTest {
   @Test
   void aConnectionThatAStoppingServerTurnsAwayIsNoError() {
     var bootstrap = new ServerBootstrap();
-    new WatchedTransport(ApiLimits.Patience.DEFAULT, new Backlog(1))
+    new WatchedTransport(ApiLimits.Patience.DEFAULT, new Backlog(1), false)
         .configure(new TcpConfig(), false, bootstrap);
     var withNoLoopLeft =
         new ChannelInboundHandlerAdapter() {

@@ -1,0 +1,62 @@
+package dev.forkline.api.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.forkline.runbook.Limits;
+import java.util.regex.Pattern;
+
+/**
+ * Tells from a text's punctuation about how much heap its tree will take, before that is built. It
+ * leaves out the strings, which take no more than the text does.
+ */
+public final class TreeCost {
+  private static final int OBJECT_BYTES = 140;
+  private static final int LIST_BYTES = 60;
+  private static final int MEMBER_BYTES = 60;
+  private static final int VALUE_BYTES = 24;
+
+  /** A definition's reader keeps each value's line too, and then compiles it. */
+  private static final int TREES_OF_A_DEFINITION = 3;
+
+  /** That reader stops at a document's limit, however long the text is. */
+  private static final long MOST_OF_A_DEFINITION = 120L * Limits.MAX_DOCUMENT_BYTES;
+
+  private static final Pattern JSON_START = Pattern.compile("\\s*+\\{\\s*+\"");
+
+  private TreeCost() {}
+
+  public static long ofJson(byte[] text) {
+    return of(text, true);
+  }
+
+  /** In YAML, only a parser can tell what is a string, so all of it counts. */
+  public static long ofDefinition(byte[] text) {
+    String start = new String(text, 0, Math.min(text.length, 64), ISO_8859_1);
+    long tree = of(text, JSON_START.matcher(start).lookingAt());
+    return Math.min(TREES_OF_A_DEFINITION * tree, MOST_OF_A_DEFINITION);
+  }
+
+  private static long of(byte[] text, boolean json) {
+    long bytes = 0;
+    for (int at = 0; at < text.length; at++) {
+      switch (text[at]) {
+        case '{' -> bytes += OBJECT_BYTES;
+        case '[' -> bytes += LIST_BYTES;
+        case ':' -> bytes += MEMBER_BYTES;
+        case ',' -> bytes += VALUE_BYTES;
+        case '\n' -> bytes += json ? 0 : VALUE_BYTES;
+        case '"' -> at = json ? endOfString(text, at) : at;
+        default -> {}
+      }
+    }
+    return bytes;
+  }
+
+  private static int endOfString(byte[] text, int start) {
+    int at = start + 1;
+    while (at < text.length && text[at] != '"') {
+      at += text[at] == '\\' ? 2 : 1;
+    }
+    return at;
+  }
+}
