@@ -10,7 +10,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.tool.RequestException;
-import dev.forkline.runbook.tool.Requests;
+import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Paging;
 import dev.forkline.worker.call.Verdicts;
 import dev.forkline.worker.http.Ending;
@@ -57,7 +57,7 @@ final class Cast {
     while (true) {
       try {
         // Only to learn whether the arguments can be sent at all.
-        var _ = Requests.build(tool, dialect, args, call.idempotencyKey(), _ -> "secret");
+        var _ = Caller.request(call, tool, args, _ -> "secret");
       } catch (RequestException e) {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }

@@ -54,11 +54,6 @@ public sealed interface Payload {
     }
   }
 
-  /** The same, for a new workflow. */
-  static Payload of(Tool tool, int status, MediaType type, byte[] body) {
-    return of(tool, Dialect.REVISED, status, type, body);
-  }
-
   /** Whether the body is one JSON object or list, and is not declared to be the first of many. */
   static boolean isOneStructure(MediaType type, byte[] body) {
     return !isLines(type) && opensStructure(body) && parsed(body) != null;
