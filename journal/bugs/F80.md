@@ -7,4 +7,4 @@ Found by a tester of [H12](H12.md)'s fix, a model.
 - **Fix.** Only `input` is read that way. An output keeps its order, for one workflow and in bulk. Until the cluster has format 3 it is sorted throughout, as older releases expect; no test covers that.
 - **Test.** `ResolvedKeyOrderTest`, both of whose tests failed before.
 - **Case.** It holds, 1 run of 1.
-- **Not looked into.** `forkline test` reads a scenario's outputs with sorted keys too.
+- **Also.** `forkline test` sorted them too, until [F92](F92.md).
