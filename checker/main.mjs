@@ -1,7 +1,7 @@
 #!/usr/bin/env node
 // Deals overlapping faults under load, records what clients and tools saw, and checks the record.
 import { spawnSync } from "node:child_process";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { parseArgs } from "node:util";
@@ -9,10 +9,12 @@ import { report } from "./check.mjs";
 import { Clients } from "./clients.mjs";
 import { Cluster } from "./cluster.mjs";
 import { doctor } from "./doctor.mjs";
-import { Dealer, EPISODES } from "./faults.mjs";
+import { EPISODES } from "./episodes.mjs";
+import { Dealer } from "./faults.mjs";
 import { Clients as NewerClients } from "./newer/clients.mjs";
 import { EPILOGUES } from "./ops/epilogues.mjs";
 import { SCENES, Stage } from "./ops/scenes.mjs";
+import { load, save } from "./records.mjs";
 import { startTools } from "./tool-thread.mjs";
 import { now, random, sleep, watchLags } from "./util.mjs";
 
@@ -57,7 +59,6 @@ const options = {
   ...values,
   ...Object.fromEntries(Object.entries(numbers).map(([name, value]) => [name, Number(values[name] ?? value)])),
 };
-const load = (file) => JSON.parse(readFileSync(file, "utf8"));
 if (options.check) process.exit(report(load(options.check), options.examples) ? 0 : 1);
 if (options.doctor)
   process.exit(
@@ -87,6 +88,7 @@ if (!options.isolated && spawnSync("unshare", ["-n", "nft", "list", "ruleset"]).
     'ip link set lo up && exec "$@"',
     "sh",
     process.execPath,
+    ...process.execArgv,
     ...process.argv.slice(1),
     "--isolated",
   ];
@@ -236,7 +238,7 @@ const record = {
 };
 const over = now();
 let whole = true;
-writeFileSync(join(scratch, "record-before-epilogues.json"), JSON.stringify({ ...record, later: [] }));
+save(join(scratch, "record-before-epilogues.json"), { ...record, later: [] });
 for (const name of options.epilogues
   .split(",")
   .filter(
@@ -263,8 +265,8 @@ record.later = Object.values(later)
   .flat()
   .filter(({ arrived }) => arrived > over)
   .sort((a, b) => a.arrived - b.arrived);
-writeFileSync(join(scratch, "record.json"), JSON.stringify(record));
-const ok = report(JSON.parse(JSON.stringify(record)), options.examples) && whole;
+save(join(scratch, "record.json"), record);
+const ok = report(load(join(scratch, "record.json")), options.examples) && whole;
 if (ok && !options.keep) rmSync(scratch, { recursive: true });
 else console.log(`The record, logs and data are in ${scratch}`);
 process.exit(ok ? 0 : 1);

@@ -9,6 +9,7 @@ A further model, which wrote none of those mends, read each against its promise 
 | V108 compares times as times, not as text. | Right. |
 | V54 leaves out a pause of the worker, as `timeout` now does. | Tightened: two pauses of one worker that overlap counted twice. |
 | V89 excuses a gap beyond the longest backoff, during a fault. | As strict as today's `retry_for`, which the cluster's own delays extend. Its forgery needs a calm moment, and no run below had one. |
+| A record is saved one item to a line, since a whole run's passed Node's longest string and was lost. | No rule changes. |
 | An upgrade must reach format 3. | Stricter. |
 
 An epilogue that threw used to leave the run green, and now fails it.
@@ -18,12 +19,13 @@ An epilogue that threw used to leave the run green, and now fails it.
 A run on a cluster takes over a minute at its shortest, and its rules about time fail on a starved machine. So CI judges and forges a saved record, in about 10 s.
 That cannot show that the rig still drives today's API. The code is linted, but unlike the console's it has no types.
 
-## The runs that made that record
+## Runs
 
-All had two cores of a machine whose load was over 200.
+All had two cores of a shared machine, whose load was over 200 during the first three.
 
 | Seed | Cluster | Result |
 | --- | --- | --- |
 | 2901 | Three coordinators, one killed | Starved from the start, with submissions taking 10 s. V54, V73, V77, V78, V89 and V132 failed, which are all about time. |
 | 2902 | One coordinator, no fault, every scene | V73 failed: two jobs were first polled 10 s after their submit, and so cancelled late. |
 | 2903 | The same, with four scenes | No violation. This is the saved record. |
+| 2904 | One coordinator, killed, to try the episodes after their move to a file | V77 failed, as it must with no majority left. |

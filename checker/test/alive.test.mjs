@@ -4,20 +4,24 @@ import { execFileSync } from "node:child_process";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
 import * as newer from "../newer/workload.mjs";
 import { definitions } from "../ops/workload.mjs";
+import * as records from "../records.mjs";
 import { RULES } from "../rules.mjs";
 import * as first from "../workload.mjs";
 
 const PORT = 14_000;
 const pathOf = (name) => fileURLToPath(new URL(name, import.meta.url));
-const text = gunzipSync(readFileSync(pathOf("record.json.gz"))).toString();
-const load = () => JSON.parse(text);
+const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
+after(() => rmSync(directory, { recursive: true }));
+const saved = join(directory, "record.json");
+writeFileSync(saved, gunzipSync(readFileSync(pathOf("record.json.gz"))));
+const load = () => records.load(saved);
 const promises = readFileSync(pathOf("../PROMISES.md"), "utf8")
   .split("\n")
   .filter((line) => /^\| R\d/.test(line))
@@ -30,6 +34,12 @@ test("a sound record passes, on cases of most rules", () => {
     [],
   );
   assert.ok(rules.filter(({ cases }) => cases).length > RULES.size / 2);
+});
+
+test("a record is read as it was saved", () => {
+  const copy = join(directory, "copy.json");
+  records.save(copy, load());
+  assert.deepEqual(records.load(copy), load());
 });
 
 test("a forgery is caught in each workload", () => {
@@ -50,7 +60,7 @@ test("each promise names pages that exist", () => {
   assert.deepEqual(missing, []);
 });
 
-test("the product still takes each workload's definitions", (context) => {
+test("the product still takes each workload's definitions", () => {
   const each = (kind, named, documentOf) => Object.keys(named).map((name) => ({ kind, name, ...documentOf(name) }));
   const operators = definitions({ port: PORT, seed: 1 }).filter(
     ([namespace, path]) => namespace === "ops" && /^\/(tools|runbooks)\//.test(path),
@@ -66,8 +76,6 @@ test("the product still takes each workload's definitions", (context) => {
     ],
     operators.map(([, path, body]) => ({ kind: path.split("/")[1].slice(0, -1), name: path.split("/")[2], ...body })),
   ];
-  const directory = mkdtempSync(join(tmpdir(), "forkline-checker-"));
-  context.after(() => rmSync(directory, { recursive: true }));
   for (const documents of namespaces) {
     const file = join(directory, "definitions.json");
     writeFileSync(file, JSON.stringify(documents));
