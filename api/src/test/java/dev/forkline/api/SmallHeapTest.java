@@ -143,6 +143,16 @@ class SmallHeapTest {
   }
 
   @Test
+  void definitionsWhoseTreesAreLarge(@TempDir Path directory) throws IOException {
+    // A node of its own, since they stay in its heap for as long as that has room.
+    try (var own = new SmallNode(directory)) {
+      IntStream.range(0, 8).forEach(i -> insist(() -> own.team.put("/tools/t" + i, tool(800_000))));
+
+      own.team.put("/tools/larger", tool(4_000_000)).expect(413);
+    }
+  }
+
+  @Test
   void deliveriesOfManySmallAlerts() {
     insist(() -> team.put("/alert-routes", "{'routes': [{'runbook': 'look'}]}"));
     String alert =
@@ -212,6 +222,10 @@ class SmallHeapTest {
     List<Integer> statuses = answers.stream().map(answer -> answer.await()).distinct().toList();
     node.assertAlive();
     assertThat(statuses).isSubsetOf(200, 201, 408, 503, CUT_OFF);
+  }
+
+  private static String tool(int bytes) {
+    return "{'effect': 'read', 'url': 'http://a.test/', 'body': {'a': %s}}".formatted(nests(bytes));
   }
 
   /** JSON of about this size, whose tree is forty times as large. */
