@@ -4,6 +4,7 @@ import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.coordinator.routing.Abridging;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
@@ -72,7 +73,8 @@ public final class Listing {
           exchange.coordinator().list(from(after, filter.span(people, limit))).join();
       for (Summary row : found) {
         if (people ? row.needsPerson() : !row.needsPerson() || shown.lacks(row.key())) {
-          if (rows.size() == size) {
+          if (rows.size() == size
+              || (Abridging.lacksMessage(row) && !row.equals(found.getFirst()))) {
             return Answer.ok(new Page(rows, shown.before(cursor)));
           }
           rows.add(Row.of(row));

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The questions that are open on one link, in both directions. */
 final class Conversation {
   private static final String FULL = "The link between two coordinators is full.";
+  private static final int SMALL_ANSWER_BYTES = 1 << 10;
+  private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /** {@code settled} runs once the question is known not to be on its way any more. */
   private record Asked(CompletableFuture<byte[]> body, Runnable settled) {}
@@ -111,10 +113,16 @@ final class Conversation {
           }
           if (failure != null) {
             send(new Frame.Failure(id, UnavailableException.reason(failure)));
-          } else if (!send(new Frame.Answer(id, Codec.encode(value)))) {
+          } else if (!sendAnswer(id, Codec.encode(value))) {
             send(new Frame.Failure(id, FULL));
           }
         });
+  }
+
+  /** One change can answer thousands of long polls, each with a whole state, to a paused peer. */
+  private boolean sendAnswer(long id, byte[] body) {
+    return (body.length <= SMALL_ANSWER_BYTES || link.waitingBytes() <= MAX_WAITING_BYTES)
+        && send(new Frame.Answer(id, body));
   }
 
   void gaveUp(long id) {

@@ -55,9 +55,16 @@ public final class Listing implements AutoCloseable {
                 .proveLead(ask.shard())
                 .thenApplyAsync(
                     store ->
-                        new Page(
-                            store.list(ask.whole(), this::exists, metadata.catalog().restore())),
+                        page(store.list(ask.whole(), this::exists, metadata.catalog().restore())),
                     scans));
+  }
+
+  /** An older node would show a message that is left out as it is. */
+  private Page page(List<Summary> rows) {
+    return new Page(
+        metadata.catalog().format() >= Formats.THIRD
+            ? Abridging.of(rows, metadata.requireTopology().shards())
+            : rows);
   }
 
   /** A deleted namespace's history stays in the stores until it expires. */
