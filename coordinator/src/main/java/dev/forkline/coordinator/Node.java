@@ -114,8 +114,7 @@ final class Node implements Coordinator {
   public CompletableFuture<ClusterStatus> status() {
     return parts
         .askAllForStatus()
-        .thenApply(
-            accounts -> Survey.of(parts.metadata.topology(), parts.mesh.contacts(), accounts));
+        .thenApply(accounts -> Survey.of(parts.metadata.get(), parts.mesh.contacts(), accounts));
   }
 
   @Override

@@ -11,8 +11,11 @@ final class Balance {
   private Balance() {}
 
   static boolean isReached(
-      Topology topology, List<ClusterStatus.Group> shards, Map<String, NodeStatus> accounts) {
-    return Placement.next(topology, accounts.keySet()).equals(topology)
+      Topology topology,
+      int format,
+      List<ClusterStatus.Group> shards,
+      Map<String, NodeStatus> accounts) {
+    return Placement.next(topology, accounts.keySet(), List.of(), format).equals(topology)
         && topology.groups().values().stream().noneMatch(Assignment::moving)
         && shards.stream().allMatch(s -> isSettled(s, topology.group(s.group()), accounts));
   }

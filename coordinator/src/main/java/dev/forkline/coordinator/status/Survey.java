@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.status;
 
+import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.state.WorkerId;
@@ -20,7 +21,8 @@ public final class Survey {
 
   /** Without a topology, it shows the nodes and groups that the live coordinators know of. */
   public static ClusterStatus of(
-      @Nullable Topology topology, List<Contact> live, Map<String, NodeStatus> accounts) {
+      @Nullable Metadata copy, List<Contact> live, Map<String, NodeStatus> accounts) {
+    Topology topology = copy == null ? null : copy.topology();
     var contacts = new TreeMap<String, Contact>();
     var groups = new TreeMap<Integer, Map<String, NodeStatus.Replica>>();
     if (topology == null) {
@@ -41,7 +43,7 @@ public final class Survey {
     List<ClusterStatus.Group> shards = List.copyOf(described.values());
     return new ClusterStatus(
         topology == null ? null : topology.clusterId(),
-        topology != null && Balance.isReached(topology, shards, accounts),
+        copy != null && Balance.isReached(copy.topology(), copy.format(), shards, accounts),
         contacts.values().stream()
             .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
             .toList(),
