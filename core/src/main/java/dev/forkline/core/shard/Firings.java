@@ -105,6 +105,8 @@ final class Firings {
       return over.earlierStarts();
     }
     var starts = new ArrayList<>(startsOf(over));
+    // One with an id of its own may still be owed that workflow, and the id stops a repeat.
+    starts.removeIf(start -> start != over.startsAt() && over.chosenEarlier(start) != null);
     starts.addAll(requireNonNullElse(over.earlierStarts(), List.of()));
     return starts.stream().distinct().limit(KEPT_EARLIER_STARTS).toList();
   }

@@ -253,6 +253,17 @@ class FiringsTest {
   }
 
   @Test
+  void itsRetryDoesNotCountAsAnsweredWithTheFiringThatItWasHeardUnder() {
+    fires(START);
+    chooses(null, "first");
+    story.pass(2 * MINUTE);
+    page(START + MINUTE);
+    fires(START);
+
+    assertThat(fires(START + 2 * MINUTE).earlierStarts()).containsExactly(START + MINUTE);
+  }
+
+  @Test
   void anEarlierStartDoesNotInheritTheIdOfTheFiringThatItWasHeardUnder() {
     fires(START);
     chooses(null, "first");
