@@ -15,7 +15,7 @@ The other side of each was reasoned about, not built.
 | Finding a leaked guess | Every guessable value starts with `gv~`, and no real error holds one. | A rig cannot know what was guessed. |
 | Partitions on one machine | nftables in a namespace of the run's own, with a Unix group for each node. | Nodes learn each other's real addresses, and a proxy cannot tell who dials. |
 | Holds | One write tool at a time is held for 4 s, across the faults. A write is judged only if its turn came after the hold was answered. | An arrival just after the answer may have been released before it. |
-| `max_rate` | A tool of its own is flooded all the time, and its bucket is replayed on the arrivals, with 5 s of allowance for late orders. | A rate on a shared tool is either never reached, or queues calls and so stops the guessing under test. |
+| `max_rate` | A tool of its own is flooded all the time, and its bucket is replayed on the arrivals, with 2 s of allowance for late orders, or 5 s under a fault that holds them up. | A rate on a shared tool is either never reached, or queues calls and so stops the guessing under test. |
 | Notices | Their tool deduplicates, so every failed workflow must send one, under one key. | With a plain tool, any lost worker would excuse a missing notice. |
 | Versions | One runbook is redefined every 2 s, and each step passes the edition's number to its tool. | A number in the output alone would miss a step of another version. |
 | Namespaces | A second one runs some of the same submissions, with the same ids and shared keys, against tools whose values start with `nb~`. | With other names, a table keyed without the namespace would never collide. |
