@@ -16,6 +16,7 @@ Found by a review of that code, by a model. The tester of the replicated core sh
 
   None lost an entry, or had two leaders in a term. Only the last 24 had the fix of F105.
 - **The five, again.** We ran them at once on about a twentieth of a core, and freed that core whenever one had waited its minute. Two did, one of them in the same state as before. Each then ended its move within 1.7 s, and all five lost nothing. So those two groups were slow, and not stuck. The first failures kept no more than their last state.
+- **After [F111](F111.md).** Seeds 5100 to 5219 passed, 60 for each size, over 780 moves. A run from seed 5000, with 24 at once on two cores, was too starved to move much, and we stopped it after three had passed.
 - **Case.** `replicas/split-brain.mjs` held, then held. It is a race. Both stories of `truncation-forgets-members.patch` passed.
 - **Cost.** One more call into Ratis for a request that overwrites entries.
 - **On the way.** Putting the members back after the call was dropped: the election timer could fire in between. Reading that code also showed that Ratis appends outside its lock, so a vote could be given on the log without entries that were then acknowledged. `Intake` now looks at the term again before it acknowledges. `VoteDuringAppendTest` holds an append at that point and votes meanwhile. It failed without that look, as does `BUG_ACKNOWLEDGE_AFTER_A_VOTE` in the model.
