@@ -8,11 +8,20 @@ A further model, which wrote none of those mends, read each against its promise 
 | V101 accepts an ended workflow's doubt about a shared key. | As strict: the step, its row and the item must all fit. |
 | V108 compares times as times, not as text. | Right. |
 | V54 leaves out a pause of the worker, as `timeout` now does. | Tightened: two pauses of one worker that overlap counted twice. |
-| V89 excuses a gap beyond the longest backoff, during a fault. | As strict as today's `retry_for`, which the cluster's own delays extend. Its forgery needs a calm moment, and no run below had one. |
+| V89 excuses a gap beyond the longest backoff, during a fault. | As strict as today's `retry_for`, which the cluster's own delays extend. It needed one more mend, below. |
 | A record is saved one item to a line, since a whole run's passed Node's longest string and was lost. | No rule changes. |
 | An upgrade must reach format 3. | Stricter. |
 
 An epilogue that threw used to leave the run green, and now fails it.
+
+## V89 across an outage
+
+A tester's run on a starved machine failed V89 in 6 cases of 207, all across one outage of 30 s. The rig was at fault. It took the backoff to go on growing, to 10 s, and so excused
+none of the later delays. The record has gaps of a second or less after the outage, so the new leader had begun its backoff afresh. The rule now follows that where a gap proves it, the record
+passes V89, and the forgery is still caught.
+
+A forged second series of 15 s across that outage passes, as it did before this mend, since the rule allows 5 s and two attempts. Allowing one attempt caught it, but also accused a real case
+whose last failure came as its leader was killed, and whose pause so did not count. That was taken back. `InheritedRetriesTest` holds the product to the exact time.
 
 ## What CI runs
 

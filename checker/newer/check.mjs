@@ -495,6 +495,23 @@ function committedRead({ rule, history, record }, run, step, entry, call, mine, 
   }
 }
 
+/**
+ * For each attempt, the cluster's own delays so far, which extend retry_for: in a fault, whatever of a gap outlasts the
+ * longest backoff and the Retry-After. A new leader backs off afresh, which a gap under half of that backoff proves.
+ */
+function stallsBefore(attempts, history) {
+  let [sum, backoff] = [0, 100];
+  return attempts.map((call, i) => {
+    const last = attempts[i - 1];
+    if (!last) return 0;
+    const gap = call.arrived - (last.replied ?? call.arrived);
+    backoff = Math.min(10_000, 2 * backoff);
+    if (history.calm(last.arrived, call.arrived)) return sum;
+    if (last.replied && gap < backoff / 2) backoff = 200;
+    return (sum += Math.max(0, gap - Math.max(backoff, 1000 * (last.retryAfter ?? 0))));
+  });
+}
+
 function failure({ rule, history }, { name, final, own, tries }, step, entry, next, turn) {
   const attempts = own.filter((call) => call.step === step.id);
   const index = final.steps.indexOf(entry);
@@ -526,25 +543,9 @@ function failure({ rule, history }, { name, final, own, tries }, step, entry, ne
   if (faulty.length && (!TOOLS[step.tool].share_for || final.mode === "serial"))
     rule("the tool gets the whole of retry_for", over - Math.max(turn, attempts[0].arrived) >= limit - 300, where);
   // After an outage, a last attempt is fair. A whole new series is not.
-  // The cluster's own delays extend it: in a fault, a gap counts for as long as it outlasts the longest backoff and the Retry-After.
-  const stalled = (upTo) =>
-    attempts
-      .slice(1, upTo + 1)
-      .reduce(
-        (sum, call, i) =>
-          sum +
-          (history.calm(attempts[i].arrived, call.arrived)
-            ? 0
-            : Math.max(
-                0,
-                call.arrived -
-                  (attempts[i].replied ?? call.arrived) -
-                  Math.max(Math.min(10_000, 200 * 2 ** i), 1000 * (attempts[i].retryAfter ?? 0)),
-              )),
-        0,
-      );
+  const stalled = stallsBefore(attempts, history);
   const overdue = attempts.filter(
-    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled(i),
+    (call, i) => call.arrived > Math.max(turn, attempts[0].arrived) + limit + 5000 + stalled[i],
   );
   if (step.tool === "down" && attempts[0]?.arrived > turn)
     rule("retry_for does not start over", overdue.length <= 2, where);
