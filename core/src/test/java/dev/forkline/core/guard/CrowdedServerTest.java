@@ -94,6 +94,22 @@ class CrowdedServerTest {
   }
 
   @Test
+  void alsoIfTheyCameSecondsApart() {
+    fillWithGuesses(4);
+    Gate.Permit first = ask("'effect':'write'");
+    site.run(3_000);
+    Gate.Permit second = ask("'effect':'write'");
+    while (!first.isGranted()) {
+      site.run(10);
+    }
+
+    site.run(2_500);
+    assertThat(second.isGranted()).isFalse();
+    site.run(1_000);
+    assertThat(second.isGranted()).isTrue();
+  }
+
+  @Test
   void soDoesOneThatDeduplicatesIfItHasLittleTimeToRetry() {
     fillWithGuesses(4);
 

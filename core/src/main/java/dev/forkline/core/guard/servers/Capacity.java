@@ -51,6 +51,14 @@ public record Capacity(double size, double firmSize, boolean bent, int brim, lon
     return brim == 0 || (bent && bend < brim) ? bend : Math.max(1, brim - 1);
   }
 
+  /** At a server that drops calls, the wait for those looks like a queue. Its bend is its brim. */
+  Capacity ofDropping() {
+    int bend = Math.max(FIRST_WINDOW, (int) size);
+    return bent
+        ? new Capacity(size, firmSize, false, brim == 0 ? bend : Math.min(brim, bend), brimUntil)
+        : this;
+  }
+
   Capacity withoutBrim() {
     return new Capacity(size, firmSize, bent, 0, 0);
   }
