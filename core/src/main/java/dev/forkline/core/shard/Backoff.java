@@ -7,6 +7,8 @@ final class Backoff {
   /** When to look again for a worker, or at an operator's hold. */
   static final long RECHECK_MILLIS = 200;
 
+  static final int PARTS_OF_A_DEADLINE = 10;
+
   private static final long FIRST_MILLIS = 100;
   private static final long LONGEST_MILLIS = 10_000;
 
@@ -31,6 +33,11 @@ final class Backoff {
    */
   static long restMillis(CallId failed, int timeouts, long timeoutMillis) {
     return spread(failed, 2L * (timeouts - 1) * timeoutMillis);
+  }
+
+  /** The end of a wait that must leave most of the time to a deadline, if there is one. */
+  static long patientUntil(long from, long deadline) {
+    return deadline == Alarms.NEVER ? deadline : from + (deadline - from) / PARTS_OF_A_DEADLINE;
   }
 
   private static long spread(CallId failed, long ceiling) {

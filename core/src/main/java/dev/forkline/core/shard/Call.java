@@ -448,8 +448,11 @@ final class Call implements Outlook.Call {
           }
         }
         case Outcome.Rejected _ when reads.isPrepared(attempt.sentAt) -> {}
-        case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) ->
-            time.waitUntil(Backoff.retryAt(attempt.id, ++failures, 0, context.now(), Alarms.NEVER));
+        case Outcome.Rejected(_, boolean conflict) when mayBeForACopy(attempt, conflict) -> {
+          long now = context.now();
+          long latest = attempt.doubled ? Alarms.NEVER : Math.max(now + 1, unseenUntil);
+          time.waitUntil(Backoff.retryAt(attempt.id, ++failures, 0, now, latest));
+        }
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
         case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason);
         case Outcome.Unknown(String reason, _) -> retry(attempt, reason);
@@ -483,7 +486,7 @@ final class Call implements Outlook.Call {
   }
 
   private void mayHaveUnseenCopy() {
-    unseenUntil = context.now() + limits.timeoutMillis();
+    unseenUntil = Math.min(context.now() + limits.timeoutMillis(), reads.patientUntil());
   }
 
   private static boolean isAtTool(Attempt attempt) {

@@ -37,8 +37,6 @@ final class Delivery {
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
-  private static final int PARTS_OF_A_DEADLINE = 10;
-
   private final Context context;
   private final KeptOrder kept;
   private final Runnable onForgotten;
@@ -145,8 +143,7 @@ final class Delivery {
       long deadline,
       Supplier<Tool> definition,
       Runnable listener) {
-    patientUntil =
-        deadline == Alarms.NEVER ? deadline : turnAt + (deadline - turnAt) / PARTS_OF_A_DEADLINE;
+    patientUntil = Backoff.patientUntil(turnAt, deadline);
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -612,7 +609,7 @@ final class Delivery {
             ? context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
             : Alarms.NEVER;
     long now = context.now();
-    long until = others == Alarms.NEVER ? others : now + others / PARTS_OF_A_DEADLINE;
+    long until = others == Alarms.NEVER ? others : now + others / Backoff.PARTS_OF_A_DEADLINE;
     long safe = machine().lastSafeAt();
     return Math.min(
         Math.min(patientUntil, until), safe == Alarms.NEVER ? safe : now + (safe - now) / 2);

@@ -386,6 +386,11 @@ final class Reads {
     return prefix.dialect();
   }
 
+  /** How long a wait that no serial run would have made may last, if it begins now. */
+  long patientUntil() {
+    return Backoff.patientUntil(context.now(), prefix.deadline());
+  }
+
   boolean hasDeadline() {
     return prefix.runbook().deadlineMillis() > 0;
   }

@@ -66,6 +66,26 @@ class ConflictTest {
   }
 
   @Test
+  void theWaitForACopyTakesATenthOfTheTimeToADeadlineAtMost() {
+    var hurried =
+        new Story(
+            """
+            deadline: 4s
+            steps: [{id: look, tool: logs, timeout: 5s, on_error: continue}, {id: act, tool: page}]
+            """);
+    hurried.stage.planning = false;
+    hurried.submit("a");
+    hurried.on(new Event.WorkerLost(Story.WORKER));
+
+    for (int i = 0; i < 41; i++) {
+      hurried.end(hurried.reads.getLast(), CONFLICT);
+      hurried.pass(10);
+    }
+
+    assertThat(hurried.writes).hasSize(1);
+  }
+
+  @Test
   void aNewLeaderKnowsThatAWriteWasAResend() {
     var write = new Story("steps: [{id: act, tool: ticket}]");
     write.submit("a");
