@@ -6,5 +6,5 @@ Found by a tester of the clients, a model.
 - **Cause.** The undo compared the stored digest with the file's, but that release stores the keys sorted.
 - **Fix.** It compares with the digest in the answer to its own change.
 - **Test.** `RareAnswersTest`, which fails without the fix.
-- **Case.** It holds, 1 run of 1.
+- **Case.** It was not run again.
 - **Cost.** None.

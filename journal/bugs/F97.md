@@ -8,3 +8,5 @@ Found by a tester of the fixes, a model. [F67](F67.md)'s last fix left it.
 - **Test.** `FiringsTest`, which failed before.
 - **Case.** It holds, 1 run of 1.
 - **Cost.** None.
+
+For the same reason, that firing's resolved notice ended the second one, whose next restart could page again. That was a lead, and was not tried on a cluster. The notice is now ignored, and its test in `FiringsTest` failed before.

@@ -49,6 +49,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -99,18 +101,24 @@ class ServerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void soDoRecordsOfTlsAndFramesOfHttp2(boolean secure, @TempDir Path directory) throws Exception {
+  void soDoFramesOfHttp2(boolean secure, @TempDir Path directory) throws Exception {
     TlsFiles tls = secure ? useTls(directory) : null;
-    String begun =
-        secure
-            ? "\u0016\3\1\77\0"
-            : "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + "\0\0\0\4\0\0\0\0\0" + "\0\77\0\1\0\0\0\0\1";
+    SocketFactory sockets =
+        tls == null ? SocketFactory.getDefault() : trusting(tls.ca()).getSocketFactory();
+    String settings = "\0\0\0\4\0\0\0\0\0";
+    String headersOf16128Bytes = "\0\77\0\1\0\0\0\0\1";
+    String begun = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + settings + headersOf16128Bytes;
     Duration never = Duration.ofHours(1);
     var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
     var open = new ArrayList<Socket>();
     try (Server _ = start(tls, patience, new ApiLimits.Memory(1 << 16, 1 << 20, 1 << 20))) {
       for (int i = 0; i < 10; i++) {
-        open.add(new Socket("127.0.0.1", port));
+        open.add(sockets.createSocket("127.0.0.1", port));
+        if (open.getLast() instanceof SSLSocket encrypted) {
+          SSLParameters http2 = encrypted.getSSLParameters();
+          http2.setApplicationProtocols(new String[] {"h2"});
+          encrypted.setSSLParameters(http2);
+        }
         Sockets.offer(open.getLast(), begun + "\1".repeat(15_000));
       }
 

@@ -145,7 +145,9 @@ final class Firings {
     Long startsAt = notice.startsAt();
     // The end of an earlier firing can arrive after the start of this one.
     if (known == null
-        || (startsAt != null && startsAt < known.startsAt() && !isAStartOf(known, startsAt))) {
+        || (startsAt != null
+            && startsAt < known.startsAt()
+            && (!isAStartOf(known, startsAt) || known.chosenEarlier(startsAt) != null))) {
       return new Reply.Heard(known);
     }
     return keep(known.withSpan(RESOLVED, known.lastHeardAt(), null));

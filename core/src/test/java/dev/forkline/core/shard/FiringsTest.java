@@ -264,6 +264,20 @@ class FiringsTest {
   }
 
   @Test
+  void norDoesItsEndCountAsThatFirings() {
+    fires(START);
+    chooses(null, "first");
+    story.pass(3 * MINUTE);
+    page(START + MINUTE);
+    fires(START + MINUTE, START + 3 * MINUTE);
+    fires(START, START);
+
+    story.ask(new Request.AlertResolved(ALERT, START));
+
+    assertThat(fires(START + 2 * MINUTE).response()).as("a restart").isEqualTo(PAGED);
+  }
+
+  @Test
   void anEarlierStartDoesNotInheritTheIdOfTheFiringThatItWasHeardUnder() {
     fires(START);
     chooses(null, "first");
