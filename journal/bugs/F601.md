@@ -20,13 +20,6 @@ Found by a model that went through `docs/bounds.md`, and tried each suspect on a
 - The long polls passed three times, and then ended the node once, which showed the last row. Since that fix, about 116 MiB stay in use. Four rounds in a row passed too, but reached 200 MiB, probably because a connection that is cut off gives its share back before its streams have closed.
 - Two runs hung through faults of the test: a wait with no end, and a port that another test had claimed.
 
-## Not bounded by the heap
-
-These are from reading, and were not run.
-
-- TLS and HTTP/2 each buffer some tens of KiB for a connection, which only the count of connections bounds.
-- A page holds each approval's whole message, so a list can take several times what its workflows' messages do.
-- One input or definition at its limit can need a tree of 160 MiB while it is parsed.
-- A leader holds the long polls of all nodes.
-
 Requests that queue behind a long poll on HTTP/1.1 were tried in two forms, and did not end the node. Why is not known.
+
+Four more ways were seen by reading. They are [F612](F612.md).
