@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,26 +36,6 @@ class ListingTest {
       } while (!cursor.isEmpty());
       assertThat(ids).containsExactly("c", "e", "a", "b", "d");
     }
-  }
-
-  @Test
-  void longMessagesEndAPageEarlyAndAreShownWhole() {
-    String message = "x".repeat(65_000);
-    team.put("/runbooks/long", "steps: [{id: ask, approval: {message: %s}}]".formatted(message))
-        .expect(201);
-    IntStream.range(0, 80).forEach(i -> team.run("long" + i, "long"));
-
-    var ids = new ArrayList<String>();
-    String cursor = "";
-    do {
-      JsonNode page = team.get("/workflows?runbook=long" + cursor).expect(200);
-      assertThat(page.findValuesAsText("message")).hasSizeBetween(1, 66).containsOnly(message);
-      ids.addAll(page.findValuesAsText("id"));
-      cursor = page.has("next") ? "&cursor=" + page.get("next").asText() : "";
-    } while (!cursor.isEmpty());
-    assertThat(ids).hasSize(80).doesNotHaveDuplicates();
-    assertThat(team.post("/bulk/cancel", "{'runbook': 'long'}").expect(200).get("workflows"))
-        .hasSize(80);
   }
 
   @Test
