@@ -306,6 +306,16 @@ final class WriteMachine {
       }
       case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
     }
+    if (first) {
+      heedPause(call, Pause.in(outcome), now);
+    }
+  }
+
+  /** A resend may have fallen due while the attempt that got this refusal was open. */
+  private void heedPause(CallId call, @Nullable Pause pause, long now) {
+    if (pause != null && stage instanceof Write.Stage.Due due && due.at() < pause.endsAt(now)) {
+      retry(call, pause.reason(), pause.millis(), now);
+    }
   }
 
   /**

@@ -64,6 +64,22 @@ class WriteRetryTimeTest {
   }
 
   @Test
+  void aResendThatIsStillQueuedHeedsTheLateRefusalOfTheAttemptBefore() {
+    var resent = new Story("steps: [{id: act, tool: ticket}]");
+    resent.submit("a");
+    resent.permits.full = true;
+    resent.pass(8_000);
+    resent.endWrite(REFUSAL);
+    resent.permits.full = false;
+    resent.admit();
+
+    resent.pass(5_999);
+    assertThat(resent.writes).hasSize(1);
+    resent.pass(1);
+    assertThat(resent.writes).hasSize(2);
+  }
+
+  @Test
   void aResendWaitsForGuessesOnlyForAPartOfItsToolsWindow() {
     story.stage.redefine("page", "deduplicates", "20s");
     story.submit("a");

@@ -31,6 +31,9 @@ final class Deed {
   /** The order that stood beside each intent. */
   final Map<CallId, Write.Order> orders = new HashMap<>();
 
+  /** When each intent was made, on its leader's clock. */
+  final Map<CallId, Long> releasedAt = new HashMap<>();
+
   /** The order that was logged last. */
   Write.Order latest;
 

@@ -66,6 +66,9 @@ final class WriteRules {
         deed.orders.put(intent.call(), write.order());
       }
     }
+    if (write.state().stage() instanceof Write.Stage.Released(var attempt, long at)) {
+      deed.releasedAt.put(attempt.call(), at);
+    }
     if (write.state().stage() instanceof Write.Stage.InDoubt) {
       deed.restored |= world.mix().has(Fault.RESTORE) && deed.intents.isEmpty();
       doubted(deed.course, ScriptStep.indexOf(deed.order.id().step()));
