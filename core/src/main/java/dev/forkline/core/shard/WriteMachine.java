@@ -145,6 +145,9 @@ final class WriteMachine {
 
   /** The old cluster's attempt, if it made one, gets a number for the person's word to name. */
   void askPerson() {
+    if (wasOnlyWithheld()) {
+      firstAt = 0; // As if none was released, so that it may still follow its tool's definition.
+    }
     attempts++;
     stage = new Write.Stage.InDoubt(Write.RESTORED);
   }
@@ -194,9 +197,13 @@ final class WriteMachine {
 
   /** Whether no byte of it can have left: none was released, or one that was not sent. */
   boolean hasNeverLeft() {
-    return isCleared()
+    return isCleared() && stage instanceof Write.Stage.Due && (firstAt == 0 || wasOnlyWithheld());
+  }
+
+  private boolean wasOnlyWithheld() {
+    return attempts == 1
         && stage instanceof Write.Stage.Due(_, String reason)
-        && (firstAt == 0 || (attempts == 1 && reason.equals(NOT_SENT)));
+        && reason.equals(NOT_SENT);
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */
@@ -398,7 +405,7 @@ final class WriteMachine {
    * that, unless others share its key: they must not be told that it was not applied.
    */
   void halt(boolean byPerson, boolean keyed, long now) {
-    clearedFor = byPerson && (!keyed || isUnsure()) ? restoreId() : clearedFor;
+    clearedFor = byPerson && !keyed ? restoreId() : clearedFor;
     halted = true;
     review(now);
   }
@@ -417,6 +424,8 @@ final class WriteMachine {
     long sentBy = lastSentAt != null ? lastSentAt : Alarms.NEVER;
     if (lastSentAt == null && restore != null && firstAt <= restore.at()) {
       sentBy = restore.at();
+    } else if (lastSentAt == null && attempts == 1 && firstAt != 0) {
+      sentBy = firstAt; // An earlier format dated only its first attempt.
     }
     return sentBy == Alarms.NEVER
         ? Alarms.NEVER
