@@ -13,7 +13,8 @@ Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F
   | `string()` of a fraction, in either | The digits are written with their exponent again. |
 
   A write that is open or in doubt now tells its key's shard the digest of its arguments.
-- **Test.** `FormerKeysTest`, and stories in `KeyAcrossReleasesTest`. The one of an item was marked as failing before. The finder's script holds from both releases, and so do those of F13, F22 and F71, 1 run of 1 each, before the part about open writes was added.
+- **Test.** `FormerKeysTest`, and stories in `KeyAcrossReleasesTest`. The one of an item was marked as failing before. The finder's script holds from both releases, and so do those of F13, F22 and F71, 1 run of 1 each, before the part about open writes was added. With it, this one from the second release and F71's held again. Six stories fail with the fix taken out.
+- **What went wrong.** The first form took a loop's `@result` for a slot, and threw for any `output` with a loop. An example's test found that before a leader used it.
 - **Cost.** A keyed list is evaluated twice, and a key up to five times. Each inferred spelling is one more round trip. There are two sent fields of format 3.
 - **Open.** Three forms can still repeat once, and each has a story that is marked as failing.
 
