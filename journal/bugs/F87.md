@@ -6,5 +6,6 @@ Found by a tester of the operator's tools. It came with [Q13-send-rest](Q13-send
 - **Cause.** The sharer's shard noted `send_rest` before the holder's had judged the word, and never heard of a refusal.
 - **Fix.** The sharer is cleared only by a request that follows the holder's acceptance. Its step waits up to 5 s for that, or its next write would ask first.
 - **Test.** `SendRestTest`, whose first story fails without the fix. The simulator now counts a sharer's word only once it is accepted.
-- **Case.** The finder's script has not been run yet.
+- **Case.** The finder's script holds, 1 run of 1.
+- **What went wrong.** A late word could drop a write, which is [F95](F95.md).
 - **Cost.** A request of format 3; in an older format a sharer's next write asks again. After a refused word, the sharer goes on up to 5 s later.

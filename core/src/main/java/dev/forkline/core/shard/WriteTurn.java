@@ -357,8 +357,8 @@ final class WriteTurn implements Turn {
   private Verdict inDoubt(
       Doubt doubt, Supplier<Json> args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
-    boolean awaitsDecision = doubt.restored() != null && !run.isCleared();
-    if (!awaitsDecision) {
+    boolean awaitsDecision = doubt.restored() != null;
+    if (!awaitsDecision || run.isCleared()) {
       run.noticeDoubt(step.id(), doubt);
     }
     if (awaitsDecision || !step.continuesOnDoubt()) {

@@ -15,8 +15,8 @@ class SendRestTest {
       new Story(
           """
           steps:
-            - {id: wake, tool: page, idempotency_key: k, idempotency_window: 2h}
-            - {id: tell, tool: chat}
+            - {id: wake, tool: page, idempotency_key: k, idempotency_window: 2h, on_doubt: continue}
+            - {id: tell, tool: chat, on_doubt: continue}
           """);
 
   @BeforeEach
@@ -45,6 +45,37 @@ class SendRestTest {
 
     assertThat(story.writes).hasSize(1);
     assertThat(story.doubt("sharer").write().step()).isEqualTo("tell");
+  }
+
+  @Test
+  void oneThatComesAfterTheNextWriteHasAskedDoesNotDropIt() {
+    Reply.Elsewhere word = sendRest();
+    story.ask(word.next());
+    story.pass(10_000);
+
+    story.ask(requireNonNull(word.then()));
+    story.failOver();
+    assertThat(story.status("sharer")).isEqualTo(Status.IN_DOUBT);
+    story.resolve("sharer", "tell", story.doubt("sharer").attempt(), null, false);
+
+    assertThat(story.writes.getLast().call().step()).isEqualTo("tell");
+  }
+
+  @Test
+  void norDoesOneSkipItsOwnWriteWhenTheKeyPassesToAnotherWhoMustAsk() {
+    story.submit("third");
+    story.restore(story.batches.size());
+    story.ask(new Request.Cancel(Story.key("holder"), "test"));
+    int attempt = story.doubt("third").attempt();
+
+    var resolve =
+        new Request.Resolve(Story.key("third"), "wake", attempt, null, false, "test", true);
+    var word = (Reply.Elsewhere) requireNonNull(story.answers.get(story.send(resolve)));
+    story.ask(word.next());
+    story.send(requireNonNull(word.then()));
+
+    assertThat(story.status("third")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.doubt("third").write().workflow()).isEqualTo(Story.key("sharer"));
   }
 
   @Test
