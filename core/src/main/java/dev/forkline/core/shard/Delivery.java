@@ -63,6 +63,10 @@ final class Delivery {
   private long patientUntil = Alarms.NEVER;
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
+
+  /** Its latest attempt, if none before that has left. */
+  private @Nullable CallId firstToLeave;
+
   private long queuedAt;
   private int lateAttempts;
   private long boundWorkerDueBy = Alarms.NEVER;
@@ -176,6 +180,9 @@ final class Delivery {
         machine -> {
           machine.excuseDelay(call, tookMillis, context.now());
           machine.onOutcome(call, outcome, at);
+          if (outcome instanceof Outcome.NotSent && call.equals(firstToLeave)) {
+            machine.onNeverLeft();
+          }
         });
   }
 
@@ -430,6 +437,7 @@ final class Delivery {
     boolean resend = third && machine().isResend();
     Long forgottenAt = third ? machine().forgottenAt() : null;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
+    firstToLeave = machine().hasNeverLeft() ? attempt.call() : null;
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     Gate.Permit permit = granted.use();
     long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
@@ -474,7 +482,7 @@ final class Delivery {
     } else if (mustWait() || !context.node.workers().takesCalls(worker)) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
-    } else if (state.attempts() == 1 && isRedefined()) {
+    } else if (call.equals(firstToLeave) && isRedefined()) {
       withhold(call);
     } else {
       context.send(worker, release);
@@ -497,7 +505,13 @@ final class Delivery {
 
   private void withhold(CallId call) {
     senders.onEnded(call, new Outcome.NotSent(), 0);
-    change(machine -> machine.withhold(call, context.now()));
+    change(
+        machine -> {
+          machine.withhold(call, context.now());
+          if (call.equals(firstToLeave)) {
+            machine.onNeverLeft();
+          }
+        });
   }
 
   private @Nullable String argsDigest() {

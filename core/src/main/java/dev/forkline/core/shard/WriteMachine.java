@@ -201,9 +201,19 @@ final class WriteMachine {
   }
 
   private boolean wasOnlyWithheld() {
-    return attempts == 1
-        && stage instanceof Write.Stage.Due(_, String reason)
-        && reason.equals(NOT_SENT);
+    return attempts == 1 && wasNotSent();
+  }
+
+  private boolean wasNotSent() {
+    return stage instanceof Write.Stage.Due(_, String reason) && reason.equals(NOT_SENT);
+  }
+
+  /** Its latest attempt was not sent, and nor was any before. Of one, its stage says that. */
+  void onNeverLeft() {
+    if (attempts > 1 && wasNotSent() && mayFail()) {
+      firstAt = 0;
+      retryUntil = 0;
+    }
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */

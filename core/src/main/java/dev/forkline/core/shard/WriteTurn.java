@@ -358,10 +358,15 @@ final class WriteTurn implements Turn {
       Doubt doubt, Supplier<Json> args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
     boolean awaitsDecision = doubt.restored() != null;
+    boolean waits = awaitsDecision || !step.continuesOnDoubt();
+    // Only its logged item tells a new leader that the notice has been sent.
+    if (!waits && step.isForEach() && calls.take() == null) {
+      return Verdict.RUNNING;
+    }
     if (!awaitsDecision || run.isCleared()) {
       run.noticeDoubt(step.id(), doubt);
     }
-    if (awaitsDecision || !step.continuesOnDoubt()) {
+    if (waits) {
       return new Verdict.Pending(run.logbook().doubting(step.id(), doubt, args));
     }
     run.logbook().carryOnPast(doubt);

@@ -19,8 +19,13 @@ class ArgsRoomTest {
   private static final long ROOM_BYTES = 5L * BYTES;
 
   private static Story crowd(String fields, boolean held) {
+    return crowd("", fields, held);
+  }
+
+  private static Story crowd(String head, String fields, boolean held) {
     var story =
-        new Story("steps: [{id: act, args: {text: '${{ input.text }}'}, %s}]".formatted(fields));
+        new Story(
+            head + "steps: [{id: act, args: {text: '${{ input.text }}'}, %s}]".formatted(fields));
     story.stage.args = new ArgsRoom(ROOM_BYTES, ArgsRoom.SMALL_BYTES);
     story.stage.planning = false;
     story.stage.holding = held;
@@ -84,6 +89,31 @@ class ArgsRoomTest {
 
     assertLight(story);
     assertThat(story.doubt("w39").args().tree().path("text").asText()).isEqualTo(TEXT);
+  }
+
+  @Test
+  void anItemThatWaitsForRoomToCarryOnTellsOfItsDoubtOnce() {
+    Story story =
+        crowd(
+            "on_doubt: {tool: chat}\n", "tool: page, for_each: [1, 2], on_doubt: continue", false);
+    var lost = new Outcome.Unknown("500", 0);
+    int first = story.writes.size();
+    story.replicating = false;
+    story.writes.forEach(page -> story.end(page, lost));
+    story.replicating = true;
+    story.pass(1);
+
+    story.failOver();
+    story.admit();
+    for (int next = first; next < story.writes.size(); next++) {
+      boolean isNotice = story.writes.get(next).write().isNotice();
+      story.end(story.writes.get(next), isNotice ? Story.success("{}") : lost);
+      story.admit();
+    }
+
+    assertAllComplete(story);
+    assertThat(story.writes.stream().filter(it -> it.write().isNotice()).count())
+        .isEqualTo(2L * WORKFLOWS);
   }
 
   @Test

@@ -79,6 +79,23 @@ class RedefinedWriteTest {
   }
 
   @Test
+  void oneThatHasNeverLeftFollowsItsToolHoweverManyAttemptsWereNotSent() {
+    var unsent = new Story("steps: [{id: act, tool: page}]");
+    unsent.submit("a");
+    unsent.endWrite(new Outcome.NotSent());
+    unsent.stage.holding = true;
+    unsent.endWrite(new Outcome.NotSent());
+    unsent.failOver();
+
+    unsent.stage.redefine("page", "url", "http://127.0.0.1/mended");
+    unsent.stage.holding = false;
+    unsent.pass(1000);
+
+    assertThat(unsent.writes).hasSize(3);
+    assertThat(unsent.writes.getLast().call().tool().toString()).contains("/mended");
+  }
+
+  @Test
   void aWriteThatWasNeverSentGetsItsNewDefinitionsRetryTime() {
     var story = new Story(PAGE);
     story.submit("a");
