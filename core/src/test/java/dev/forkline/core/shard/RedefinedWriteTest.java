@@ -7,6 +7,7 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -80,9 +81,22 @@ class RedefinedWriteTest {
 
   @Test
   void oneThatHasNeverLeftFollowsItsToolHoweverManyAttemptsWereNotSent() {
+    assertItIsMendedAfterTwoUnsentAttempts(false);
+  }
+
+  @Test
+  @KnownBug("F317")
+  void evenIfItsLeaderChangesDuringTheSecond() {
+    assertItIsMendedAfterTwoUnsentAttempts(true);
+  }
+
+  private static void assertItIsMendedAfterTwoUnsentAttempts(boolean newLeader) {
     var unsent = new Story("steps: [{id: act, tool: page}]");
     unsent.submit("a");
     unsent.endWrite(new Outcome.NotSent());
+    if (newLeader) {
+      unsent.failOver();
+    }
     unsent.stage.holding = true;
     unsent.endWrite(new Outcome.NotSent());
     unsent.failOver();
