@@ -8,7 +8,8 @@ import dev.forkline.core.state.WriteId;
 
 /**
  * Stops the writes that no step waits for, although the log says that one does. A leader of release
- * 0.1 left one behind when it evaluated a begun step again, and skipped or failed it.
+ * 0.1 left one behind when it evaluated a begun step again, and skipped or failed it. So does the
+ * end of a workflow whose write is parked.
  */
 final class Orphans {
   private Orphans() {}
@@ -22,7 +23,8 @@ final class Orphans {
         if (write.mayBeApplied()
             && progress != null
             && progress.phase() instanceof Phase.Ended end
-            && end.status() == Status.FAILED) {
+            && end.status() == Status.FAILED
+            && !String.valueOf(end.error()).endsWith(ParkedRun.UNRECORDED)) {
           // Only this write can tell a resume that it would be sent twice.
           long resumableUntil = context.endOf(end.at(), end.at() + Program.RESUME_MILLIS);
           context.alarms.make(write::detach).ringBy(resumableUntil + 1);

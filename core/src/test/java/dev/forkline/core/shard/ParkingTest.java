@@ -202,6 +202,27 @@ class ParkingTest {
   }
 
   @Test
+  void afterARestoreThatWriteIsSettledLikeAnyThatOutlivesItsStep() {
+    Story story =
+        story(
+            "deadline: 1m\nsteps: [{id: tell, tool: chat, idempotency_key: k, idempotency_window: 1h}]");
+    story.submit("a");
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
+    story.suspects.note(bug, story.writes.getLast().write());
+    story.failOver();
+    story.pass(61_000);
+
+    story.suspects = Suspects.none();
+    story.restore(story.batches.size());
+    story.resolve("a", "tell", 2, null, false);
+
+    assertThat(story.store().openKeys()).isEmpty();
+    assertThat(story.store().writes()).isEmpty();
+    assertThat(resume(story)).isInstanceOf(Reply.Refused.class);
+  }
+
+  @Test
   void oneThatCannotBeLoadedFailsAtItsDeadlineAndItsNoticeIsReportedLost() {
     Story story = story(TIMED);
     story.submit("a");
