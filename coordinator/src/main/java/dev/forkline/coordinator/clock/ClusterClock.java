@@ -18,8 +18,9 @@ import org.slf4j.LoggerFactory;
  * the start; from then on time is monotonic, and is drawn towards the peers' median.
  *
  * <p>A node that starts takes the time of the running cluster. When all start together, they take
- * the median of their wall clocks. Either way, one wrong clock among three changes nothing. Two
- * alone that disagree need a witness: the time that they last saved, or their workers' clocks.
+ * the median of their wall clocks. Either way, a minority of wrong clocks changes nothing. If too
+ * few answer for that, and they disagree, they need a witness: the time that they last saved, or
+ * their workers' clocks.
  *
  * <p>A clock that is proved to be behind runs a little fast, or jumps if it is far behind. One that
  * is proved to be ahead stands still until the others reach it, and decides nothing while they are
@@ -67,8 +68,8 @@ public final class ClusterClock {
   private WorkerClocks witnesses = WorkerClocks.NONE;
   private long witnessedAt;
 
-  /** How far apart the only two clocks are, while nothing tells which of them is right. */
-  private volatile @Nullable Long tieMillis;
+  /** How the clocks differ, in words, while nothing tells which of them is right. */
+  private volatile @Nullable String tie;
 
   private volatile long standsAt = Long.MIN_VALUE;
 
@@ -101,15 +102,13 @@ public final class ClusterClock {
 
   /** In words for an operator, while {@link #isAgreed} is false. */
   public String whyNotAgreed() {
-    Long tie = tieMillis;
     if (agreed) {
       return "Its clock is %d ms ahead of its peers', and waits for them. A restart takes their time at once."
           .formatted(leadMillis());
     }
     return tie == null
         ? "The coordinators have not agreed on the time yet. Start those that are down."
-        : "Only two coordinators answer, and their clocks differ by %d ms. Set the wrong one, or start a coordinator or a worker on a third machine."
-            .formatted(tie);
+        : tie + " Set any that is wrong, or start a coordinator or a worker on another machine.";
   }
 
   public synchronized Reading read() {
@@ -171,7 +170,7 @@ public final class ClusterClock {
     long at = monotonicMillis.getAsLong();
     witnesses = workers;
     witnessedAt = at;
-    if (!agreed && tieMillis != null && Math.abs(own - at - offset) > NEAR_MILLIS) {
+    if (!agreed && tie != null && Math.abs(own - at - offset) > NEAR_MILLIS) {
       offset = own - at;
     }
   }
@@ -204,33 +203,53 @@ public final class ClusterClock {
     long near = all.stream().filter(other -> Math.abs(other - median) <= NEAR_MILLIS).count();
     boolean outvotesOne = near >= 2 || all.size() >= 3;
     long waited = at - waitingSince;
-    if (near > Math.max(coordinators, all.size()) / 2
-        || (outvotesOne && (all.size() >= coordinators || waited >= PATIENCE_MILLIS))) {
+    int voters = Math.max(coordinators, all.size());
+    boolean sound = near == all.size() || liesBetweenRightClocks(median, all, voters);
+    if (near > voters / 2
+        || (outvotesOne && sound && (all.size() >= coordinators || waited >= PATIENCE_MILLIS))) {
       agreeOn(median);
-    } else if (all.size() == 2 && waited >= (recalled == null ? 2 : 1) * PATIENCE_MILLIS) {
+    } else if (all.size() > 1 && waited >= (recalled == null ? 2 : 1) * PATIENCE_MILLIS) {
       // A node that recalls a time is the better judge, so it goes first.
-      settleTie(at, all.getFirst(), all.getLast());
+      settleTie(at, all);
     }
   }
 
+  /** The wrong clocks are a minority of all, but may be most of those that answer. */
+  private static boolean liesBetweenRightClocks(long median, List<Long> heard, int voters) {
+    int mostWrong = (voters - 1) / 2;
+    return heard.stream().filter(other -> other <= median + NEAR_MILLIS).count() > mostWrong
+        && heard.stream().filter(other -> other >= median - NEAR_MILLIS).count() > mostWrong;
+  }
+
   /** It is never guessed: a slow clock swallows pages, and a fast one repeats them. */
-  private void settleTie(long at, long earlier, long later) {
-    long favour = witnesses.favour(witnessedAt + earlier, witnessedAt + later);
-    boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
-    if (past || favour != 0 || later - earlier <= MAX_SKEW_MILLIS) {
-      boolean takesLater = past || favour > 0;
-      LOG.warn(
-          "Only two coordinators answer, and their clocks differ by {} ms. The cluster takes the {} one. Set the other.",
-          later - earlier,
-          takesLater ? "later" : "earlier");
-      agreeOn(takesLater ? later : earlier);
-      return;
+  private void settleTie(long at, List<Long> sorted) {
+    String differ =
+        "Only %s coordinators answer, and their clocks differ by %d ms."
+            .formatted(
+                sorted.size() == 2 ? "two" : sorted.size(), sorted.getLast() - sorted.getFirst());
+    for (long one : sorted) {
+      if (sorted.stream().allMatch(other -> holdsAgainst(one, other, at))) {
+        LOG.warn(
+            "{} The cluster takes the one that is {} ms from this node's. Set the others.",
+            differ,
+            one - offset);
+        agreeOn(one);
+        return;
+      }
     }
-    boolean news = tieMillis == null;
-    tieMillis = later - earlier;
+    boolean news = tie == null;
+    tie = differ;
     if (news) {
       LOG.error("The cluster waits. {}", whyNotAgreed());
     }
+  }
+
+  private boolean holdsAgainst(long one, long other, long at) {
+    long earlier = Math.min(one, other);
+    long later = Math.max(one, other);
+    boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
+    long favour = past ? 1 : witnesses.favour(witnessedAt + earlier, witnessedAt + later);
+    return favour == 0 ? later - earlier <= MAX_SKEW_MILLIS : one == (favour > 0 ? later : earlier);
   }
 
   private void agreeOn(long theirs) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
@@ -243,6 +245,59 @@ class ClusterClockTest {
     run(11_000, clocks);
 
     clocks.forEach(this::assertRight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, 2 * DAY})
+  void twoSlowClocksOfFiveLoseToTheSavedTime(long second) {
+    coordinators = 5;
+    List<ClusterClock> three = List.of(start(-DAY), start(-second), start(0));
+    three.forEach(clock -> clock.recall(NOON - 60_000));
+
+    run(11_000, three);
+
+    three.forEach(this::assertRight);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, 2 * DAY})
+  void twoFastClocksOfFiveDecideNothingUntilTheOthersCome(long second) {
+    coordinators = 5;
+    List<ClusterClock> three = List.of(start(DAY), start(second), start(0));
+    three.forEach(clock -> clock.recall(NOON - 60_000));
+    run(600_000, three);
+    assertThat(three).noneMatch(ClusterClock::isAgreed);
+    assertThat(three.getLast().whyNotAgreed()).startsWith("Only 3 coordinators answer");
+
+    run(1_000, Stream.concat(three.stream(), Stream.of(start(0), start(0))).toList());
+
+    three.forEach(this::assertRight);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 1", "-1, 1", "-1, -1", "1, 0", "-1, 0"})
+  void ofThreeOfFiveThatDisagreeTheOneThatTheWorkersAreNearWins(long days, long otherDays) {
+    coordinators = 5;
+    List<Long> errors = List.of(days * DAY, otherDays * DAY, 0L);
+    List<ClusterClock> three = errors.stream().map(this::start).toList();
+    for (int i = 0; i < errors.size(); i++) {
+      three.get(i).recall(NOON - 2 * DAY);
+      three.get(i).witness(NOON + errors.get(i), new WorkerClocks(List.of(NOON), List.of()));
+    }
+
+    run(11_000, three);
+
+    three.forEach(this::assertRight);
+  }
+
+  @Test
+  void oneWrongClockOfFourNeedsNoWitnessWhileAnotherNodeIsDown() {
+    coordinators = 4;
+    List<ClusterClock> three = List.of(start(DAY), start(0), start(0));
+
+    run(11_000, three);
+
+    three.forEach(this::assertRight);
   }
 
   private ClusterClock start(long error) {

@@ -42,7 +42,7 @@ class WorkerClocksTest {
   void aWorkerBesideBothHas() {
     Peer coordinator = on("a", Role.COORDINATOR);
 
-    assertThat(WorkerClocks.of(CLOCKS, coordinator, List.of(coordinator)).besideBoth())
+    assertThat(WorkerClocks.of(CLOCKS, coordinator, List.of(coordinator)).besideAll())
         .containsExactly(0L);
   }
 
