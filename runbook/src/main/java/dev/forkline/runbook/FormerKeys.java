@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class FormerKeys {
   /** A fraction that the first release's {@code string()} gave an exponent. */
   private static final Pattern FRACTION =
-      Pattern.compile("(?<![\\d.])(\\d{8,21}\\.\\d{1,17}|0\\.000\\d{1,20})(?!\\.?\\d)");
+      Pattern.compile("(?<!\\d)(\\d{8,21}\\.\\d{1,17}|0\\.000\\d{1,20})(?!\\d)");
 
   private final Template key;
   private final ScopeBindings former;

@@ -56,6 +56,7 @@ class FormerKeysTest {
           body.?level == 'high' ? 'p1' : body.tier -> 'p1' -> ``
           string(body.at) -> '1799232000.5' -> k/1.7992320005E9
           'at ' + string(body.at) + '.' -> 'at -0.00025.' -> k/at -2.5E-4.
+          'v1.' + string(body.at) + '.2' -> 'v1.1799232000.5.2' -> k/v1.1.7992320005E9.2
           body.at -> 1799232000.5 -> ``
           body.at -> '1799232000.50' -> ``
           """)

@@ -111,13 +111,20 @@ class PagesTest extends Rig {
           {'since': body.next, 'page': args.?page.orValue(1) + 1} | Rejected
           {'at': {'page': args.at.page + 1, 'id': string(body.next)}} | Rejected
           {'page': args.?page.orValue(1) + 1, 'n': body.next > 0 ? 17 : null} | Succeeded
+          {'since': body.url.split('=')[1], 'page': args.?page.orValue(1) + 1} | Rejected
+          {'since': size(body.url), 'page': args.?page.orValue(1) + 1} | Rejected
+          {'since': body.url.split('=')[1], 'n': 17, 'page': args.?page.orValue(1) + 1} | Rejected
+          {'first': args.at.page, 'page': args.?page.orValue(5) + 2} | Succeeded
           {'from': args.?from.orValue(0) + body.next}             | Succeeded
           {'at': {'page': args.at.page + 1}}                      | Succeeded
           {'page': args.?page.orValue(1) + 1, 'limit': 100}       | Succeeded
           """)
   void aSecondPageMayBeMissingOnlyIfItsNumberWasCounted(String next, String outcome)
       throws Exception {
-    server.script = request -> request.reply(server.seen.size() == 1 ? 200 : 404, "{\"next\":17}");
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() == 1 ? 200 : 404, "{\"next\":17,\"url\":\"/?since=17\"}");
     Json tool =
         tool(
             "read",

@@ -1,18 +1,23 @@
 package dev.forkline.runbook.tool;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import dev.forkline.runbook.Json;
-import java.math.BigDecimal;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.Template;
+import java.math.BigInteger;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Tells a count of pages from a cursor, by what {@code next} does when it is asked again. */
 final class PageCounts {
   private static final Pattern WHOLE_NUMBER = Pattern.compile("\\d+(\\.0)?");
-  private static final int MAX_SHIFTED_CHARS = 100;
+  private static final Pattern DIGITS = Pattern.compile("(?<![\\d.])\\d{1,100}(?!\\d)");
 
   private PageCounts() {}
 
@@ -25,12 +30,22 @@ final class PageCounts {
    * @param otherwise the same, on that reply {@link #shifted}
    */
   static boolean isCount(
-      JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
+      Template next, JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
     return differInNumbersOnly(before, now)
         && again
             .propertyStream()
             .anyMatch(it -> !Json.sameValue(it.getValue(), now.path(it.getKey())))
-        && !hasCursor(before, now, again, Suppliers.memoize(otherwise::get));
+        && !hasCursor(
+            written(next) + " " + before, before, now, again, Suppliers.memoize(otherwise::get));
+  }
+
+  private static String written(Template template) {
+    return switch (template) {
+      case Template.Literal(var value) -> value.toString();
+      case Template.Members(var members) ->
+          members.values().stream().map(PageCounts::written).collect(joining(" "));
+      default -> template.expressions().stream().map(Expression::source).collect(joining(" "));
+    };
   }
 
   private static boolean differInNumbersOnly(JsonNode before, JsonNode after) {
@@ -41,15 +56,19 @@ final class PageCounts {
         : after.equals(before) || isWhole(after);
   }
 
-  /** A default stays where it is too, but only a cursor follows the reply's numbers. */
+  /**
+   * A default stays where it is too. But it is among the numbers that are {@code known} without a
+   * reply, and does not follow the reply's.
+   */
   private static boolean hasCursor(
-      JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
+      String known, JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
     if (now.isObject()) {
       return now.propertyStream()
           .map(part -> part.getKey())
           .anyMatch(
               key ->
                   hasCursor(
+                      known,
                       before.path(key),
                       now.path(key),
                       again.path(key),
@@ -57,11 +76,11 @@ final class PageCounts {
     }
     return !now.equals(before)
         && Json.sameValue(again, now)
-        && isWhole(otherwise.get())
-        && !Json.sameValue(otherwise.get(), now);
+        && (WHOLE_NUMBER.matcher(known).results().noneMatch(it -> it.group().equals(now.asText()))
+            || (isWhole(otherwise.get()) && !Json.sameValue(otherwise.get(), now)));
   }
 
-  /** A copy in which each whole number is one more. */
+  /** A copy in which each whole number is one more, also inside a text. */
   static JsonNode shifted(JsonNode value) {
     JsonNodeFactory make = JsonNodeFactory.instance;
     if (value.isObject()) {
@@ -72,11 +91,15 @@ final class PageCounts {
     if (value.isArray()) {
       return make.arrayNode().addAll(value.valueStream().map(PageCounts::shifted).toList());
     }
-    if (value.asText().length() > MAX_SHIFTED_CHARS || !isWhole(value)) {
+    if (!value.isTextual() && !isWhole(value)) {
       return value;
     }
-    String next = new BigDecimal(value.asText()).add(BigDecimal.ONE).toPlainString();
+    String next = DIGITS.matcher(value.asText()).replaceAll(PageCounts::oneMore);
     return value.isTextual() ? make.textNode(next) : Json.parse(next).tree();
+  }
+
+  private static String oneMore(MatchResult digits) {
+    return new BigInteger(digits.group()).add(BigInteger.ONE).toString();
   }
 
   private static boolean isWhole(JsonNode value) {

@@ -286,7 +286,11 @@ public record Replies(
       return next != null
           && nextPage(pages, lastReply) instanceof ObjectNode again
           && PageCounts.isCount(
-              before.tree(), argsSent().tree(), again, () -> onShifted(next, lastReply));
+              next.value(),
+              before.tree(),
+              argsSent().tree(),
+              again,
+              () -> onShifted(next, lastReply));
     } catch (ExpressionException e) {
       return false;
     }
