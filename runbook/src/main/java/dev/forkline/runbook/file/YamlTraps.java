@@ -75,7 +75,7 @@ final class YamlTraps {
     return source.length() <= Limits.MAX_EXPRESSION_CHARS
         && Lexemes.of(source).comments().stream()
             .flatMap(comment -> Stream.of(unescaped(comment).split("//")))
-            .map(words -> Pattern.compile("//\\s*+" + Pattern.quote(words.strip())))
+            .map(words -> Pattern.compile("//\\p{javaWhitespace}*+" + Pattern.quote(words.strip())))
             .anyMatch(comment -> lines.stream().noneMatch(comment.asPredicate()))
         && Vocabulary.of(source).hasVariable();
   }

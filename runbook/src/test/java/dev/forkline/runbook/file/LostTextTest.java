@@ -89,6 +89,7 @@ class LostTextTest {
         STEP + "  if: |\n    input.a // one\n    && input.b // two\n",
         STEP + "  if: >\n    input.a == 'http://h'\n    && input.b // two\n    // three\n",
         STEP + "  if: >\n    input.a\n    && input.b //\n    //see http://h\n",
+        STEP + "  if: >\n    input.a\n    && input.b //\u3000wide\n",
         STEP + "  args:\n    a: b\n    #c: ${{ d }}\n    e: f\n    # ${{ g }} is gone\n",
         STEP + "  if: 'input.a\n    && input.b // it''s the last'\n",
         STEP + "  args:\n    text: >\n      input at http://h/${{ input.a }}\n      and more\n"
