@@ -4,6 +4,7 @@ import static dev.forkline.cli.Shell.forkline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.cli.terminal.Exit;
+import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,20 +29,25 @@ class RareAnswersTest {
     }
   }
 
-  @Test
-  void anApplyIsUndoneThoughAnOlderNodeHasStoredAnotherText(@TempDir Path directory)
-      throws IOException {
-    String tool = "{kind: tool, name: %s, effect: read, url: 'http://a.test/'}\n";
-    Path file =
-        Files.writeString(
-            directory.resolve("tools.yaml"), tool.formatted("a") + "---\n" + tool.formatted("b"));
+  @ParameterizedTest
+  @CsvSource({"a.test, is deleted again", "colleague.test, is left as it is"})
+  void anApplyUndoesItsOwnChangeEvenAsAnOlderNodeSortsIt(
+      String storedHost, String outcome, @TempDir Path directory) throws IOException {
+    String tool =
+        "{\"kind\": \"tool\", \"name\": \"%s\", \"effect\": \"read\", \"url\": \"http://%s/\", \"body\": {\"z\": 1, \"a\": 2}}";
+    Files.writeString(directory.resolve("a.json"), tool.formatted("a", "a.test"));
+    Files.writeString(directory.resolve("b.json"), tool.formatted("b", "a.test"));
+    String sorted = Json.of(Json.parse(tool.formatted("a", storedHost)).tree()).digest();
     UnaryOperator<String> script =
-        request -> request.endsWith("/tools/b") ? "" : "{'digest': 'its own', 'allow': ['*']}";
+        request ->
+            request.endsWith("/tools/b")
+                ? ""
+                : "{'digest': '%s', 'allow': ['*']}".formatted(sorted);
     try (var node = new StandInNode(script)) {
       assertThat(
               forkline(
                       "apply",
-                      file,
+                      directory,
                       "--address",
                       node.address(),
                       "--token",
@@ -49,7 +55,7 @@ class RareAnswersTest {
                       "--retry-for",
                       "1ms")
                   .err())
-          .contains("tool a is deleted again");
+          .contains("tool a " + outcome);
     }
   }
 

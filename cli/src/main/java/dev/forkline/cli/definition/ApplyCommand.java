@@ -56,7 +56,7 @@ public final class ApplyCommand extends NamespaceCommand {
         JsonNode applied =
             send(cluster, stored.route(document).put(document.source().tree()), runbooks);
         if (changes) {
-          undo.add(document, applied.path("digest").asText(), before);
+          undo.add(document, before);
         }
         show(
             applied,

@@ -5,6 +5,7 @@ import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.file.Document;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts back what an {@code apply} has changed before it was stopped. */
 final class Undo {
-  /**
-   * @param digest the cluster's, since an older node stores another text than the file's
-   * @param before null if the document was new
-   */
-  private record Change(Document document, String digest, @Nullable JsonNode before) {}
+  /** {@code before} is null if the document was new. */
+  private record Change(Document document, @Nullable JsonNode before) {}
 
   private final Cluster cluster;
   private final StoredDefinitions stored;
@@ -29,8 +27,8 @@ final class Undo {
     this.terminal = terminal;
   }
 
-  void add(Document applied, String digest, @Nullable JsonNode before) {
-    changes.add(new Change(applied, digest, before));
+  void add(Document applied, @Nullable JsonNode before) {
+    changes.add(new Change(applied, before));
   }
 
   /** A tool and its callers are checked against each other, so one may have to wait for another. */
@@ -62,7 +60,10 @@ final class Undo {
     Document document = change.document();
     String label = StoredDefinitions.label(document);
     Request route = stored.route(document);
-    if (!cluster.send(route).path("digest").asText().equals(change.digest())) {
+    // An older node stores the keys sorted.
+    List<String> own =
+        List.of(document.source().digest(), Json.of(document.source().tree()).digest());
+    if (!own.contains(cluster.send(route).path("digest").asText())) {
       terminal.note(label + " is left as it is, since someone else has changed it meanwhile.");
       return;
     }
