@@ -176,6 +176,20 @@ class ReroutedFiringTest {
   }
 
   @Test
+  void aLateRepeatOfTheLaterOneDoesNotTakeItsPlace() {
+    String relapse = STILL_FIRING.replace("T09:", "T10:");
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+    settle(relapse);
+    resultOf(relapse.replace("'firing'", "'resolved'"));
+    refuse(DELIVERY);
+    routeTo("new", PAGES);
+
+    assertThat(resultOf(relapse)).isEqualTo("repeat");
+    assertThat(resultOf(DELIVERY)).isEqualTo("started");
+  }
+
+  @Test
   void aFiringThatIsReplacedBeforeItChoosesAnIdRunsOnceThoughItsRouteChanges() {
     routeTo("usual", PAGES);
     RIG.leader =

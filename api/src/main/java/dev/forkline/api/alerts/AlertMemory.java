@@ -68,7 +68,10 @@ final class AlertMemory {
                 Alert.MAX_AGE_MILLIS,
                 inThirdFormat() ? alert.seenAt() : null));
     boolean apart = firing != null && !outlastsTheStartOf(firing);
-    if (firing != null && apart && firing.answeredEarlier(alert.startsAt())) {
+    // A later firing is seen after this one's start whether or not the two overlap.
+    if (firing != null
+        && firing.answeredEarlier(alert.startsAt())
+        && (apart || alert.startsAt() > firing.startsAt())) {
       return null;
     }
     if (firing != null && firing.chosen() != null) {
