@@ -63,6 +63,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
       Threads.pool("shards", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   private final SideThreads side;
   private final StoreReaders readers = new StoreReaders();
+  private final LongPolls polls = new LongPolls(Runtime.getRuntime().maxMemory());
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
   private volatile long tailDelayMillis;
@@ -302,7 +303,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     if (request instanceof Request.Inherit && keyMail.isPaused(shard)) {
       throw new UnavailableException("Its shard is being backed up.");
     }
-    return term.ask(request);
+    return polls.ask(request, term::ask);
   }
 
   /** Whether a stale catalog could refuse it wrongly, or run it on an old definition. */
