@@ -186,7 +186,7 @@ public sealed interface Request {
    * writes.
    */
   @Since(Formats.THIRD)
-  record SendRest(Get then) implements Request {
+  record SendRest(boolean applied, Get then) implements Request {
     @Override
     public WorkflowKey key() {
       return then.key();

@@ -7,10 +7,13 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Restore;
+import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WriteId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Supplier;
@@ -46,6 +49,10 @@ final class KeyClaim {
   private long verdictDueBy;
   private boolean asked;
   private boolean clearing;
+
+  /** The word was "applied", so it does not cover a write of this step's own. */
+  private boolean sendsNothing;
+
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
@@ -84,7 +91,7 @@ final class KeyClaim {
     if (context.now() >= askAt) {
       askAt = context.keyLinks.repeatAt();
       if (!asked && claim.runbook() != null) {
-        since = requireNonNullElse(since, context.now());
+        since = requireNonNullElse(since, beginsAt());
         claim = claim.waitingSince(since);
       }
       asked = true;
@@ -93,6 +100,20 @@ final class KeyClaim {
           claim.key(), shows ? claim.showing(requireNonNull(doubt).write()) : claim);
     }
     run.wakeAt(askAt);
+  }
+
+  /** The hold of a restore does not end a wait that the old cluster had begun. */
+  private long beginsAt() {
+    Restore restore = context.node.catalog().restore();
+    List<StepRecord> items = run.progress().items();
+    long turnAt =
+        items.isEmpty() ? run.prefix().confirmedAt() : items.getLast().timing().confirmedAt();
+    return restore != null
+            && !run.isCleared()
+            && run.prefix().submission().startedAt() <= restore.at()
+            && turnAt <= restore.at()
+        ? restore.at()
+        : context.now();
   }
 
   /** Gives up its place in the queue, and the key if it has been granted. */
@@ -110,6 +131,7 @@ final class KeyClaim {
 
   /** Its write is logged with the {@link #granted} key, so it needs no other spelling. */
   void onUsed() {
+    clear();
     wanted().filter(key -> !key.equals(granted())).forEach(this::giveUp);
   }
 
@@ -153,17 +175,24 @@ final class KeyClaim {
   }
 
   /** The holder has accepted that word. */
-  void clearOnceSettled() {
+  void clearOnceSettled(boolean applied) {
     verdictDueBy = 0;
     clearing = true;
+    sendsNothing = applied;
     if (doubt == null || isAnswered()) {
       leaveDoubt();
     }
     run.wake();
   }
 
-  /** Cleared any sooner, a step could carry on past a doubt that nobody has settled. */
+  /** Cleared any sooner, a step could act on a doubt that nobody has settled. */
   private void leaveDoubt() {
+    if (!sendsNothing || shared != null) {
+      clear();
+    }
+  }
+
+  private void clear() {
     if (clearing) {
       clearing = false;
       run.logbook().clear();
@@ -218,8 +247,8 @@ final class KeyClaim {
         answer.key(), answer.holder(), () -> Digests.ofValue(answer.receipt().args()))) {
       askForNext();
     } else if (answer.key().equals(claim.key())) {
-      leaveDoubt();
       shared = answer;
+      leaveDoubt();
       run.wake();
     }
   }

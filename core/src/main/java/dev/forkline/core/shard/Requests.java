@@ -244,7 +244,7 @@ final class Requests {
         new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed());
     return new Reply.Elsewhere(
         new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
-        rest ? new Request.SendRest(state) : state);
+        rest ? new Request.SendRest(resolve.output() != null, state) : state);
   }
 
   private Reply sendRest(Request.SendRest word) {
@@ -252,7 +252,7 @@ final class Requests {
     KeyClaim claim = run == null ? null : run.claim();
     Logbook logbook = runs.logbook(word.key());
     if (claim != null) {
-      claim.clearOnceSettled();
+      claim.clearOnceSettled(word.applied());
     } else if (logbook != null && !logbook.progress().status().isEnded()) {
       logbook.clear();
     }

@@ -19,11 +19,14 @@ class SendRestTest {
             - {id: tell, tool: chat, on_doubt: continue}
           """);
 
+  private int backup;
+
   @BeforeEach
   void restoreTwoThatShareAPage() {
     story.submit("holder");
     story.submit("sharer");
-    story.restore(story.batches.size());
+    backup = story.batches.size();
+    story.restore(backup);
   }
 
   /** It has reached the sharer's shard, and not yet the holder's. */
@@ -76,6 +79,40 @@ class SendRestTest {
 
     assertThat(story.status("third")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.doubt("third").write().workflow()).isEqualTo(Story.key("sharer"));
+  }
+
+  @Test
+  void oneThatWaitedInTheBackupSharesTheWriteHoweverLateTheClusterIsReleased() {
+    story.stage.holding = true;
+    story.restore(backup);
+    story.passUnnoticed(3 * 3_600_000);
+    story.pass(1000);
+    story.stage.holding = false;
+    story.pass(1000);
+
+    Reply.Elsewhere word = sendRest();
+    story.ask(word.next());
+    story.send(requireNonNull(word.then()));
+
+    assertThat(story.writes).extracting(it -> it.call().step()).containsExactly("wake", "tell");
+    assertThat(story.get("sharer").steps().getFirst().sharedFrom()).isEqualTo("holder");
+  }
+
+  @Test
+  void appliedNeverSendsTheWriteOfOneThatCameTooLateToShare() {
+    story.passUnnoticed(3 * 3_600_000);
+    story.ask(Story.submission("late", "{}").asPossibleRepeat());
+    int attempt = story.doubt("late").attempt();
+    var resolve =
+        new Request.Resolve(
+            Story.key("late"), "wake", attempt, Story.json("{}"), false, "test", true);
+
+    var word = (Reply.Elsewhere) requireNonNull(story.answers.get(story.send(resolve)));
+    story.ask(word.next());
+    story.send(requireNonNull(word.then()));
+
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.doubt("late").write().workflow()).isEqualTo(Story.key("late"));
   }
 
   @Test
