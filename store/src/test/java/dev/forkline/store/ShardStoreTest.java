@@ -148,6 +148,7 @@ class ShardStoreTest extends StoreFixture {
                 1,
                 null,
                 null,
+                null,
                 null));
 
     store.apply(new Batch(List.of(new Fact.ProgramLogged(program), new Fact.WriteChanged(write))));

@@ -63,10 +63,6 @@ final class Delivery {
   private long patientUntil = Alarms.NEVER;
 
   private Supplier<Tool> currentTool = this::toolInCatalog;
-
-  /** Its latest attempt, if none before that has left. */
-  private @Nullable CallId firstToLeave;
-
   private long queuedAt;
   private int lateAttempts;
   private long boundWorkerDueBy = Alarms.NEVER;
@@ -180,9 +176,6 @@ final class Delivery {
         machine -> {
           machine.excuseDelay(call, tookMillis, context.now());
           machine.onOutcome(call, outcome, at);
-          if (outcome instanceof Outcome.NotSent && call.equals(firstToLeave)) {
-            machine.onNeverLeft();
-          }
         });
   }
 
@@ -437,7 +430,6 @@ final class Delivery {
     boolean resend = third && machine().isResend();
     Long forgottenAt = third ? machine().forgottenAt() : null;
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
-    firstToLeave = machine().hasNeverLeft() ? attempt.call() : null;
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     Gate.Permit permit = granted.use();
     long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
@@ -482,7 +474,7 @@ final class Delivery {
     } else if (mustWait() || !context.node.workers().takesCalls(worker)) {
       // A commit can take seconds, in which a hold may have been answered, or its worker have died.
       withhold(call);
-    } else if (call.equals(firstToLeave) && isRedefined()) {
+    } else if (machine().isFirstToLeave() && isRedefined()) {
       withhold(call);
     } else {
       context.send(worker, release);
@@ -505,13 +497,7 @@ final class Delivery {
 
   private void withhold(CallId call) {
     senders.onEnded(call, new Outcome.NotSent(), 0);
-    change(
-        machine -> {
-          machine.withhold(call, context.now());
-          if (call.equals(firstToLeave)) {
-            machine.onNeverLeft();
-          }
-        });
+    change(machine -> machine.withhold(call, context.now()));
   }
 
   private @Nullable String argsDigest() {

@@ -60,6 +60,7 @@ final class WriteMachine {
   private @Nullable String clearedFor;
   private @Nullable Long lastSentAt;
   private Write.@Nullable Attempt original;
+  private @Nullable Boolean firstToLeave;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
@@ -81,12 +82,27 @@ final class WriteMachine {
     clearedFor = state.clearedFor();
     lastSentAt = state.lastSentAt();
     original = state.original();
+    firstToLeave = state.firstToLeave();
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
     var due = new Write.Stage.Due(0, "");
     return new Write.State(
-        due, 0, List.of(), false, false, false, detached, 0, 0, null, 0, clearedFor, null, null);
+        due,
+        0,
+        List.of(),
+        false,
+        false,
+        false,
+        detached,
+        0,
+        0,
+        null,
+        0,
+        clearedFor,
+        null,
+        null,
+        null);
   }
 
   Write.State state(int revision) {
@@ -104,7 +120,8 @@ final class WriteMachine {
         revision,
         clearedFor,
         lastSentAt,
-        original);
+        original,
+        firstToLeave);
   }
 
   static boolean isSettled(Write.Stage stage) {
@@ -195,25 +212,20 @@ final class WriteMachine {
     return Math.min(patience, Math.max(usableWindowMillis(), SEND_WITHIN_MILLIS));
   }
 
-  /** Whether no byte of it can have left: none was released, or one that was not sent. */
+  /** Whether no byte of it can have left: none was released, or only those that were not sent. */
   boolean hasNeverLeft() {
     return isCleared() && stage instanceof Write.Stage.Due && (firstAt == 0 || wasOnlyWithheld());
   }
 
   private boolean wasOnlyWithheld() {
-    return attempts == 1 && wasNotSent();
+    return isFirstToLeave()
+        && stage instanceof Write.Stage.Due(_, String reason)
+        && reason.equals(NOT_SENT);
   }
 
-  private boolean wasNotSent() {
-    return stage instanceof Write.Stage.Due(_, String reason) && reason.equals(NOT_SENT);
-  }
-
-  /** Its latest attempt was not sent, and nor was any before. Of one, its stage says that. */
-  void onNeverLeft() {
-    if (attempts > 1 && wasNotSent() && mayFail()) {
-      firstAt = 0;
-      retryUntil = 0;
-    }
+  /** Whether no attempt before its latest has left. */
+  boolean isFirstToLeave() {
+    return attempts == 1 || firstToLeave != null;
   }
 
   /** The retry time was the old definition's, and no attempt has used any of it. */
@@ -240,6 +252,7 @@ final class WriteMachine {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
+    firstToLeave = (dated && attempts > 0 && hasNeverLeft()) ? true : null;
     if (mayFail()) {
       firstAt = now;
     }
@@ -350,7 +363,7 @@ final class WriteMachine {
 
   /** Takes back an attempt that was logged, but never handed to its worker. */
   void withhold(CallId call, long now) {
-    if (attempts == 1) {
+    if (isFirstToLeave()) {
       retryUntil = 0; // A hold can last longer than the tool's retry time, which has not begun.
     }
     onOutcome(call, new Outcome.NotSent(), now);

@@ -92,6 +92,7 @@ public record Write(Order order, State state) {
    * @param lastSentAt when its latest attempt was released
    * @param original if a secret is part of its bytes, the attempt that a resend must equal. Only
    *     that attempt's worker can tell whether it does.
+   * @param firstToLeave set if its latest attempt follows others, none of which has left
    */
   public record State(
       Stage stage,
@@ -107,7 +108,8 @@ public record Write(Order order, State state) {
       int revision,
       @Since(Formats.SECOND) @Nullable String clearedFor,
       @Since(Formats.THIRD) @Nullable Long lastSentAt,
-      @Since(Formats.THIRD) @Nullable Attempt original) {}
+      @Since(Formats.THIRD) @Nullable Attempt original,
+      @Since(Formats.THIRD) @Nullable Boolean firstToLeave) {}
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}

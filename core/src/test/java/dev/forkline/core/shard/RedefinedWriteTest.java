@@ -7,7 +7,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -85,7 +84,6 @@ class RedefinedWriteTest {
   }
 
   @Test
-  @KnownBug("F317")
   void evenIfItsLeaderChangesDuringTheSecond() {
     assertItIsMendedAfterTwoUnsentAttempts(true);
   }
