@@ -86,3 +86,10 @@ Another reader judged the later changes in the same way. The three that were wea
 
 After that review, `UnusedArgsTest` moved two checks from notices to a step's write ([F81](bugs/F81.md)). A reader who did not write that found it rightly changed: the old ones asserted the bug.
 That reader also found the simulator's narrower excuses for redefinitions and resumes stricter, and so a story of a bad disk in `ParkingTest`.
+
+A further reader, who wrote none of these changes, checked the next ones.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The simulator's `PaceRules` | It no longer judges a hedge's `Retry-After` in a poll or under a deadline, and now judges a write's. | Looser, by the exception that docs/speculation.md makes. Seed 10016201 had failed on it. |
+| `StoredFormatTest` | Fixture 1 was written again by c462a9c, with a half-done `for_each`, which the test no longer skips. | Stricter. |

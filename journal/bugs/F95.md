@@ -6,5 +6,5 @@ Found by a tester of the fixes. It came with [F87](F87.md).
 - **Cause.** That write had already asked for a decision when its workflow was cleared, and a cleared workflow could carry on past a restore's doubt.
 - **Fix.** No step carries on past a restore's doubt.
 - **Test.** `SendRestTest.oneThatComesAfterTheNextWriteHasAskedDoesNotDropIt`, which fails without the fix.
-- **Case.** The finder's script was not run again.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** After such a fault that write needs a word of its own. A new workflow that shares a restored key's doubt now waits too, although it has `on_doubt: continue`. It still sends its `on_doubt` notice.

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteMachine {
   private static final String NOT_SENT = "its worker did not send it";
+  private static final String NOT_RESENT =
+      "an earlier attempt may have been applied, and the latest was not sent";
 
   /** Allows for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
@@ -326,7 +328,7 @@ final class WriteMachine {
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
           retry(call, reason, pause, now);
       // Our own delay never uses up the tool's retry time.
-      case Outcome.NotSent() when decides -> sendAt(now, NOT_SENT);
+      case Outcome.NotSent() when decides -> sendAt(now, isUnsure() ? NOT_RESENT : NOT_SENT);
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
         if (conflict && isResend()) {
           retry(call, reason, 0, now);
@@ -344,6 +346,7 @@ final class WriteMachine {
   /** A resend may have fallen due while the attempt that got this refusal was open. */
   private void heedPause(CallId call, @Nullable Pause pause, long now) {
     if (pause != null && stage instanceof Write.Stage.Due due && due.at() < pause.endsAt(now)) {
+      retryUntil += Math.max(0, now - due.at()); // The wait for this report was the cluster's.
       retry(call, pause.reason(), pause.millis(), now);
     }
   }

@@ -80,6 +80,34 @@ class WriteRetryTimeTest {
   }
 
   @Test
+  void theWaitForThatRefusalUsesNoneOfItsRetryTime() {
+    var resent = new Story("steps: [{id: act, tool: ticket, retry_for: 10s}]");
+    resent.submit("a");
+    resent.permits.full = true;
+    resent.on(new Event.WorkerLost(Story.WORKER));
+    resent.pass(30_000);
+    resent.endWrite(new Outcome.NotApplied("HTTP 429", 1_000, true));
+    resent.permits.full = false;
+    resent.admit();
+
+    resent.pass(1_000);
+    assertThat(resent.writes).hasSize(2);
+  }
+
+  @Test
+  void aDoubtAfterAnUnsentResendSaysThatTheWriteMayHaveBeenApplied() {
+    var resent = new Story("steps: [{id: act, tool: ticket}]");
+    resent.submit("a");
+    resent.endWrite(new Outcome.Unknown("HTTP 502", 0));
+    resent.pass(1_000);
+    resent.passUnnoticed(3_600_000);
+
+    resent.endWrite(new Outcome.NotSent());
+
+    assertThat(resent.doubt("a").reason()).startsWith("an earlier attempt may have been applied");
+  }
+
+  @Test
   void aResendWaitsForGuessesOnlyForAPartOfItsToolsWindow() {
     story.stage.redefine("page", "deduplicates", "20s");
     story.submit("a");
