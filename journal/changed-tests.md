@@ -93,3 +93,5 @@ A further reader, who wrote none of these changes, checked the next ones.
 | --- | --- | --- |
 | The simulator's `PaceRules` | It no longer judges a hedge's `Retry-After` in a poll or under a deadline, and now judges a write's. | Looser, by the exception that docs/speculation.md makes. Seed 10016201 had failed on it. |
 | `StoredFormatTest` | Fixture 1 was written again by c462a9c, with a half-done `for_each`, which the test no longer skips. | Stricter. |
+| `RareAnswersTest`, an undone `apply` | It demanded the rule that caused F401. It now has both outcomes. | Stricter. |
+| `WorkerClocksTest` | It follows a new signature. A worker beside all coordinators speaks only for the earlier clock (F82). | As strict. |

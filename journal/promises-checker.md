@@ -38,3 +38,10 @@ All had two cores of a shared machine, whose load was over 200 during the first 
 | 2902 | One coordinator, no fault, every scene | V73 failed: two jobs were first polled 10 s after their submit, and so cancelled late. |
 | 2903 | The same, with four scenes | No violation. This is the saved record. |
 | 2904 | One coordinator, killed, to try the episodes after their move to a file | V77 failed, as it must with no majority left. |
+
+A tester ran two more at 08910d2d, on nine cores of that machine.
+
+| Seed | Cluster | Result |
+| --- | --- | --- |
+| 150915 | Four coordinators, `--deadly`, all 53 episodes | No verdict, since the record was too long to save. Every episode healed. The guard against forgotten members fired once, probably by [F111](bugs/F111.md). |
+| 150916 | Five coordinators and replicas, `--deadly`, seven episodes and every epilogue | 125 rules passed, and 12 had no case. V54 failed once, just after the cold start ([P1](bugs/P1.md)), and V89 by the rig's fault. |

@@ -6,4 +6,5 @@ Found by a tester of the fixes. It came with [F314](F314.md).
 - **Cause.** The time for which a write is due was given back to its retry time only as it left, so the pause was judged against an end that had passed.
 - **Fix.** That time is given back before the pause is judged.
 - **Test.** `WriteRetryTimeTest.theWaitForThatRefusalUsesNoneOfItsRetryTime`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.
 - **Cost.** In that case a wait at the tool's own limit does not use up `retry_for` either.

@@ -6,3 +6,4 @@ Found by a tester of the fixes.
 - **Cause.** The reason was that of the latest attempt alone.
 - **Fix.** It says that an earlier attempt may have been applied, if one may.
 - **Test.** `WriteRetryTimeTest.aDoubtAfterAnUnsentResendSaysThatTheWriteMayHaveBeenApplied`, which failed before.
+- **Case.** The finder's script holds, 1 run of 1.
