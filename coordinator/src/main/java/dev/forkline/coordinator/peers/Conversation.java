@@ -104,7 +104,8 @@ final class Conversation {
     }
   }
 
-  void answer(long id, CompletableFuture<?> answer) {
+  /** {@code toChange} says that its asker could not simply ask again. */
+  void answer(long id, boolean toChange, CompletableFuture<?> answer) {
     answering.put(id, answer);
     answer.whenComplete(
         (value, failure) -> {
@@ -113,15 +114,17 @@ final class Conversation {
           }
           if (failure != null) {
             send(new Frame.Failure(id, UnavailableException.reason(failure)));
-          } else if (!sendAnswer(id, Codec.encode(value))) {
+          } else if (!sendAnswer(id, toChange, Codec.encode(value))) {
             send(new Frame.Failure(id, FULL));
           }
         });
   }
 
   /** One change can answer thousands of long polls, each with a whole state, to a paused peer. */
-  private boolean sendAnswer(long id, byte[] body) {
-    return (body.length <= SMALL_ANSWER_BYTES || link.waitingBytes() <= MAX_WAITING_BYTES)
+  private boolean sendAnswer(long id, boolean toChange, byte[] body) {
+    return (toChange
+            || body.length <= SMALL_ANSWER_BYTES
+            || link.waitingBytes() <= MAX_WAITING_BYTES)
         && send(new Frame.Answer(id, body));
   }
 

@@ -354,8 +354,9 @@ public final class Mesh implements Peers, Link.Handler {
       case Frame.Message(var topic, var body) ->
           handlers.hear(topic, from, type -> Codec.decode(body, type));
       case Frame.Ask ask when replaced.isLate(link.peer(), ask) -> {}
-      case Frame.Ask(long id, var question, var body, _, _) ->
-          conversation.answer(id, handlers.answer(question, type -> Codec.decode(body, type)));
+      case Frame.Ask(long id, var question, var body, var number, _) ->
+          conversation.answer(
+              id, number != null, handlers.answer(question, type -> Codec.decode(body, type)));
       case Frame.Answer(long id, var body) -> conversation.answered(id, body);
       case Frame.Failure(long id, var reason) -> conversation.failed(id, reason);
       case Frame.GiveUp(long id) -> conversation.gaveUp(id);

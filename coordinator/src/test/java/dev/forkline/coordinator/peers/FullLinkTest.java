@@ -15,17 +15,19 @@ class FullLinkTest {
   private long waiting;
 
   @Test
-  void aPeerThatTakesNothingGetsOnlySmallAnswers() {
+  void aPeerThatTakesNothingGetsOnlySmallAnswersAndThoseToChanges() {
     var conversation = new Conversation(new Stalled());
     String state = "x".repeat(30_000);
 
-    conversation.answer(1, completedFuture(state));
+    conversation.answer(1, false, completedFuture(state));
     waiting = Runtime.getRuntime().maxMemory() / 16;
-    conversation.answer(2, completedFuture(state));
-    conversation.answer(3, completedFuture("small"));
+    conversation.answer(2, false, completedFuture(state));
+    conversation.answer(3, false, completedFuture("small"));
+    conversation.answer(4, true, completedFuture(state));
 
     assertThat(sent)
-        .hasExactlyElementsOfTypes(Frame.Answer.class, Frame.Failure.class, Frame.Answer.class);
+        .hasExactlyElementsOfTypes(
+            Frame.Answer.class, Frame.Failure.class, Frame.Answer.class, Frame.Answer.class);
   }
 
   private final class Stalled implements Link {
