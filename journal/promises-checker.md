@@ -45,3 +45,12 @@ A tester ran two more at 08910d2d, on nine cores of that machine.
 | --- | --- | --- |
 | 150915 | Four coordinators, `--deadly`, all 53 episodes | No verdict, since the record was too long to save. Every episode healed. The guard against forgotten members fired once, probably by [F111](bugs/F111.md). |
 | 150916 | Five coordinators and replicas, `--deadly`, seven episodes and every epilogue | 125 rules passed, and 12 had no case. V54 failed once, just after the cold start ([P1](bugs/P1.md)), and V89 by the rig's fault. |
+
+The first whole run with a verdict was seed 3001 at 1bf9268b: three coordinators, `--deadly`, every episode and epilogue, on nine cores beside CI. Of its rules, 124 passed, 5 had no case and 10 failed. None that failed is about a lost workflow or a repeated write.
+
+| Rule | Violations | Cause |
+| --- | --- | --- |
+| V23; V55; V70 | 1; 4; 2 | The product: [F407](bugs/F407.md), [F406](bugs/F406.md) and [F408](bugs/F408.md) |
+| V51 | 1 | Probably the rig. It repeats a definition without `Forkline-Request`, and a try that had timed out seems to have landed late. That sequence was reproduced, and holds with the header. |
+| V58 | 1 | Probably a cold worker, which sent a write 2.7 s late. Not reproduced. |
+| V54, V73, V89, V130, V132 | 2, 4, 7, 3, 77 | Not traced. All are about time, and the rig's own clients lagged by up to 23 s. |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
@@ -37,6 +38,14 @@ class HearingTest {
 
     members = 3;
     hearing.judge(Map.of("c0", NONE));
+    assertThat(pool.isCutOff()).isTrue();
+  }
+
+  @Test
+  @KnownBug("F407")
+  void twoThatHearNoWorkerBlameThemselvesWhileTheThirdIsSilent() {
+    hearing.judge(Map.of("c0", NONE, "c1", NONE));
+
     assertThat(pool.isCutOff()).isTrue();
   }
 

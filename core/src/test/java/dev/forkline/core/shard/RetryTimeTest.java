@@ -14,6 +14,8 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.testkit.KnownBug;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,6 +335,21 @@ class RetryTimeTest {
     assertThat(story.reads).hasSize(1);
     story.pass(1);
     assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("F406")
+  void alsoIfTheWorkerThatHoldsItIsSlowToSaySo() {
+    var story = started("{id: look, tool: logs}");
+    ToWorker.Read read = story.reads.getFirst();
+    story.elect();
+    story.pass(900);
+
+    var held =
+        new FromWorker.HeldRead(read.call().id(), read.version(), false, 900, refusal(10_000), 0);
+    story.report(new FromWorker.Holding(0, 2, List.of(held)));
+
+    assertThat(story.reads).hasSize(1);
   }
 
   @Test
