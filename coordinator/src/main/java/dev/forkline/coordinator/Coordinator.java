@@ -121,6 +121,12 @@ public interface Coordinator extends AutoCloseable {
   LocalCatalog catalog();
 
   /**
+   * The cluster's format, by which a request is judged. Throws {@code UnavailableException} until
+   * this node has heard it, since its own disk may be empty or old.
+   */
+  int format();
+
+  /**
    * Whether the copy holds every change that has been answered. If not, a token or a name that it
    * lacks deserves 503, not 401 or 404.
    */

@@ -66,6 +66,12 @@ final class Node implements Coordinator {
   }
 
   @Override
+  public int format() {
+    parts.metadata.requireTopology();
+    return catalog().format();
+  }
+
+  @Override
   public boolean catalogIsCurrent() {
     return parts.metadata.isCurrent();
   }
@@ -128,7 +134,7 @@ final class Node implements Coordinator {
   }
 
   private @Nullable String ifKnownToAll(String command) {
-    return catalog().format() >= Formats.THIRD ? command : null;
+    return format() >= Formats.THIRD ? command : null;
   }
 
   @Override

@@ -55,7 +55,7 @@ final class AlertMemory {
     this.catalogAlerts = catalogAlerts;
     this.alert = alert;
     key = new WorkflowKey(namespace, alert.fingerprint());
-    inShards = coordinator.catalog().format() >= Formats.SECOND;
+    inShards = coordinator.format() >= Formats.SECOND;
   }
 
   /** Null if it is an earlier firing of the alert, which has had its workflow. */
@@ -166,7 +166,7 @@ final class AlertMemory {
   }
 
   private boolean inThirdFormat() {
-    return coordinator.catalog().format() >= Formats.THIRD;
+    return coordinator.format() >= Formats.THIRD;
   }
 
   private @Nullable Firing tell(Request news) {

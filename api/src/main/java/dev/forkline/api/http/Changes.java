@@ -110,6 +110,9 @@ public final class Changes {
     Token token = exchange.token();
     // The clock of the node that made the token may be a little ahead of this one's.
     long now = Math.max(coordinator.now(), token.at());
-    return new Command(under, token.name(), now, change).in(coordinator.catalog().format());
+    // A note must not fail the emergency that it tells of, whatever this node has yet to hear.
+    int format =
+        change instanceof Change.Note ? coordinator.catalog().format() : coordinator.format();
+    return new Command(under, token.name(), now, change).in(format);
   }
 }

@@ -62,7 +62,7 @@ public final class Listing {
     var filter = Filter.read(exchange, query, EnumSet.allOf(Status.class));
     int size = query.pageSize();
     String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
-    var shown = new ShownRows(cursor, exchange.coordinator().catalog().format() >= Formats.THIRD);
+    var shown = new ShownRows(cursor, exchange.coordinator().format() >= Formats.THIRD);
     cursor = cursor == null ? null : cursor.replaceFirst("^s[0-9a-f]*", "");
     boolean people = cursor == null || cursor.startsWith("p");
     String after = cursor == null ? null : cursor.substring(1);

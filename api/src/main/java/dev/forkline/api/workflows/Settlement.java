@@ -44,9 +44,7 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
   /** Older releases expect sorted keys. */
   private static Json output(Fields body, Exchange exchange) {
     Json given = body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES);
-    return exchange.coordinator().catalog().format() >= Formats.THIRD
-        ? given
-        : Json.of(given.tree());
+    return exchange.coordinator().format() >= Formats.THIRD ? given : Json.of(given.tree());
   }
 
   /** The request for the attempt that {@code doubt} names. */

@@ -41,7 +41,7 @@ public final class Workflows {
   public static CompletableFuture<Answer> prepare(Exchange exchange) {
     Request.Submit submit = submission(exchange, null);
     // No runbook can have opted in yet, and an older leader would not know the request.
-    if (exchange.coordinator().catalog().format() < Formats.SECOND) {
+    if (exchange.coordinator().format() < Formats.SECOND) {
       throw ProblemException.invalid(Formats.needsUpgrade("A preparation"));
     }
     var prepare =
@@ -66,7 +66,7 @@ public final class Workflows {
             .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
             .only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
-    if (priority != Priority.NORMAL && exchange.coordinator().catalog().format() < Formats.SECOND) {
+    if (priority != Priority.NORMAL && exchange.coordinator().format() < Formats.SECOND) {
       throw new ProblemException(503, Formats.needsUpgrade("A priority"));
     }
     return new Request.Submit(
