@@ -83,6 +83,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -364,9 +365,9 @@ final class Parts {
             config.id(), replicas(), metadata.topology(), metadata.isCurrent(), clock);
   }
 
-  private int members() {
+  private Set<String> members() {
     Topology topology = metadata.topology();
-    return topology == null ? 0 : topology.coordinators().size();
+    return topology == null ? Set.of() : topology.coordinators().keySet();
   }
 
   private void alignClock() {

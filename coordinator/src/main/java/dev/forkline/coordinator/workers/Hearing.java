@@ -5,7 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import java.util.Map;
-import java.util.function.IntSupplier;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** When this node hears no worker, asks its peers whether the workers are gone or it is cut off. */
 public final class Hearing {
@@ -14,6 +15,12 @@ public final class Hearing {
   /** A worker that has just started reaches some coordinators a moment before the others. */
   private static final int CHECKS_TO_BE_DEAF = 3;
 
+  /**
+   * Five minutes. A member that is silent may hear the workers, or be as dead as they are. Waiting
+   * holds up no call, since there is no worker to make one.
+   */
+  static final int CHECKS_FOR_A_SILENT_MEMBER = 600;
+
   record Heard(int workers) {}
 
   private static final Question<Heard, Heard> WORKERS =
@@ -21,11 +28,14 @@ public final class Hearing {
 
   private final Peers peers;
   private final WorkerPool pool;
-  private final IntSupplier members;
+  private final Supplier<Set<String>> members;
   private int deafChecks;
 
-  /** {@code members} counts the cluster's coordinators, this one included. */
-  public Hearing(Peers peers, WorkerPool pool, IntSupplier members) {
+  /** Those with a member silent, since a worker was last heard by anyone. */
+  private int unsureChecks;
+
+  /** {@code members} names the cluster's coordinators, this one included. */
+  public Hearing(Peers peers, WorkerPool pool, Supplier<Set<String>> members) {
     this.peers = peers;
     this.pool = pool;
     this.members = members;
@@ -36,7 +46,7 @@ public final class Hearing {
     if (pool.all().isEmpty()) {
       peers.askAll(WORKERS, new Heard(0), 2 * EVERY_MILLIS).thenAccept(this::judge);
     } else {
-      conclude(false, false);
+      onWorkerHeard(false);
     }
   }
 
@@ -45,14 +55,25 @@ public final class Hearing {
     return deafChecks >= CHECKS_TO_BE_DEAF;
   }
 
-  void judge(Map<String, Heard> answers) {
+  synchronized void judge(Map<String, Heard> answers) {
+    if (answers.values().stream().anyMatch(heard -> heard.workers() > 0)) {
+      onWorkerHeard(true);
+      return;
+    }
+    boolean someSilent =
+        members.get().stream().anyMatch(id -> !id.equals(peers.self()) && !answers.containsKey(id));
     boolean noPeerAnswered = answers.keySet().stream().allMatch(peers.self()::equals);
-    boolean othersHear = answers.values().stream().anyMatch(heard -> heard.workers() > 0);
-    conclude(othersHear, noPeerAnswered && members.getAsInt() > 1);
+    boolean waits = someSilent && unsureChecks < CHECKS_FOR_A_SILENT_MEMBER;
+    if (waits) {
+      unsureChecks++;
+    }
+    deafChecks = 0;
+    pool.setCutOff(waits || (someSilent && noPeerAnswered));
   }
 
-  private synchronized void conclude(boolean onlyOthersHear, boolean isolated) {
-    pool.setCutOff(onlyOthersHear || isolated);
-    deafChecks = onlyOthersHear ? deafChecks + 1 : 0;
+  private synchronized void onWorkerHeard(boolean onlyByOthers) {
+    pool.setCutOff(onlyByOthers);
+    deafChecks = onlyByOthers ? deafChecks + 1 : 0;
+    unsureChecks = 0;
   }
 }

@@ -1,18 +1,23 @@
 package dev.forkline.coordinator.workers;
 
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.placement.Contact;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HearingTest {
   private static final Hearing.Heard NONE = new Hearing.Heard(0);
@@ -27,7 +32,7 @@ class HearingTest {
     var self = new Contact("c0", "a", "127.0.0.1:1", "127.0.0.1:2");
     var mesh = new Mesh(self, network, new ClusterClock(0, () -> 0));
     pool = new WorkerPool(new Leaders(), mesh);
-    hearing = new Hearing(mesh, pool, () -> members);
+    hearing = new Hearing(mesh, pool, () -> first(members));
   }
 
   @Test
@@ -42,10 +47,44 @@ class HearingTest {
   }
 
   @Test
-  @KnownBug("F407")
   void twoThatHearNoWorkerBlameThemselvesWhileTheThirdIsSilent() {
     hearing.judge(Map.of("c0", NONE, "c1", NONE));
 
+    assertThat(pool.isCutOff()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 3, true", "5, 3, true", "5, 4, true", "3, 3, false", "5, 5, false"})
+  void theWorkersAreBlamedAtOnceOnlyIfEveryMemberAnswers(int all, int answering, boolean cutOff) {
+    members = all;
+
+    hearing.judge(noneHeardBy(answering));
+
+    assertThat(pool.isCutOff()).isEqualTo(cutOff);
+    assertThat(hearing.isDeaf()).isFalse();
+  }
+
+  @Test
+  void aNodeThatIsNoMemberDoesNotAnswerForOne() {
+    hearing.judge(Map.of("c0", NONE, "c1", NONE, "joining", NONE));
+
+    assertThat(pool.isCutOff()).isTrue();
+  }
+
+  @Test
+  void theWaitForASilentMemberEndsThoughItComesAndGoesAndOnlyAWorkerRenewsIt() {
+    for (int i = 0; i < Hearing.CHECKS_FOR_A_SILENT_MEMBER; i++) {
+      hearing.judge(noneHeardBy(2));
+      assertThat(pool.isCutOff()).isTrue();
+      hearing.judge(noneHeardBy(3));
+    }
+    hearing.judge(noneHeardBy(2));
+    assertThat(pool.isCutOff()).isFalse();
+    hearing.judge(noneHeardBy(1));
+    assertThat(pool.isCutOff()).isTrue();
+
+    hearing.judge(Map.of("c0", NONE, "c1", new Hearing.Heard(1)));
+    hearing.judge(noneHeardBy(2));
     assertThat(pool.isCutOff()).isTrue();
   }
 
@@ -60,8 +99,16 @@ class HearingTest {
     hearing.judge(heardElsewhere);
     assertThat(hearing.isDeaf()).isTrue();
 
-    hearing.judge(Map.of("c0", NONE, "c1", NONE));
+    hearing.judge(noneHeardBy(3));
     assertThat(pool.isCutOff()).isFalse();
     assertThat(hearing.isDeaf()).isFalse();
+  }
+
+  private static Map<String, Hearing.Heard> noneHeardBy(int count) {
+    return first(count).stream().collect(toMap(id -> id, _ -> NONE));
+  }
+
+  private static Set<String> first(int count) {
+    return IntStream.range(0, count).mapToObj(i -> "c" + i).collect(toSet());
   }
 }

@@ -20,7 +20,7 @@ public interface Workers {
   /** The last reading of the worker's own monotonic clock that reached this node. */
   long clockMillis(WorkerId worker);
 
-  /** Whether this node hears no worker through a fault of its own, so that silence says nothing. */
+  /** Whether this node hears no worker and the fault may be its own, so silence says nothing. */
   default boolean isCutOff() {
     return false;
   }
