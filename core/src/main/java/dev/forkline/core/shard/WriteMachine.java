@@ -50,6 +50,7 @@ final class WriteMachine {
   private final long skewMillis;
   private final @Nullable Restore restore;
   private final List<Write.Attempt> senders;
+  private final int moves;
   private Write.Stage stage;
   private int attempts;
   private boolean maybeApplied;
@@ -72,6 +73,7 @@ final class WriteMachine {
     this.mayResend = mayResend;
     this.skewMillis = skewMillis;
     senders = new ArrayList<>(state.senders());
+    moves = state.revision();
     stage = state.stage();
     attempts = state.attempts();
     maybeApplied = state.maybeApplied();
@@ -447,25 +449,44 @@ final class WriteMachine {
    * then, and not from a person's word, which may come days later.
    */
   private long appliedBy() {
-    long sentBy = lastSentAt != null ? lastSentAt : Alarms.NEVER;
-    if (lastSentAt == null && restore != null && firstAt <= restore.at()) {
-      sentBy = restore.at();
-    } else if (lastSentAt == null && attempts == 1 && firstAt != 0) {
-      sentBy = firstAt; // An earlier format dated only its first attempt.
-    }
+    long sentBy = sentBy();
     return sentBy == Alarms.NEVER
         ? Alarms.NEVER
         : sentBy + longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+  }
+
+  /** A moment after which none of its attempts was released, as far as its state tells. */
+  private long sentBy() {
+    if (lastSentAt != null) {
+      return lastSentAt;
+    }
+    // Once a person has cleared it, this cluster may have sent it again.
+    if (restore != null && firstAt <= restore.at() && (resolved == null || !isCleared())) {
+      return restore.at();
+    }
+    if (firstAt == 0 || (attempts > 1 && mayHaveLeftUndated())) {
+      return Alarms.NEVER;
+    }
+    return attempts == 1 ? firstAt : firstAt + usableWindowMillis();
+  }
+
+  /**
+   * An earlier format dates each attempt in {@code firstAt}, or resends it within the tool's window
+   * from then, unless a doubt about the one before was lifted. That takes a resolve, or a report
+   * after a silence. The report is one move more than the two of each attempt and that of a halt.
+   */
+  private boolean mayHaveLeftUndated() {
+    return resolved != null || moves > 2 * attempts + (halted ? 1 : 0);
   }
 
   void resolve(@Nullable Json output, boolean force, String by, long now) {
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
     boolean forced = output == null && !senders.isEmpty();
     invariant(force || !forced, "a sender that may still send needs force", by);
+    long at = Math.min(now, appliedBy());
     resolved = new Resolution(by, now, output != null, forced);
     clearedFor = restoreId();
     if (output != null) {
-      long at = Math.min(now, appliedBy());
       stage = new Write.Stage.Applied(output, null, firstAt == 0 ? at : firstAt, at);
       return;
     }

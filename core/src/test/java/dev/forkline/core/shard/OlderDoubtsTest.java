@@ -5,53 +5,157 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
 import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that were under way before an upgrade or a backup. */
 class OlderDoubtsTest {
   private static final Outcome LOST = new Outcome.Unknown("502", 0);
 
-  private final Story story =
-      new Story(
-          """
-          steps:
-            - {id: wake, tool: page, idempotency_key: k, idempotency_window: 10m}
-          """);
+  private static final Outcome BUSY = new Outcome.NotApplied("429", 0, true);
+  private static final long HOUR = 3_600_000;
+
+  private Story story = keyed("page");
+
+  private static Story keyed(String tool) {
+    var story =
+        new Story(
+            "steps: [{id: wake, idempotency_key: k, idempotency_window: 10m, tool: %s}]"
+                .formatted(tool));
+    story.stage.format = Formats.SECOND;
+    return story;
+  }
 
   @Test
   void aKeysWindowRunsFromTheOneAttemptThatAnEarlierFormatMade() {
-    story.stage.format = Formats.SECOND;
     story.submit("a");
 
     assertALateResolveSwallowsNoPage();
   }
 
-  /** That format does not say when the last one left. */
   @Test
-  @KnownBug("G4")
   void orFromTheLastOfSeveral() {
-    story.stage.format = Formats.SECOND;
     story.submit("a");
-    story.endWrite(new Outcome.NotApplied("429", 0, true));
+    story.endWrite(BUSY);
     story.pass(1000);
 
     assertALateResolveSwallowsNoPage();
   }
 
-  private void assertALateResolveSwallowsNoPage() {
-    story.endWrite(LOST);
-    int attempts = story.writes.size();
-    story.stage.format = Formats.THIRD;
-    story.passUnnoticed(3_600_000);
-    story.failOver();
+  @Test
+  void orFromTheEndOfTheTimeInWhichItsToolWasSentRepeats() {
+    story = keyed("ticket");
+    story.submit("a");
+    while (story.status("a") != Status.IN_DOUBT) {
+      story.endWrite(LOST);
+      story.pass(10_000);
+    }
+    assertThat(story.writes).hasSizeGreaterThan(1);
 
+    assertALateResolveSwallowsNoPage();
+  }
+
+  /** Its first attempt is written off, and a hold keeps the second back for so long. */
+  private void resendAfter(long heldMillis, boolean byPerson) {
+    story.submit("a");
+    story.stage.holding = true;
+    if (byPerson) {
+      story.endWrite(LOST);
+      story.resolve("a", "wake", 1, null, false);
+    } else {
+      story.on(new Event.WorkerLost(Story.WORKER));
+      story.pass(60_000);
+      assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
+      story.endWrite(new Outcome.NotSent());
+    }
+    story.passUnnoticed(heldMillis);
+    story.stage.holding = false;
+    story.pass(1000);
+    assertThat(story.writes).hasSize(2);
+    story.endWrite(LOST);
+  }
+
+  private boolean pagesAfterAResolve() {
+    int attempts = story.writes.size();
     story.resolve("a", "wake", attempts, "{}", false);
     story.submit("b");
+    return story.writes.size() > attempts;
+  }
 
-    assertThat(story.writes).hasSize(attempts + 1);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotFromAnAttemptThatAnotherMayHaveFollowedLongAfter(boolean byPerson) {
+    resendAfter(HOUR, byPerson);
+    story.stage.format = Formats.THIRD;
+    story.pass(20_000);
+
+    assertThat(pagesAfterAResolve()).isFalse();
+  }
+
+  /** What is stored is just as in the story before, whose key must hold. */
+  @Test
+  @KnownBug("G4")
+  void evenIfThatLeftLongBeforeTheUpgrade() {
+    resendAfter(0, false);
+    story.passUnnoticed(HOUR);
+    story.stage.format = Formats.THIRD;
+    story.pass(20_000);
+
+    assertThat(pagesAfterAResolve()).isTrue();
+  }
+
+  @Test
+  void aRestoreDoesNotDateAnAttemptThatFollowedIt() {
+    story.submit("a");
+    long firstAt = story.now();
+    story.restore(story.batches.size());
+    story.passUnnoticed(HOUR);
+    story.resolve("a", "wake", 1, null, false);
+    story.endWrite(LOST);
+    asTheSecondReleaseLeftIt(firstAt);
+    story.stage.format = Formats.THIRD;
+    story.failOver();
+
+    assertThat(pagesAfterAResolve()).isFalse();
+  }
+
+  /** After a resolve, it kept the time of the first attempt. */
+  private void asTheSecondReleaseLeftIt(long firstAt) {
+    Write write = story.store().writes().getFirst();
+    Write.State now = write.state();
+    var then =
+        new Write.State(
+            now.stage(),
+            now.attempts(),
+            now.senders(),
+            now.maybeApplied(),
+            now.doubted(),
+            now.halted(),
+            now.detached(),
+            firstAt,
+            now.retryUntil(),
+            now.resolved(),
+            now.revision(),
+            now.clearedFor(),
+            null,
+            null,
+            null);
+    story.log(new Fact.WriteMoved(write.order().id(), then));
+  }
+
+  private void assertALateResolveSwallowsNoPage() {
+    story.endWrite(LOST);
+    story.stage.format = Formats.THIRD;
+    story.passUnnoticed(HOUR);
+    story.failOver();
+
+    assertThat(pagesAfterAResolve()).isTrue();
   }
 
   @Test
