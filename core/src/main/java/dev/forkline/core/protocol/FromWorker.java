@@ -115,7 +115,8 @@ public sealed interface FromWorker {
    * An open or finished read.
    *
    * @param ageMillis since the worker was asked to make it, by its monotonic clock, rounded up
-   * @param outcome null while it is open, or if it is large: a {@link ReadEnded} then follows
+   * @param outcome null while it is open, or if it is large: a {@link ReadEnded} then follows. Its
+   *     pause is counted from {@code tookMillis} after the worker was asked.
    */
   record HeldRead(
       CallId call,

@@ -10,6 +10,11 @@ public sealed interface Outcome {
     return this instanceof Succeeded success ? success.output().size() : 0;
   }
 
+  /** The pause that its tool asked for, or 0. */
+  default long retryAfterMillis() {
+    return 0;
+  }
+
   /** A 2xx reply. {@code error} is set for a write whose reply could not be used. */
   record Succeeded(Json output, @Nullable String error) implements Outcome {}
 

@@ -6,6 +6,7 @@ import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Uplink;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +15,11 @@ import java.util.Set;
 
 /** Takes over the reads that earlier leaders left at workers, so that they are not made again. */
 final class Adoption {
-  /** How long new reads wait for the slowest worker's answer. */
-  private static final long PATIENCE_MILLIS = 400;
+  /**
+   * A worker may hold a {@code Retry-After} that is in no log, so new reads wait until each has
+   * answered or is down. This ends the wait for one that stays up, and whose answer is lost.
+   */
+  private static final long PATIENCE_MILLIS = 2 * Uplink.SILENCE_MILLIS;
 
   /**
    * After this long, a worker that connects has nothing of an earlier leader's worth asking for.
@@ -57,9 +61,12 @@ final class Adoption {
   /** Starts the wait. Loading the shard took time, so it counts from the first event. */
   void begin(SeatLog log) {
     context.node.gate().seated(context.seat.shard(), context.seat.term(), log, context.now());
-    context.node.workers().all().stream()
-        .filter(worker -> !firstAskedAt.containsKey(worker))
-        .forEach(this::onJoined);
+    List<WorkerId> up = context.node.workers().all();
+    up.stream().filter(worker -> !firstAskedAt.containsKey(worker)).forEach(this::onJoined);
+    // No event tells of one that was lost while the shard was loaded.
+    if (awaited.retainAll(up) && awaited.isEmpty()) {
+      finish();
+    }
     // The inheritance counts what earlier leaders left, unless this one is itself out of date.
     context.journal.afterAll(
         () -> context.node.gate().tookOver(context.seat.shard(), context.now()));

@@ -31,6 +31,10 @@ final class Reads {
   static final long MAX_KEPT_BYTES = 32L << 20;
 
   static final long MAX_KEPT_MILLIS = 120_000;
+
+  /** Refusals with a pause are kept beside those, until it is over. Past this the oldest goes. */
+  private static final long MAX_REFUSAL_BYTES = 8L << 20;
+
   private static final long REMIND_AGAIN_MILLIS = 1_000;
 
   /** A leader allows for this much delay without being told. */
@@ -42,6 +46,9 @@ final class Reads {
 
   private final Map<CallId, Read> open = new LinkedHashMap<>();
   private final SequencedMap<CallId, Read> finished = new LinkedHashMap<>();
+
+  /** Finished with a {@code Retry-After}, which may be in no log. No result pushes one out. */
+  private final SequencedMap<CallId, Read> refusals = new LinkedHashMap<>();
 
   /** Those of the finished that go first, so that they push out no ordinary result. */
   private final SequencedSet<CallId> large = new LinkedHashSet<>();
@@ -60,6 +67,7 @@ final class Reads {
   private final Consumer<DeskEffect> effects;
   private final int smallBytes;
   private long keptBytes;
+  private long refusalBytes;
 
   Reads(Consumer<DeskEffect> effects, int smallBytes) {
     this.smallBytes = smallBytes;
@@ -71,7 +79,7 @@ final class Reads {
   }
 
   int size() {
-    return open.size() + finished.size();
+    return open.size() + finished.size() + refusals.size();
   }
 
   boolean hasDelayed() {
@@ -80,7 +88,7 @@ final class Reads {
 
   void asked(String from, ToWorker.Read order, boolean refused, long now) {
     CallId call = order.call().id();
-    Read known = finished.getOrDefault(call, open.get(call));
+    Read known = finished.getOrDefault(call, refusals.getOrDefault(call, open.get(call)));
     if (known != null && !known.version.equals(order.version())) {
       // A shard that has lost its log can use an id twice. Its leader asks again under another.
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
@@ -119,10 +127,32 @@ final class Reads {
     read.tool = null;
     if (read.forgotten) {
       tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis).dropped());
+      // Its step has stopped waiting for it, but will ask again.
+      if (read.overdue && outcome.retryAfterMillis() > 0) {
+        read.outcome = outcome;
+        read.forgotten = false;
+        keepRefusal(call, read);
+      }
       return;
     }
     read.outcome = outcome;
     report(read.leader, call, read, now);
+    if (outcome.retryAfterMillis() > 0) {
+      keepRefusal(call, read);
+    } else {
+      keepResult(call, read);
+    }
+  }
+
+  private void keepRefusal(CallId call, Read read) {
+    refusals.put(call, read);
+    refusalBytes += read.bytes();
+    while (refusalBytes > MAX_REFUSAL_BYTES) {
+      forget(refusals.firstEntry().getKey());
+    }
+  }
+
+  private void keepResult(CallId call, Read read) {
     if (isLarge(read)) {
       large.add(call);
     }
@@ -189,10 +219,17 @@ final class Reads {
   }
 
   private void cancelEach(Predicate<CallId> lost) {
-    Stream.concat(finished.keySet().stream(), open.keySet().stream())
-        .filter(lost)
-        .toList()
-        .forEach(this::cancel);
+    for (CallId call :
+        Stream.of(finished, refusals, open)
+            .flatMap(reads -> reads.keySet().stream())
+            .filter(lost)
+            .toList()) {
+      cancel(call);
+      Read running = open.get(call);
+      if (running != null) {
+        running.overdue = false; // No step of its term will ask again.
+      }
+    }
   }
 
   private void forget(CallId call) {
@@ -202,6 +239,10 @@ final class Reads {
       keptBytes -= kept.bytes();
       large.remove(call);
       kept.outcome = null;
+    }
+    Read refusal = refusals.remove(call);
+    if (refusal != null) {
+      refusalBytes -= refusal.bytes();
     }
     Read running = open.get(call);
     if (running != null) {
@@ -222,7 +263,7 @@ final class Reads {
     var held = new ArrayList<FromWorker.HeldRead>();
     var following = new ArrayList<Runnable>(0);
     var atTools = new ArrayList<FromWorker.OpenRead>();
-    for (Map<CallId, Read> reads : List.of(finished, open)) {
+    for (Map<CallId, Read> reads : List.of(finished, refusals, open)) {
       reads.forEach(
           (call, read) -> {
             if (call.shard() == shard && call.term() < term) {
@@ -257,6 +298,7 @@ final class Reads {
       if (read != null && !read.forgotten) {
         long left = requireNonNull(read.overdueMillis) - read.toolMillis(now);
         if (left <= 0) {
+          read.overdue = true;
           tell(read.leader, new FromWorker.ReadOverdue(call));
         }
         reminders.add(new Reminder(now + (left <= 0 ? REMIND_AGAIN_MILLIS : left), call));
@@ -283,6 +325,11 @@ final class Reads {
     while (!finished.isEmpty() && finished.firstEntry().getValue().expiredAt(now)) {
       forget(finished.firstEntry().getKey());
     }
+    refusals.entrySet().stream()
+        .filter(each -> each.getValue().expiredAt(now))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::forget);
   }
 
   private void tell(String coordinator, FromWorker message) {
@@ -298,6 +345,7 @@ final class Reads {
     long endedAt;
     String leader;
     boolean forgotten;
+    boolean overdue;
     @Nullable Outcome outcome;
     long tookMillis;
 
@@ -323,13 +371,27 @@ final class Reads {
     }
 
     boolean expiredAt(long now) {
-      return now - endedAt >= MAX_KEPT_MILLIS;
+      return now - endedAt >= Math.max(MAX_KEPT_MILLIS, requireNonNull(outcome).retryAfterMillis());
     }
 
     FromWorker.HeldRead held(CallId call, @Nullable Outcome shown, long now) {
       // Both readings are whole milliseconds, so the real age may be almost one more.
       long age = now - askedAt + 1;
-      return new FromWorker.HeldRead(call, version, speculative, age, shown, tookMillis);
+      return new FromWorker.HeldRead(
+          call, version, speculative, age, shown == null ? null : withWaits(shown), tookMillis);
+    }
+
+    /** A new leader dates the reply by the tool's time, which leaves out this worker's own. */
+    private Outcome withWaits(Outcome reply) {
+      long waited = endedAt - askedAt - tookMillis;
+      long asked = reply.retryAfterMillis();
+      long pause = asked > 0 ? Math.min(asked, Long.MAX_VALUE - waited) + waited : 0;
+      return switch (reply) {
+        case Outcome.NotApplied(var reason, _, var throttled) ->
+            new Outcome.NotApplied(reason, pause, throttled);
+        case Outcome.Unknown(var reason, _) -> new Outcome.Unknown(reason, pause);
+        default -> reply;
+      };
     }
   }
 }

@@ -14,7 +14,6 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -338,7 +337,6 @@ class RetryTimeTest {
   }
 
   @Test
-  @KnownBug("F406")
   void alsoIfTheWorkerThatHoldsItIsSlowToSaySo() {
     var story = started("{id: look, tool: logs}");
     ToWorker.Read read = story.reads.getFirst();
@@ -350,6 +348,28 @@ class RetryTimeTest {
     story.report(new FromWorker.Holding(0, 2, List.of(held)));
 
     assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void aNewLeaderWaitsNoLongerForAWorkerThatIsDown() {
+    var story = started("{id: look, tool: logs}");
+    story.elect();
+    story.pass(1_500);
+    assertThat(story.reads).hasSize(1);
+
+    story.on(new Event.WorkerLost(Story.WORKER));
+
+    assertThat(story.reads).hasSize(2);
+  }
+
+  @Test
+  void norForeverForOneThatStaysUpAndNeverSays() {
+    var story = started("{id: look, tool: logs}");
+    story.elect();
+
+    story.pass(3_000);
+
+    assertThat(story.reads).hasSize(2);
   }
 
   @Test

@@ -1,0 +1,174 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.protocol.ToolCall;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.DeskEffect;
+import dev.forkline.core.worker.DeskEvent;
+import dev.forkline.runbook.Json;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A real desk keeps a {@code Retry-After} that is in no log, and a new leader waits it out. */
+class HeldPauseTest {
+  private final Desk desk = new Desk();
+  private Story story = started("{id: look, tool: logs, retry_for: 1m}");
+
+  private static Story started(String steps) {
+    var story = new Story("steps: [" + steps + "]");
+    story.submit("a");
+    return story;
+  }
+
+  private static Outcome refusal(long retryAfterMillis) {
+    return new Outcome.NotApplied("HTTP 429", retryAfterMillis, true);
+  }
+
+  /** What the worker says of it is lost. */
+  private List<DeskEffect> atWorker(DeskEvent event) {
+    return desk.on(event, story.now());
+  }
+
+  private void heard(DeskEvent event) {
+    for (DeskEffect effect : atWorker(event)) {
+      if (effect instanceof DeskEffect.Tell(_, var report)) {
+        story.report(report);
+      }
+    }
+  }
+
+  private CallId order(String step) {
+    ToWorker.Read read = story.readsOf(step).getLast();
+    atWorker(new DeskEvent.Ordered("c0", read));
+    return read.call().id();
+  }
+
+  private void failOver() {
+    story.otherOrders.stream()
+        .filter(ToWorker.Forget.class::isInstance)
+        .forEach(order -> atWorker(new DeskEvent.Ordered("c0", order)));
+    atWorker(new DeskEvent.TimePassed());
+    story.elect();
+    heard(new DeskEvent.Ordered("c1", new ToWorker.Adopt(0, 2)));
+  }
+
+  /** The worker rounds an age up, by a millisecond that any real report spends on its way. */
+  private void assertRetriedAt(long time) {
+    story.pass(time - 2 - story.now());
+    assertThat(story.readsOf("look")).hasSize(1);
+    story.pass(2);
+    assertThat(story.readsOf("look")).hasSize(2);
+  }
+
+  private void refuseAnEarlyRead(boolean sure, long pauseMillis) {
+    story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 10m}");
+    story.stage.sure = sure;
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    heard(new DeskEvent.CallEnded(order("look"), refusal(pauseMillis)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itRunsFromTheReplyThoughTheWorkerStalledOrWaitedForRoom(boolean stalled) {
+    CallId call = order("look");
+    if (!stalled) {
+      atWorker(new DeskEvent.WaitBegan(call));
+    }
+    story.pass(4_000);
+    atWorker(stalled ? new DeskEvent.Stalled(4_000) : new DeskEvent.WaitEnded(call));
+    story.pass(100);
+    atWorker(new DeskEvent.CallEnded(call, refusal(3_000)));
+    long endsAt = story.now() + 3_000;
+    story.pass(500);
+
+    failOver();
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void aStallDoesNotMakeItLongerThanItsStepAllows() {
+    story = started("{id: look, tool: logs, retry_for: 3s}");
+    CallId call = order("look");
+    story.pass(20_000);
+    atWorker(new DeskEvent.Stalled(20_000));
+    atWorker(new DeskEvent.CallEnded(call, refusal(3_000)));
+
+    failOver();
+
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    assertRetriedAt(story.now() + 3_000);
+  }
+
+  @Test
+  void itHoldsThoughItsStepHadStoppedWaiting() {
+    story = started("{id: look, tool: owners, timeout: 1s}");
+    CallId call = order("look");
+    story.permits.full = true;
+    story.pass(1_000);
+    heard(new DeskEvent.TimePassed());
+    story.pass(600);
+    assertThat(story.forgotten()).contains(call);
+    atWorker(new DeskEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
+    story.otherOrders.clear();
+    atWorker(new DeskEvent.CallEnded(call, refusal(8_000)));
+    story.permits.full = false;
+
+    failOver();
+
+    assertRetriedAt(story.now() + 8_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarlyReadsOutlastsTheWorkersOtherResults(boolean sure) {
+    refuseAnEarlyRead(sure, 300_000);
+    long endsAt = story.now() + 300_000;
+    story.pass(150_000);
+
+    failOver();
+    story.reply("slow", "1");
+
+    assertRetriedAt(endsAt);
+    atWorker(new DeskEvent.TimePassed());
+    assertThat(desk.remembered()).isZero();
+  }
+
+  @Test
+  void otherResultsDoNotPushItOut() {
+    refuseAnEarlyRead(true, 30_000);
+    Outcome result = Story.success("'" + "x".repeat(30_000) + "'");
+    endOthers(1_200, result);
+
+    failOver();
+    story.reply("slow", "1");
+
+    assertRetriedAt(story.now() + 30_000);
+  }
+
+  @Test
+  void endlessOnesAreBoundedInBytes() {
+    endOthers(100_000, refusal(Long.MAX_VALUE));
+
+    assertThat(desk.remembered()).isBetween(10_000, 20_000);
+  }
+
+  /** They are another shard's. */
+  private void endOthers(int count, Outcome outcome) {
+    ToWorker.Read model = story.reads.getLast();
+    for (int number = 0; number < count; number++) {
+      var id = new CallId(1, 1, number);
+      var call = new ToolCall(id, Story.key("b"), "look", Json.NULL, Json.NULL, false, null, null);
+      atWorker(new DeskEvent.Ordered("c0", new ToWorker.Read(call, model.version())));
+      atWorker(new DeskEvent.CallEnded(id, outcome));
+    }
+  }
+}
