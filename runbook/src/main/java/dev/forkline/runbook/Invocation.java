@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call that a step asks for.
  *
- * @param args with their names sorted, so that equal arguments name the same version
+ * @param args as they were written, or in the original dialect with their keys sorted
  * @param sharedKey the value of the step's {@code idempotency_key}, if it has one
  * @param respelt that value in each other dialect that gives another
  * @param wasCoarser whether the earlier dialects may give that value for other keys too

@@ -1,16 +1,20 @@
 package dev.forkline.runbook;
 
+import static java.util.Comparator.naturalOrder;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Comparators;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.json.JsonScan;
 import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
  * Where the order of an object's keys is kept. A tool may read meaning into it, as in a sort by
- * several fields, so it stays in every value that can reach one. Names are sorted, so that two
- * spellings of one definition, or of one call, are equal.
+ * several fields, so it stays in arguments, and in every value that can reach one. A definition's
+ * own fields are sorted, so that two spellings of it are equal.
  */
 public final class KeyOrder {
   /** Paths that start with the document's kind. */
@@ -18,7 +22,7 @@ public final class KeyOrder {
       Pattern.compile(
           String.join(
               "|",
-              "runbook/(steps/\\d+|on_failure|on_doubt)/args/.*",
+              "runbook/(steps/\\d+|on_failure|on_doubt)/args",
               "runbook/(steps/\\d+/for_each|inputs/.*/default)",
               "tool(/job/(poll|fetch|cancel))?/(body|query/.*|form/.*)",
               "tool/(output|pages/next/.*)"),
@@ -39,7 +43,7 @@ public final class KeyOrder {
     return Json.inOrder(sortedAbove(definition, definition.path("kind").asText(), 0));
   }
 
-  /** Arguments or inputs: their names are sorted, and their values stay as they are. */
+  /** Inputs: their names are sorted, and their values stay as they are. */
   public static Json ofNamed(JsonNode values, int maxBytes) {
     return Json.inOrder(values.isObject() ? withSortedNames(values) : values, maxBytes);
   }
@@ -68,6 +72,13 @@ public final class KeyOrder {
       field.setValue(sortedAbove(field.getValue(), path + "/" + field.getKey(), depth + 1));
     }
     return sorted;
+  }
+
+  /** The same arguments, with their names sorted and their values as they are. */
+  public static Json withSortedNames(Json args) {
+    return Comparators.isInOrder(JsonScan.keys(args.bytes(), /* withNulls= */ true), naturalOrder())
+        ? args
+        : Json.inOrder(withSortedNames(args.tree()));
   }
 
   /** A shallow copy. */

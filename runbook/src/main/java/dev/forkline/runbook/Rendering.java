@@ -29,10 +29,9 @@ final class Rendering {
     if (!value.isObject()) {
       throw wrongKind("args", "an object", value);
     }
-    JsonNode named = KeyOrder.withSortedNames(value);
     Json json =
         withinLimits(
-            "args", () -> KeyOrder.ofValue(named, bindings.dialect(), Limits.MAX_ARGS_BYTES));
+            "args", () -> KeyOrder.ofValue(value, bindings.dialect(), Limits.MAX_ARGS_BYTES));
     Expression.refuseMasks("args", value);
     return json;
   }

@@ -15,6 +15,7 @@ import dev.forkline.runbook.json.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,9 @@ public final class Use {
         uses.addAll(in(call.forEach(), outline, position, false, null));
       }
       if (call.args() instanceof Template.Members(var members)) {
-        members.forEach((name, value) -> uses.addAll(in(value, outline, position, false, name)));
+        // Sorted, so that what was learnt of a step outlasts a change of their order.
+        new TreeMap<>(members)
+            .forEach((name, value) -> uses.addAll(in(value, outline, position, false, name)));
       } else {
         uses.addAll(in(call.args(), outline, position, false, null));
       }

@@ -5,6 +5,7 @@ import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
 import static dev.forkline.runbook.Fixtures.tool;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.expression.Dialect;
@@ -13,6 +14,7 @@ import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
 import dev.forkline.testkit.KnownBug;
 import java.net.URLDecoder;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,7 +57,7 @@ class KeyOrderTest {
     Step step = runbook.steps().getLast();
 
     assertThat(((Demand.Calls) step.evaluate(scope)).items().getFirst().args())
-        .hasToString("{\"limit\":5,\"sort\":" + WRITTEN + "}");
+        .hasToString("{\"sort\":" + WRITTEN + ",\"limit\":5}");
     assertThat(((Demand.Calls) step.evaluate(scope.in(Dialect.ORIGINAL))).items().getFirst().args())
         .hasToString("{\"limit\":5,\"sort\":" + SORTED + "}");
   }
@@ -82,26 +84,70 @@ class KeyOrderTest {
     return URLDecoder.decode(request.target() + new String(request.body(), UTF_8), UTF_8);
   }
 
-  @Test
-  @KnownBug("H12")
-  void inTheNamesOfArgumentsThatAreTheBody() throws RequestException {
-    Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {time: 1, host: 2}}]");
-    Json args = ((Demand.Calls) runbook.steps().getFirst().evaluate(scope(runbook, "{}"))).args();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "args: {time: 1, host: 2}",
+        "args: {time: '${{ 1 }}', none: '${{ input.?none }}', host: 2}",
+        "args: \"${{ {'time': 1, 'host': 2} }}\"",
+        "args: '${{ item }}', for_each: [{time: 1, host: 2}]"
+      })
+  void inTheNamesOfArgumentsThatAreTheBody(String fields) throws RequestException {
+    Runbook runbook = runbook("steps: [{id: a, tool: logs, " + fields + "}]");
 
-    assertThat(Requests.build(tool(READ), Dialect.REVISED, args, null, _ -> null).body())
-        .asString(UTF_8)
-        .isEqualTo(WRITTEN);
+    for (Tool tool : List.of(tool(READ), tool(READ + "body: '${{ args }}'"))) {
+      assertThat(body(runbook, tool, Dialect.REVISED)).isEqualTo(WRITTEN);
+      assertThat(body(runbook, tool, Dialect.ORIGINAL)).isEqualTo(SORTED);
+    }
   }
 
   @Test
-  void aDefinitionIsAnotherOnlyIfAValueHasAnotherOrder() {
+  void inTheNamesOfANoticesArguments() {
+    Runbook runbook =
+        runbook("steps: [{id: a, tool: logs}]\non_failure: {tool: page, args: {time: 1, host: 2}}");
+
+    assertThat(requireNonNull(runbook.onFailure()).args(scope(runbook, "{}"), "a", "why").value())
+        .hasToString(WRITTEN);
+  }
+
+  @Test
+  @KnownBug("H12")
+  void inTheNamesOfASharedReadsArguments() throws RequestException {
+    Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {time: 1, host: 2}}]");
+
+    assertThat(body(runbook, tool(READ + "share_for: 10s"), Dialect.REVISED)).isEqualTo(WRITTEN);
+  }
+
+  @Test
+  void aDefinitionThatWasStoredSortedKeepsItsDigestAndItsBytes() throws RequestException {
+    Json stored =
+        json(
+            "{'kind':'runbook','name':'r','steps':[{'args':"
+                + SORTED
+                + ",'id':'a','tool':'logs'}]}");
+
+    assertThat(Runbook.of(stored).digest()).isEqualTo(stored.digest());
+    assertThat(KeyOrder.ofDefinition(stored.tree())).isEqualTo(stored);
+    assertThat(body(Runbook.of(stored), tool(READ), Dialect.REVISED)).isEqualTo(SORTED);
+  }
+
+  private static String body(Runbook runbook, Tool tool, Dialect dialect) throws RequestException {
+    Demand demand = runbook.steps().getFirst().evaluate(scope(runbook, "{}").in(dialect));
+    Json args = tool.spell(((Demand.Calls) demand).items().getFirst().args());
+    return new String(Requests.build(tool, dialect, args, null, _ -> null).body(), UTF_8);
+  }
+
+  @Test
+  void aDefinitionIsAnotherOnlyIfItsArgumentsHaveAnotherOrder() {
     Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {b: {y: 1, x: 2}, a: 1}}]");
 
-    assertThat(runbook("steps: [{args: {a: 1, b: {y: 1, x: 2}}, tool: logs, id: a}]"))
+    assertThat(runbook("steps: [{args: {b: {y: 1, x: 2}, a: 1}, tool: logs, id: a}]"))
         .isEqualTo(runbook);
-    Runbook sorted = runbook("steps: [{id: a, tool: logs, args: {b: {x: 2, y: 1}, a: 1}}]");
-    assertThat(sorted).isNotEqualTo(runbook);
-    assertThat(sorted.source())
+    assertThat(runbook("steps: [{id: a, tool: logs, args: {a: 1, b: {y: 1, x: 2}}}]"))
+        .isNotEqualTo(runbook);
+    assertThat(runbook("steps: [{id: a, tool: logs, args: {b: {x: 2, y: 1}, a: 1}}]"))
+        .isNotEqualTo(runbook);
+    assertThat(runbook("steps: [{id: a, tool: logs, args: {a: 1, b: {x: 2, y: 1}}}]").source())
         .as("as it was stored before")
         .isEqualTo(Json.of(runbook.source().tree()));
   }

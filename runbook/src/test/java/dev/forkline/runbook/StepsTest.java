@@ -56,7 +56,7 @@ class StepsTest {
     List<Step> steps = CHECKOUT.steps();
     Scope scope = scope(CHECKOUT, INPUT, FEW_ERRORS, "null", "{'incident':5}");
     assertThat(steps.get(0).evaluate(scope))
-        .isEqualTo(call("{'filter':'level=error','service':'checkout'}", null));
+        .isEqualTo(call("{'service':'checkout','filter':'level=error'}", null));
     assertThat(steps.get(1).evaluate(scope)).isEqualTo(new Demand.Skip());
     assertThat(steps.get(2).evaluate(scope))
         .isEqualTo(call("{'reason':'unknown'}", "checkout/timeout"));
@@ -130,7 +130,7 @@ class StepsTest {
   void aNoticeSeesStepsThatWereNotReachedAsNull() {
     Evaluated args =
         requireNonNull(CHECKOUT.onFailure()).args(scope(CHECKOUT, INPUT), "errors", "HTTP 400");
-    assertThat(args.value()).isEqualTo(json("{'paged':false,'text':'errors: HTTP 400'}"));
+    assertThat(args.value()).isEqualTo(json("{'text':'errors: HTTP 400','paged':false}"));
   }
 
   @Test

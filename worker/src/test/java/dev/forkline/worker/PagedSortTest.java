@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.Json;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PagedSortTest extends Rig {
   @Test
@@ -17,5 +19,29 @@ class PagedSortTest extends Rig {
 
     assertThat(leader.read(tool, "{\"sort\":" + keys + "}")).isEqualTo(success("[" + keys + "]"));
     assertThat(server.seen.getLast().body()).contains("\"sort\":" + keys, "\"after\":" + keys);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          fresh_for: 30s | "time":{"z":1,"y":2},"host":2
+          share_for: 10s | "host":2,"time":{"z":1,"y":2}
+          """)
+  void theNamesOfArgumentsAreSortedOnlyForASharedTool(String field, String sent) throws Exception {
+    String args = "{\"time\":{\"z\":1,\"y\":2},\"host\":2}";
+    server.script =
+        request -> request.reply(200, server.seen.size() == 1 ? "{\"last\":7}" : "{\"id\":1}");
+    String pages = "pages: {max: 2, next: {after: '${{ body.?last }}'}}";
+    String job = "job: {id: body.id, poll: {path: '/${{ job_id }}'}, done: 'true'}";
+
+    assertThat(leader.read(tool("read", field, pages, "output: '[1]'"), args))
+        .isEqualTo(success("[1,1]"));
+    assertThat(leader.read(tool("read", field, job), args)).isEqualTo(success("{\"id\":1}"));
+
+    assertThat(server.seen)
+        .map(ScriptedTool.Seen::body)
+        .startsWith("{" + sent + "}", "{" + sent + ",\"after\":7}", "{" + sent + "}");
   }
 }

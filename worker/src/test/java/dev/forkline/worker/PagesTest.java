@@ -58,9 +58,9 @@ class PagesTest extends Rig {
       quoteCharacter = '`',
       textBlock =
           """
-  {g: '${{ body.?g }}', from: '${{ body.?from }}'} | {"g":"b","own":1}
-  "{'g': body.?g, 'from': body.?from}" | {"g":"b","own":1}
-  body | {"from":"x","g":"b","own":1}
+  {g: '${{ body.?g }}', from: '${{ body.?from }}'} | {"own":1,"g":"b"}
+  "{'g': body.?g, 'from': body.?from}" | {"own":1,"g":"b"}
+  body | {"own":1,"g":"b","from":"x"}
   """)
   void aCursorLosesOnlyThePartsThatItsNextNames(String next, String third) throws Exception {
     List<String> pages = List.of("{\"g\":\"a\",\"from\":\"x\"}", "{\"g\":\"b\"}", "{}");

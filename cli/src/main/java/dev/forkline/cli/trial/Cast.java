@@ -49,7 +49,7 @@ final class Cast {
     Tool tool = Tool.of(call.tool());
     Dialect dialect = Dialect.of(call.rules());
     Endpoint.Pages pages = tool.endpoint().pages();
-    Json args = call.args();
+    Json args = tool.spell(call.args());
     boolean write = tool.effect() == ToolEffect.WRITE;
     Keyring keyring = new Secrets(null, Map.of()).keyring("");
     var paging =

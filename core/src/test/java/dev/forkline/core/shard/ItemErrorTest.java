@@ -36,7 +36,7 @@ class ItemErrorTest {
 
     StepRecord all = story.get("a").steps().getFirst();
     assertThat(all.args())
-        .isEqualTo(Story.json("[{'i':0,'n':6},null,{'i':2,'n':3},{'i':3,'n':2}]"));
+        .hasToString("[{'n':6,'i':0},null,{'n':3,'i':2},{'n':2,'i':3}]".replace('\'', '"'));
     assertThat(all.error()).startsWith("2 of 4 items failed, first item 1: cannot evaluate");
     assertThat(String.valueOf(all.output()).replace('"', '\''))
         .endsWith(
@@ -56,9 +56,9 @@ class ItemErrorTest {
 
     assertThat(story.writtenArgs())
         .containsExactly(
-            "{'i':0,'n':6}",
-            "{'i':2,'n':3}",
-            "{'i':3,'n':2}",
+            "{'n':6,'i':0}",
+            "{'n':3,'i':2}",
+            "{'n':2,'i':3}",
             "{'s':['failed','failed','in_doubt','completed']}");
   }
 
@@ -76,9 +76,9 @@ class ItemErrorTest {
     story.endWrite(Story.success("'c'"));
     assertThat(story.writtenArgs())
         .containsExactly(
-            "{'i':0,'n':6}",
-            "{'i':1,'n':3}",
-            "{'i':2,'n':2}",
+            "{'n':6,'i':0}",
+            "{'n':3,'i':1}",
+            "{'n':2,'i':2}",
             "{'s':['failed','completed','completed']}");
   }
 

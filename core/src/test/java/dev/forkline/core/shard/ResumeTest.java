@@ -38,10 +38,10 @@ class ResumeTest {
     story.failOver();
     story.endWrite(Story.success("{}"));
 
-    String second = "{'at':1000,'id':'a','n':2}";
+    String second = "{'n':2,'id':'a','at':1000}";
     assertThat(story.writtenArgs())
         .containsExactly(
-            "{'at':1000,'id':'a','n':1}", second, "{'see':'a'}", second, "{'see':'a:r1'}", second);
+            "{'n':1,'id':'a','at':1000}", second, "{'see':'a'}", second, "{'see':'a:r1'}", second);
     assertThat(story.status("a:r2")).isEqualTo(Status.COMPLETED);
   }
 

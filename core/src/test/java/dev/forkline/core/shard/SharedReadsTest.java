@@ -102,6 +102,26 @@ class SharedReadsTest {
   }
 
   @Test
+  void theOrderOfTheArgumentsNamesDoesNotKeepReadsApart() {
+    var story =
+        new Story(
+            """
+    steps:
+      - id: load
+        tool: metrics
+        args: "${{ input.byTime ? {'time': 1, 'host': 2} : {'host': 2, 'time': 1} }}"
+    """);
+    submit(story, "a", "{'byTime':true}");
+    submit(story, "b", "{'byTime':false}");
+    assertThat(callers(story)).containsExactly("a");
+
+    story.reply("load", "{'cpu':1}");
+
+    assertThat(last(story, "a").args()).hasToString("{\"time\":1,\"host\":2}");
+    assertThat(last(story, "b").timing().isShared()).isTrue();
+  }
+
+  @Test
   void replyIsUsedForShareForAndNoLonger() {
     Story story = submitted(READ, "a");
     story.reply("load", "{'cpu':1}");

@@ -109,7 +109,7 @@ class GuessingTest {
             .run();
 
     assertThat(trace.guessed())
-        .containsExactly(new Sent("byName", "{'much':true,'of':'cart'}", 0, true));
+        .containsExactly(new Sent("byName", "{'of':'cart','much':true}", 0, true));
   }
 
   @Test

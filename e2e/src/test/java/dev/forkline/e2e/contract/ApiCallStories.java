@@ -124,7 +124,7 @@ abstract class ApiCallStories extends Story {
         });
     assertAt(call(list).ends("completed"), "/steps/0/output", "['a', 'b']");
     assertThat(list.calls().stream().map(Call::body).distinct())
-        .containsExactly("{\"n\":1}", "{\"cursor\":\"c1\",\"n\":1}");
+        .containsExactly("{\"n\":1}", "{\"n\":1,\"cursor\":\"c1\"}");
   }
 
   @Test

@@ -313,6 +313,6 @@ public record Replies(
 
   /** The arguments of this page's request. */
   public Json argsSent() {
-    return KeyOrder.ofValue(KeyOrder.withSortedNames(args(UnaryOperator.identity())), dialect);
+    return KeyOrder.ofValue(args(UnaryOperator.identity()), dialect);
   }
 }

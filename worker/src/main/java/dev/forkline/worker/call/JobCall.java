@@ -48,6 +48,7 @@ final class JobCall implements JobMachine.Shell {
 
   private final ToolCall call;
   private final Tool tool;
+  private final Json args;
   private final Job job;
   private final ReplyRoom room;
   private final Bars.Pass pass;
@@ -76,6 +77,7 @@ final class JobCall implements JobMachine.Shell {
     this.pass = pass;
     this.means = means;
     this.report = report;
+    args = tool.spell(call.args());
     job = requireNonNull(tool.endpoint().job());
     keyring = newKeyring();
     machine = new JobMachine(tool, this, now());
@@ -158,8 +160,8 @@ final class JobCall implements JobMachine.Shell {
                   room,
                   new Sending(null),
                   pass,
-                  new Verdicts(asked, dialect, call.args(), false, used),
-                  args -> Requests.build(asked, dialect, args, key, id, used::get),
+                  new Verdicts(asked, dialect, args, false, used),
+                  ofPage -> Requests.build(asked, dialect, ofPage, key, id, used::get),
                   request == JobRequest.FETCH ? this::fetched : this::read,
                   sendBy,
                   timeoutAt),
