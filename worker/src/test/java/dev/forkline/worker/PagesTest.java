@@ -136,6 +136,36 @@ class PagesTest extends Rig {
     assertThat(server.seen).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {'page': args.page + 1, 'snapshot': body.number}                       | Rejected
+          {'page': args.page + 1, 'snapshot': body.number, 'limit': 17}          | Rejected
+          {'page': args.page + 1, 'snapshot': body.text}                         | Rejected
+          {'page': args.page + 1, 'pit': {'ids': [body.text]}}                   | Rejected
+          {'page': args.page + 1, 'id': args.?id.orValue(body.text)}             | Rejected
+          args.page == 1 ? dyn({'page': 2, body.text: body.text}) : {'page': args.page + 1} | Rejected
+          {'page': args.page + 1, 'limit': 100, 'sort': ['asc'], 'more': true}   | Succeeded
+          {'page': args.page + 1, 'of': args.q, 'q': args.q, 'part': 0.5}        | Succeeded
+          """)
+  void aCursorThatStaysTheSameMayExpireOnAnyPage(String next, String outcome) throws Exception {
+    server.script =
+        request ->
+            request.reply(server.seen.size() < 4 ? 200 : 404, "{\"number\":17,\"text\":\"a\"}");
+    Json tool =
+        tool(
+            "read",
+            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
+            "outcome: \"status == 404 ? 'applied' : null\"",
+            "output: []");
+
+    assertThat(leader.read(tool, "{\"page\":1,\"q\":\"x\"}")).asString().startsWith(outcome);
+    assertThat(server.seen).hasSize(4);
+  }
+
   @Test
   void pagesThatAreCountedMayEndWithA404() throws Exception {
     server.script = request -> request.reply(server.seen.size() < 3 ? 200 : 404, "[1]");

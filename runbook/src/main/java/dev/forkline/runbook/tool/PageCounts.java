@@ -11,8 +11,11 @@ import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.Template;
 import java.math.BigInteger;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Tells a count of pages from a cursor, by what {@code next} does when it is asked again. */
 final class PageCounts {
@@ -22,21 +25,27 @@ final class PageCounts {
   private PageCounts() {}
 
   /**
-   * Whether only numbers have changed, one moves on again, and none is a cursor.
+   * Whether only numbers have changed, one moves on again, and no page has brought a cursor.
    *
-   * @param before the arguments of the last page
+   * @param first the step's own arguments
+   * @param before those of the last page
    * @param now those of this page
    * @param again what {@code next} gives on these, and the last reply
    * @param otherwise the same, on that reply {@link #shifted}
    */
   static boolean isCount(
-      Template next, JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
+      Template next,
+      JsonNode first,
+      JsonNode before,
+      JsonNode now,
+      JsonNode again,
+      Supplier<JsonNode> otherwise) {
     return differInNumbersOnly(before, now)
         && again
             .propertyStream()
             .anyMatch(it -> !Json.sameValue(it.getValue(), now.path(it.getKey())))
         && !hasCursor(
-            written(next) + " " + before, before, now, again, Suppliers.memoize(otherwise::get));
+            written(next) + " " + first, first, now, again, Suppliers.memoize(otherwise::get));
   }
 
   private static String written(Template template) {
@@ -57,27 +66,44 @@ final class PageCounts {
   }
 
   /**
-   * A default stays where it is too. But it is among the numbers that are {@code known} without a
-   * reply, and does not follow the reply's.
+   * A default stays where it is too. But it is among the values that are {@code known} without a
+   * reply, and does not follow the reply's. A cursor may be the same on every page, as the id of a
+   * snapshot is, and need not be given again.
    */
   private static boolean hasCursor(
-      String known, JsonNode before, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
-    if (now.isObject()) {
-      return now.propertyStream()
-          .map(part -> part.getKey())
+      String known, JsonNode first, JsonNode now, JsonNode again, Supplier<JsonNode> otherwise) {
+    if (now.isContainerNode()) {
+      return partsOf(now)
           .anyMatch(
-              key ->
+              part ->
                   hasCursor(
                       known,
-                      before.path(key),
-                      now.path(key),
-                      again.path(key),
-                      () -> otherwise.get().path(key)));
+                      part.apply(first),
+                      part.apply(now),
+                      part.apply(again),
+                      () -> part.apply(otherwise.get())));
     }
-    return !now.equals(before)
-        && Json.sameValue(again, now)
-        && (WHOLE_NUMBER.matcher(known).results().noneMatch(it -> it.group().equals(now.asText()))
+    return !now.equals(first)
+        && (again.isMissingNode() || Json.sameValue(again, now))
+        && (!isAmong(known, now)
             || (isWhole(otherwise.get()) && !Json.sameValue(otherwise.get(), now)));
+  }
+
+  private static Stream<UnaryOperator<JsonNode>> partsOf(JsonNode container) {
+    return container.isArray()
+        ? IntStream.range(0, container.size()).mapToObj(index -> node -> node.path(index))
+        : container.propertyStream().map(field -> node -> node.path(field.getKey()));
+  }
+
+  private static boolean isAmong(String known, JsonNode value) {
+    String text = value.asText();
+    if (isWhole(value)) {
+      return WHOLE_NUMBER.matcher(known).results().anyMatch(it -> it.group().equals(text));
+    }
+    return value.isBoolean()
+        || value.isNull()
+        || known.contains(value.toString())
+        || known.contains("'" + text + "'");
   }
 
   /** A copy in which each whole number is one more, also inside a text. */

@@ -287,6 +287,7 @@ public record Replies(
           && nextPage(pages, lastReply) instanceof ObjectNode again
           && PageCounts.isCount(
               next.value(),
+              args.tree(),
               before.tree(),
               argsSent().tree(),
               again,
