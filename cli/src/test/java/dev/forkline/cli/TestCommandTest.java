@@ -78,7 +78,7 @@ class TestCommandTest {
             "output: expected 1",
             "step \"wake\": args: expected {\"level\":\"7\"}",
             "step \"owner\": output: expected {}",
-            "writes: expected [page {\"to\":\"cart\"}], but got [page {\"level\":7,\"to\":\"shop\"}]",
+            "writes: expected [page {\"to\":\"cart\"}], but got [page {\"to\":\"shop\",\"level\":7}]",
             "0 passed, 1 failed");
   }
 
