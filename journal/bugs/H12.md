@@ -7,6 +7,10 @@ Found by the tester of connectors.
 - **Fix.** An empty block is refused, and so is a later page that is no 2xx, unless the tool counts its pages. `json.decodeLines(body)` takes a body that was parsed already, since the contract has an object parsed under any type. An MCP result is read without the SDK's types.
 - **Test.** `LostTextTest`, `PagesTest`, `UnusualRepliesTest`, `McpCallsTest`, `DialectsTest` and `TokensTest`, each of which showed its fault before. The original case then failed for `key_order` alone.
 - **The order of keys** was fixed later. In the [revised dialect](../dialects.md), arguments, bodies, tools' outputs and cursors are written in their own order. Definitions and inputs keep it in the values that can reach a tool, and guesses keep it too. `KeyOrderTest` was marked as failing; `PagedSortTest` and `GuessedKeyOrderTest` are new, and fail with sorted keys. The case's `key_order` holds, 1 run of 1.
-- **What stays sorted.** The names of arguments, so that two spellings of one call are one version and share one read. An object in a text, since shared keys are made of those. And a definition's own fields, so that one with no such value keeps its digest.
 - **Cost.** A stored definition has lost its order, and works as before until its file is applied again. That makes a new version if any value's keys were not sorted. Reads whose values differ only in order no longer share a call.
-- **Open.** Where the arguments are the body, a tool that reads the order of its top-level keys gets them sorted. `KeyOrderTest` has a test of it that is marked as failing, and a `body` in the tool avoids it. We did not change it: nearly every stored runbook would get a new version and send other bytes, and reads that ask the same must still share a call.
+- **The names of arguments** were fixed last. Definitions keep their order, and the revised dialect sends it, to MCP tools and on later pages too. A write's bytes are in its logged order, and digests of its arguments ignore their order. The predictor still sees the names sorted.
+- **Their tests.** In `KeyOrderTest` and `PagedSortTest`, and one story in `SharedReadsTest`. Older tests that expected sorted names now expect the written ones.
+- **Their runs.** In a rolling upgrade from db653faf, with kills, eight writes were each sent 10 to 17 times with one key and one body, 1 run of 1. Two spellings shared a call 15 times of 15.
+- **Their cost.** Most runbooks get a new version when they are next applied, and their new workflows send the same JSON values in other bytes.
+- **What stays sorted.** An object in a text, since shared keys are made of those. The names of inputs, and of a tool's own parameters. And a definition's own fields.
+- **Open.** A tool with `share_for` gets the names of its arguments sorted, and `KeyOrderTest` has a test of it that is marked as failing. Two spellings are one call, which has one body, so it cannot have both orders. To send the first asker's would give the other a wrong answer now and then. To keep them apart would end such sharing at every tool whose arguments are its body, though few read their order. A `body` avoids it.
