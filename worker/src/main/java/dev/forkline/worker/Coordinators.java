@@ -113,8 +113,15 @@ final class Coordinators {
   }
 
   void tellAll(Uplink message) {
+    tellAll(message, Formats.FIRST);
+  }
+
+  /** Leaves out those that cannot read it. */
+  void tellAll(Uplink message, int format) {
     byte[] bytes = Codec.encode(message);
-    links.values().forEach(link -> link.send(bytes));
+    links.values().stream()
+        .filter(link -> link.peer().format() >= format)
+        .forEach(link -> link.send(bytes));
   }
 
   private void dial(Address address) {

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -101,7 +102,25 @@ final class OpenCalls {
       open.cutting =
           loop.schedule(open.sending::cut, call.cutAt() - clock.getAsLong(), MILLISECONDS);
     }
+    if (call.id().equals(call.original())) {
+      open.goAhead =
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(false, deadline - clock.getAsLong(), MILLISECONDS);
+      open.sending.require(open.goAhead);
+    }
     caller.write(call, deadline, open.room, open.sending, open::ended);
+  }
+
+  void goAhead(CallId original) {
+    OpenCall open = calls.get(original);
+    if (open != null && open.goAhead != null) {
+      open.goAhead.complete(true);
+    }
+  }
+
+  /** The attempts whose bytes the open writes must have. */
+  List<CallId> originals() {
+    return calls.values().stream().map(open -> open.original).filter(Objects::nonNull).toList();
   }
 
   /** A write that waits for a late reply is open, and would hold up a drain. */
@@ -212,6 +231,7 @@ final class OpenCalls {
 
   private final class OpenCall implements Sending.Watcher {
     final CallId id;
+    final @Nullable CallId original;
     final boolean write;
     final ReplyRoom room;
     final Sending sending;
@@ -219,6 +239,7 @@ final class OpenCalls {
     final CompletableFuture<Outcome> stopped = new CompletableFuture<>();
     boolean hasEnded;
     @Nullable Future<?> cutting;
+    @Nullable CompletableFuture<Boolean> goAhead;
 
     /** A read's report, while it waits for its link. */
     @Nullable FromWorker leaving;
@@ -226,6 +247,7 @@ final class OpenCalls {
     /** Each coordinator has lines of its own, so that a slow one holds up no other's replies. */
     OpenCall(ToolCall call, boolean write, String coordinator) {
       id = call.id();
+      original = call.original();
       this.write = write;
       room =
           new ReplyRoom(

@@ -8,6 +8,7 @@ import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.worker.secret.Secrets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,7 +30,7 @@ class RotatedSecretTest extends Rig {
     server.script = request -> request.reply(502, "");
     putSecret("KEY", "first-key");
     putSecret("LOGIN", "first-login");
-    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
+    CallId original = sendOriginal(tool).original();
     assertThat(leader.outcomeOf(original)).isInstanceOf(Outcome.Unknown.class);
 
     putSecret("LOGIN", "second-login");
@@ -47,8 +48,8 @@ class RotatedSecretTest extends Rig {
     Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
     server.script = request -> request.reply(502, "");
     putSecret("KEY", "first-key");
-    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
-    var fingerprint = leader.await(Uplink.Fingerprint.class, it -> it.original().equals(original));
+    Uplink.Fingerprint fingerprint = sendOriginal(tool);
+    CallId original = fingerprint.original();
     leader.outcomeOf(original);
     worker.close();
     leader.close();
@@ -73,6 +74,76 @@ class RotatedSecretTest extends Rig {
 
     assertThat(resend(tool, new CallId(0, 1, 99))).isInstanceOf(Outcome.NotApplied.class);
     assertThat(server.seen).isEmpty();
+  }
+
+  @Test
+  void anOriginalNeverLeavesWithoutItsGoAhead() throws Exception {
+    putSecret("KEY", "first-key");
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(200, "{}");
+    assertThat(leader.write(tool, "{}")).isInstanceOf(Outcome.Succeeded.class);
+    long deadline = leader.await(Uplink.Heartbeat.class, _ -> true).clockMillis() + 2000;
+
+    CallId original = leader.release(tool, "{}", call -> call.like(call.id()), deadline);
+
+    assertThat(leader.outcomeOf(original)).isEqualTo(new Outcome.NotSent());
+    leader.send(new Downlink.GoAhead(original));
+    leader.write(tool, "{}");
+    assertThat(server.seen).hasSize(2);
+  }
+
+  @Test
+  void theWaitForItIsNoPartOfTheTimeOut() throws Exception {
+    putSecret("KEY", "first-key");
+    Json tool =
+        tool("write", "timeout: 2s", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(200, "{}");
+    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
+    leader.await(Uplink.Fingerprint.class, _ -> true);
+    long from = leader.await(Uplink.Heartbeat.class, _ -> true).clockMillis();
+    leader.await(Uplink.Heartbeat.class, beat -> beat.clockMillis() > from + 2000);
+    assertThat(server.seen).isEmpty();
+
+    leader.send(new Downlink.GoAhead(original));
+
+    assertThat(leader.outcomeOf(original)).isInstanceOf(Outcome.Succeeded.class);
+  }
+
+  @Test
+  void aFingerprintIsToldAgainWithAResendAndToACoordinatorThatLinks() throws Exception {
+    putSecret("KEY", "first-key");
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(502, "");
+    Uplink.Fingerprint fingerprint = sendOriginal(tool);
+    leader.outcomeOf(fingerprint.original());
+
+    leader.release(tool, "{}", call -> call.asResend().like(fingerprint.original()));
+    assertThat(nextFingerprint(leader)).isEqualTo(fingerprint);
+
+    try (var other = new StandInLeader("c1")) {
+      var both =
+          new Downlink.Coordinators(
+              1, List.of(leader.address.toString(), other.address.toString()));
+      leader.send(both);
+      other.send(both);
+      assertThat(nextFingerprint(other)).isEqualTo(fingerprint);
+    }
+  }
+
+  /** Heartbeats keep coming, so their clock bounds the wait. */
+  private static Uplink nextFingerprint(StandInLeader at) throws InterruptedException {
+    return at.await(
+        Uplink.class,
+        it ->
+            it instanceof Uplink.Fingerprint
+                || (it instanceof Uplink.Heartbeat beat && beat.clockMillis() > 60_000));
+  }
+
+  private Uplink.Fingerprint sendOriginal(Json tool) throws Exception {
+    CallId original = leader.release(tool, "{}", call -> call.like(call.id()));
+    var fingerprint = (Uplink.Fingerprint) nextFingerprint(leader);
+    leader.send(new Downlink.GoAhead(original));
+    return fingerprint;
   }
 
   private Outcome resend(Json tool, CallId original) throws Exception {

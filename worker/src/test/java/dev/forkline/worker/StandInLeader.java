@@ -137,9 +137,14 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   CallId release(Json tool, String args, UnaryOperator<ToolCall> change) throws Exception {
+    return release(tool, args, change, Long.MAX_VALUE);
+  }
+
+  CallId release(Json tool, String args, UnaryOperator<ToolCall> change, long deadline)
+      throws Exception {
     var call =
         new ToolCall(nextCall(), WORKFLOW, "wake", tool, Json.parse(args), false, "k1", TRACE);
-    order(new ToWorker.Release(change.apply(call), WRITE, Long.MAX_VALUE));
+    order(new ToWorker.Release(change.apply(call), WRITE, deadline));
     return call.id();
   }
 

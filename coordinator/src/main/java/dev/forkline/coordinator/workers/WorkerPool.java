@@ -76,7 +76,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
-  private final Fingerprints fingerprints = new Fingerprints();
+  private final Fingerprints fingerprints;
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
   private volatile boolean cutOff;
@@ -86,6 +86,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     this.listener = listener;
     self = peers.self();
     roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
+    fingerprints = new Fingerprints(peers);
     goBetween = new GoBetween(peers, this, listener);
   }
 
@@ -143,7 +144,12 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   @Override
   public boolean hasFingerprint(CallId original) {
-    return fingerprints.of(original) != null;
+    return fingerprints.has(original);
+  }
+
+  @Override
+  public boolean recall(WorkerId worker, CallId original) {
+    return !hears(worker) && fingerprints.recall(worker, original);
   }
 
   @Override
@@ -176,6 +182,9 @@ public final class WorkerPool implements Workers, Link.Handler {
       goBetween.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
+    if (link == null || link.link.peer().format() >= Formats.THIRD) {
+      fingerprints.onOrder(worker, message);
+    }
     if (link != null) {
       fingerprints.aheadOf(message).ifPresent(link::send);
       link.order(message, mayLeave);
@@ -229,6 +238,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     usualLateMillis = medianLateMillis();
     departed.takeToCheck().forEach(this::checkExit);
+    fingerprints.search();
   }
 
   @Override
@@ -253,7 +263,8 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
-      case Uplink.Fingerprint fingerprint -> fingerprints.add(fingerprint);
+      case Uplink.Fingerprint fingerprint ->
+          fingerprints.onTold(worker.id, fingerprint).ifPresent(worker::send);
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class FingerprintsTest {
   private static final CallId ORIGINAL = new CallId(0, 1, 1);
+  private static final Uplink.Fingerprint FINGERPRINT = new Uplink.Fingerprint(ORIGINAL, "digest");
+  private static final WorkerId SENDER = new WorkerId("w0", "1");
   private static final WorkflowKey KEY = new WorkflowKey("default", "w");
 
   @AutoClose private final Trio trio = new Trio();
@@ -33,21 +35,72 @@ class FingerprintsTest {
 
   @Test
   void oneOutlastsItsWorkerAndGoesAheadOfTheResend() {
-    var fingerprint = new Uplink.Fingerprint(ORIGINAL, "digest");
     Trio.Wire first = join("w0");
     join("w1");
     assertThat(pool.hasFingerprint(ORIGINAL)).isFalse();
-    pool.received(first, Codec.encode(fingerprint));
+    pool.received(first, Codec.encode(FINGERPRINT));
     pool.closed(first);
     assertThat(pool.hasFingerprint(ORIGINAL)).isTrue();
 
-    Json none = Json.parse("{}");
-    var resend = new ToolCall(new CallId(0, 2, 1), KEY, "page", none, none, false, "key", null);
-    pool.send(
-        new WorkerId("w1", "1"),
-        new ToWorker.Release(resend.like(ORIGINAL), new WriteId(KEY, "n", "page", 0), 5));
+    pool.send(new WorkerId("w1", "1"), release(new CallId(0, 2, 1)));
 
-    assertThat(orders).hasSize(2).startsWith(new Downlink.Compare(fingerprint));
+    assertThat(orders).hasSize(2).startsWith(new Downlink.Compare(FINGERPRINT));
+  }
+
+  @Test
+  void anOriginalThatHasHadItsGoAheadCannotBeRecalled() {
+    Trio.Wire link = join("w0");
+    orderOriginal();
+    assertThat(pool.recall(SENDER, ORIGINAL)).isFalse();
+
+    pool.received(link, Codec.encode(FINGERPRINT));
+    pool.closed(link);
+
+    assertThat(orders).endsWith(new Downlink.GoAhead(ORIGINAL));
+    assertThat(pool.recall(SENDER, ORIGINAL)).isFalse();
+  }
+
+  @Test
+  void oneThatIsRecalledNeverGetsIt() {
+    Trio.Wire link = join("w0");
+    orderOriginal();
+    pool.closed(link);
+    assertThat(pool.recall(SENDER, ORIGINAL)).isTrue();
+
+    pool.received(join("w0"), Codec.encode(FINGERPRINT));
+
+    assertThat(orders).noneMatch(Downlink.GoAhead.class::isInstance);
+  }
+
+  @Test
+  void aNodeThatDidNotOrderItDoesNeither() {
+    assertThat(pool.recall(SENDER, ORIGINAL)).isFalse();
+
+    pool.received(join("w0"), Codec.encode(FINGERPRINT));
+
+    assertThat(orders).isEmpty();
+  }
+
+  @Test
+  void aNodeThatLacksOneGetsItFromAPeer() {
+    var restarted = new WorkerPool(new Leaders(), trio.mesh("b"));
+    pool.received(join("w0"), Codec.encode(FINGERPRINT));
+    assertThat(restarted.hasFingerprint(ORIGINAL)).isFalse();
+
+    restarted.check();
+    trio.deliver();
+
+    assertThat(restarted.hasFingerprint(ORIGINAL)).isTrue();
+  }
+
+  private void orderOriginal() {
+    pool.send(SENDER, release(ORIGINAL));
+  }
+
+  private static ToWorker release(CallId attempt) {
+    Json none = Json.parse("{}");
+    var call = new ToolCall(attempt, KEY, "page", none, none, false, "key", null);
+    return new ToWorker.Release(call.like(ORIGINAL), new WriteId(KEY, "n", "page", 0), 5);
   }
 
   private Trio.Wire join(String worker) {

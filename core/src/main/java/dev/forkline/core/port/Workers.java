@@ -35,8 +35,19 @@ public interface Workers {
     return ArgsRoom.unlimited();
   }
 
-  /** Whether this node can let any worker compare a resend's bytes with this attempt's. */
+  /**
+   * Whether this node can let any worker compare a resend's bytes with this attempt's. Asking may
+   * start a search.
+   */
   default boolean hasFingerprint(CallId original) {
+    return false;
+  }
+
+  /**
+   * Takes back an original whose worker was lost before it told its fingerprint. True only if it
+   * has certainly not been sent, and now never will be.
+   */
+  default boolean recall(WorkerId worker, CallId original) {
     return false;
   }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
-  /** Long enough for a link to be dialled again. */
+  /** Long enough for a link to be dialled again, or a fingerprint to be found at a peer. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
   private final Context context;
@@ -273,6 +273,12 @@ final class Delivery {
   }
 
   private void checkOnSenders() {
+    Write.Attempt original = state.original();
+    if (original != null
+        && state.senders().contains(original)
+        && context.node.workers().recall(original.worker(), original.call())) {
+      onOutcome(original.call(), new Outcome.NotSent(), 0, 0);
+    }
     for (Write.Attempt sender : state.senders()) {
       switch (senders.check(sender, alarm)) {
         case ANSWERING -> {}
@@ -317,6 +323,7 @@ final class Delivery {
     if (held || paused || context.now() < at) {
       leaveQueue();
       kept.putDown();
+      boundWorkerDueBy = Alarms.NEVER;
       alarm.ringBy(held || paused ? context.now() + Backoff.RECHECK_MILLIS : at);
       return;
     }
@@ -336,7 +343,7 @@ final class Delivery {
     }
     WorkerId bound = boundWorker();
     if (bound != null && !context.node.workers().takesCalls(bound)) {
-      awaitBoundWorker(bound);
+      awaitBoundWorker();
       return;
     }
     boundWorkerDueBy = Alarms.NEVER;
@@ -380,14 +387,13 @@ final class Delivery {
         : original.worker();
   }
 
-  private void awaitBoundWorker(WorkerId bound) {
+  private void awaitBoundWorker() {
     leaveQueue();
     kept.putDown();
-    Workers workers = context.node.workers();
-    if (boundWorkerDueBy == Alarms.NEVER || workers.isCutOff()) {
+    if (boundWorkerDueBy == Alarms.NEVER || context.node.workers().isCutOff()) {
       boundWorkerDueBy = context.now() + BOUND_WORKER_MILLIS;
     }
-    if (context.now() >= boundWorkerDueBy || workers.hasStopped(bound)) {
+    if (context.now() >= boundWorkerDueBy) {
       change(WriteMachine::onBoundWorkerGone);
     } else {
       alarm.ringBy(context.now() + Backoff.RECHECK_MILLIS);

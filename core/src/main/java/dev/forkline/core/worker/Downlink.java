@@ -3,6 +3,7 @@ package dev.forkline.core.worker;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import java.util.List;
@@ -60,4 +61,8 @@ public sealed interface Downlink {
   /** Goes ahead of a resend that must equal that attempt. */
   @Since(Formats.THIRD)
   record Compare(Uplink.Fingerprint fingerprint) implements Downlink {}
+
+  /** From the node that ordered it, which now has its fingerprint. It leaves only after this. */
+  @Since(Formats.THIRD)
+  record GoAhead(CallId original) implements Downlink {}
 }

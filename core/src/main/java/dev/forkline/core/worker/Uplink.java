@@ -48,8 +48,9 @@ public sealed interface Uplink {
   record Calling(String namespace, Json tool) implements Uplink {}
 
   /**
-   * To every coordinator, as a write with a secret in its bytes is first sent. With it, another
-   * worker can tell whether a resend is the same. It must never be stored or shown.
+   * To every coordinator, before each attempt at a write with a secret in its bytes, and to one
+   * that links while that is open. With it, another worker can tell whether a resend is the same.
+   * It must never be stored or shown.
    *
    * @param digest of the request, under a key that is derived from the cluster's token
    */

@@ -94,6 +94,48 @@ class SecretInBytesTest {
   }
 
   @Test
+  void aNewLeaderWaitsForAPeerToTellItThatFingerprint() {
+    story.stage.gaveTheOrders = false;
+    story.stage.away.add(Story.WORKER);
+    story.stage.workerStopped = true;
+    story.failOver();
+    story.pass(3000);
+    assertThat(story.writes).hasSize(1);
+
+    story.stage.fingerprints.add(attempt(0));
+    story.pass(500);
+
+    assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
+    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(0));
+  }
+
+  @Test
+  void aLeaderThatIsCutOffDoesNotGiveUpOnThatWorker() {
+    story.stage.away.add(Story.WORKER);
+    story.stage.cutOff = true;
+    story.endWrite(UNKNOWN);
+    story.pass(30_000);
+
+    story.stage.cutOff = false;
+    story.pass(5000);
+    story.stage.away.clear();
+    story.pass(500);
+
+    assertThat(story.writers).containsExactly(Story.WORKER, Story.WORKER);
+  }
+
+  @Test
+  void anOriginalThatIsRecalledBindsNothingAndLeavesNoDoubt() {
+    story.stage.away.add(Story.WORKER);
+    story.pass(2500);
+
+    assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
+    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(1));
+    story.endWrite(new Outcome.Rejected("HTTP 400", false));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
   void orDrainsButNotBefore() {
     story.stage.fingerprints.add(attempt(0));
     story.endWrite(UNKNOWN);

@@ -51,6 +51,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** The attempts whose workers have told this node a digest of their bytes. */
   final Set<CallId> fingerprints = new HashSet<>();
 
+  /**
+   * Whether the orders so far left from this node, which so knows that it gave them no go-ahead.
+   */
+  boolean gaveTheOrders = true;
+
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
 
@@ -220,6 +225,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean hasFingerprint(CallId original) {
     return fingerprints.contains(original);
+  }
+
+  @Override
+  public boolean recall(WorkerId worker, CallId original) {
+    return gaveTheOrders && away.contains(worker) && !fingerprints.contains(original);
   }
 
   @Override

@@ -52,7 +52,6 @@ class WriteAsGivenTest {
   }
 
   @Test
-  @KnownBug("F25")
   void aWriteWithASecretIsResentThoughItsWorkerDiedBeforeItToldItsFingerprint() {
     var story = new Story("steps: [{id: act, tool: ticket}]");
     story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
@@ -62,6 +61,23 @@ class WriteAsGivenTest {
     story.stage.away.add(Story.WORKER);
     story.stage.workerStopped = true;
     story.pass(4000);
+
+    assertThat(story.writers).contains(story.stage.picked);
+  }
+
+  @Test
+  @KnownBug("F25")
+  void aWriteWithASecretIsResentThoughItsLeaderDiedWithThatWorker() {
+    var story = new Story("steps: [{id: act, tool: ticket}]");
+    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
+    story.submit("a");
+
+    story.stage.picked = new WorkerId("w1", "first");
+    story.stage.away.add(Story.WORKER);
+    story.stage.workerStopped = true;
+    story.stage.gaveTheOrders = false;
+    story.failOver();
+    story.pass(15_000);
 
     assertThat(story.writers).contains(story.stage.picked);
   }

@@ -12,6 +12,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -26,7 +27,7 @@ public final class Originals {
   private final HashFunction keyed;
   private final Consumer<Uplink.Fingerprint> announce;
 
-  /** {@code announce} hears of each original before it leaves, on any thread. */
+  /** {@code announce} hears of each attempt before it leaves, on any thread. */
   public Originals(String clusterToken, Consumer<Uplink.Fingerprint> announce) {
     keyed = Hashing.hmacSha256(("fingerprints " + clusterToken).getBytes(UTF_8));
     this.announce = announce;
@@ -35,6 +36,18 @@ public final class Originals {
   /** Of an original that another worker may have sent. */
   public void remember(Uplink.Fingerprint fingerprint) {
     digests.put(fingerprint.original(), fingerprint.digest());
+  }
+
+  /** The fingerprints of those that are known. */
+  public List<Uplink.Fingerprint> of(List<CallId> originals) {
+    return digests.getAllPresent(originals).entrySet().stream()
+        .map(each -> new Uplink.Fingerprint(each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** Another cluster may give the same names to other attempts. */
+  public void forget() {
+    digests.invalidateAll();
   }
 
   /** Remembers an original, and refuses a resend that is not known to equal its own. */
@@ -54,8 +67,6 @@ public final class Originals {
             .toString();
     if (original.equals(call.id())) {
       digests.put(original, digest);
-      announce.accept(new Uplink.Fingerprint(original, digest));
-      return;
     }
     String sent = digests.getIfPresent(original);
     if (sent == null) {
@@ -68,5 +79,6 @@ public final class Originals {
           "an earlier attempt's outcome is unknown, and a secret in its request has changed since, so it was not sent again",
           false);
     }
+    announce.accept(new Uplink.Fingerprint(original, digest));
   }
 }

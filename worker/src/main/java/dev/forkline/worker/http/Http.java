@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,27 @@ public final class Http {
 
   /** The same, but the tap may take a 2xx's body as it comes. The ending's is then empty. */
   public void send(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
+    CompletableFuture<Boolean> goAhead = order.sending().goAhead();
+    if (goAhead == null) {
+      route(order, tap, listener);
+      return;
+    }
+    order.room().beginWait(); // It is no part of the tool's time.
+    var _ =
+        goAhead.thenAccept(
+            given ->
+                loop.execute(
+                    () -> {
+                      order.room().endWait();
+                      if (given) {
+                        route(order, tap, listener);
+                      } else {
+                        listener.accept(new Ending.TooLate());
+                      }
+                    }));
+  }
+
+  private void route(Order order, @Nullable Tap tap, Consumer<Ending> listener) {
     try {
       sendRouted(order.to(proxies.route(order.origin())), tap, listener);
     } catch (IOException e) {

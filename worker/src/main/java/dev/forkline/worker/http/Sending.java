@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.worker.Desk;
 import dev.forkline.runbook.Tool;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class Sending {
   private volatile long timeoutMillis;
   private volatile long lingerMillis;
   private volatile boolean overdue;
+  private volatile @Nullable CompletableFuture<Boolean> goAhead;
   private boolean hurried;
   private boolean cut;
   private @Nullable Exchange exchange;
@@ -37,6 +39,11 @@ public final class Sending {
   public void takeLimitsOf(Tool tool) {
     timeoutMillis = tool.timeoutMillis();
     lingerMillis = Desk.lingerMillis(tool);
+  }
+
+  /** Before it is sent. No request of it leaves unless this completes with true. */
+  public void require(CompletableFuture<Boolean> goAhead) {
+    this.goAhead = goAhead;
   }
 
   /** Whether it has one ending, which comes only when its socket is done with. */
@@ -64,6 +71,11 @@ public final class Sending {
       exchange.cut();
       exchange = null;
     }
+  }
+
+  /** Null if it needs none. Any thread may ask. */
+  @Nullable CompletableFuture<Boolean> goAhead() {
+    return goAhead;
   }
 
   boolean isCut() {
