@@ -10,7 +10,7 @@ Found by a tester of the fixes. It came with [W4](W4.md). **A part is open.**
   - *The order was lost with its worker.* An original now leaves only on a `GoAhead` from the node that ordered it, which that node gives in return for the digest. If it loses the worker first, it recalls the order, and then never gives one. So a recalled attempt is certainly unsent, and the write begins anew, with whatever secret the next worker has.
   - *The coordinators had restarted.* A worker tells the digest again with each resend, and tells those of its open writes to a coordinator that links.
   - *Only other coordinators knew it.* A node that lacks a digest asks its peers.
-- **Test.** `SecretInBytesTest`, `WriteAsGivenTest`, `FingerprintsTest` and `RotatedSecretTest`. With the first fix taken out in a copy, `FingerprintsTest` failed both without the keeping of a digest and without its `Compare`. Five of the six in `RotatedSecretTest` failed without the worker's check, and the sixth without its use of `Compare`.
+- **Test.** `SecretInBytesTest`, `WriteAsGivenTest`, `FingerprintsTest` and `RotatedSecretTest`. With the first fix taken out in a copy, `FingerprintsTest` failed both without the keeping of a digest and without its `Compare`. Five of the six in `RotatedSecretTest` failed without the worker's check, and the sixth without its use of `Compare`. With parts of the second fix taken out, nine tests failed, some in each of the four classes.
 - **Case.** On a real cluster, 12 pages each completed with one body after both workers were killed, after one was drained, and after both were killed with a coordinator. With the secret changed first, all 12 were in doubt and none was resent. The three gaps put 12, 24 and 15 of 24 pages in doubt before the second fix, and none after. With the secret changing every 0.1 s while nodes were frozen and killed, 37 of 1,597 pages were in doubt, and none was sent twice. Each is 1 run.
 - **Cost.** A stored field, four messages and a question of format 3, and up to 20,000 digests on each coordinator. Until an upgrade has ended, there is no such resend. Each such write waits one round trip to its leader. If the leader is lost within that, the write waits out its 4 s and is ordered again. A doubt for want of a digest now always takes 10 s, even if the worker has exited.
 - **Open.** The write is still in doubt in two cases. In one, its order is lost with the worker, and its shard changes leader before the old one has recalled it. `WriteAsGivenTest` has a story of that, marked as failing. The new leader cannot tell that no go-ahead was given, unless each is logged first, at a second commit for every such write. In the other, the worker is dead and every coordinator that it told has restarted. For that the digest would have to be on a disk beside its key. A file's age is no evidence, since two workers' files may differ.
