@@ -25,3 +25,12 @@ Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F
   | An `output` whose former value came from the reply, as in `body.?a == 1 ? 'x' : body.b`, or from a loop | No leader has the reply. We traced a design in which workers send each dialect's output, and did not build it. That second value would have to pass through pages, jobs, shared reads, preparations and receipts, and be stored with each step, for ever. |
 
   A repeated page does less harm than a lost one.
+- **Built for the second form, and not taken in.** The older workflow's key is stored as one of an earlier format, and it asks about each key that its blind comparisons may give in the revised dialect. Both need equal arguments. The stories passed, unless the two came to the key at the same moment. The other checks did not end before the code was frozen.
+- **Tried for the last form.**
+
+  | Idea | Result |
+  | --- | --- |
+  | Share any earlier format's receipt of that tool with equal arguments | Built for one shard, and undone. The open story passed, and another lost a page that every release sends: `p1` of a silver tier, after `gold` of a minor alert. Those two stories give a leader the very same events, so no rule in a leader passes both. |
+  | Put such a write to a person | Not built. It needs the same test, so that page would wait for somebody whom it was meant to wake. |
+  | Keep the original dialect until the old windows have passed | Not built. Those workflows open new windows under the old spelling, so the change only moves, and they keep the wrong values meanwhile. |
+  | Workers send each dialect's output | Traced, and not built. That second value would have to pass through pages, jobs, shared reads, preparations and receipts, and be stored with each step, for ever. |
