@@ -3,9 +3,14 @@ package dev.forkline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Restore;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +23,12 @@ class BulkTest {
       "{id: wake, tool: flaky, idempotency_key: cart, idempotency_window: 1h}";
 
   private final Client team = RIG.namespace();
+
+  @AfterEach
+  void restoreTheLeader() {
+    RIG.leader = _ -> null;
+    RIG.restore = null;
+  }
 
   @BeforeEach
   void define() {
@@ -132,6 +143,43 @@ class BulkTest {
     assertThat(answer.findValuesAsText("id")).containsExactlyElementsOf(ids.reversed());
     assertThat(answer.findValuesAsText("error")).isEmpty();
     ids.forEach(id -> Rig.until(() -> status(id).equals("completed")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true | true | AwaitVerdict sharer, Resolve sender, SendRest sharer
+          true | false | AwaitVerdict sharer, Resolve sender
+          false | true | Resolve sender
+          """)
+  void sendRestReachesTheListedSharersOnceTheirSenderHasAcceptedIt(
+      boolean sendRest, boolean accepted, String expected) {
+    List.of("sender", "sharer", "unlisted").forEach(id -> team.run(id, "wakes"));
+    RIG.restore = new Restore("restore", RIG.coordinator().now());
+    var asked = new CopyOnWriteArrayList<String>();
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.Get)) {
+            asked.add(request.getClass().getSimpleName() + " " + request.key().id());
+          }
+          return request instanceof Request.Resolve && !accepted
+              ? new Reply.Refused(Reply.Cause.CONFLICT, "Another word came first.")
+              : null;
+        };
+
+    team.post(
+            "/bulk/resolve",
+            """
+            {'outcome': 'applied', 'send_rest': %s, 'workflows': [
+              {'id': 'sharer', 'step': 'wake', 'attempt': 1},
+              {'id': 'sender', 'step': 'wake', 'attempt': 1}]}
+            """
+                .formatted(sendRest))
+        .expect(200);
+
+    assertThat(String.join(", ", asked)).isEqualTo(expected);
   }
 
   @Test

@@ -109,10 +109,11 @@ public final class Bulk {
 
   /** A workflow's state without its steps. It blocks. */
   static Reply look(Exchange exchange, WorkflowKey key) {
-    return exchange
-        .coordinator()
-        .ask(new Request.Get(key, Integer.MAX_VALUE, 0, Status.RUNNING, 0))
-        .join();
+    return exchange.coordinator().ask(withoutSteps(key)).join();
+  }
+
+  static Request.Get withoutSteps(WorkflowKey key) {
+    return new Request.Get(key, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
   }
 
   static BulkItem send(Exchange exchange, Request request) {

@@ -3,6 +3,7 @@ package dev.forkline.api.workflows;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
@@ -38,13 +39,19 @@ final class BulkResolution {
       @Nullable WriteId write,
       int committed,
       List<String> needed,
-      @Nullable ProblemException failure) {}
+      @Nullable ProblemException failure) {
+    boolean sharesAWrite() {
+      return write != null && !write.workflow().equals(request.key());
+    }
+  }
 
   private final Exchange exchange;
   private final @Nullable JsonNode checkedOutput;
+  private final boolean clearsSharers;
 
   BulkResolution(Exchange exchange, Settlement settlement, boolean insists) {
     this.exchange = exchange;
+    clearsSharers = exchange.coordinator().catalog().format() >= Formats.THIRD;
     checkedOutput = settlement.output() == null || insists ? null : settlement.output().tree();
     if (checkedOutput != null) {
       exchange.hold(checkedOutput);
@@ -55,11 +62,14 @@ final class BulkResolution {
   List<BulkItem> settle(List<Request.Resolve> requests) {
     List<Integer> places = IntStream.range(0, requests.size()).boxed().toList();
     Map<Object, List<Entry>> byWrite = new LinkedHashMap<>();
-    for (Entry entry : Bulk.each(places, place -> look(place, requests.get(place)))) {
+    List<Entry> listed = Bulk.each(places, place -> look(place, requests.get(place)));
+    for (Entry entry : listed) {
       Object write = entry.write() != null ? entry.write() : entry.place();
       byWrite.computeIfAbsent(write, _ -> new ArrayList<>()).add(entry);
     }
     List<List<Entry>> groups = List.copyOf(byWrite.values());
+    // Or a sharer's next write would ask as soon as its sender has the word.
+    Bulk.each(listed.stream().filter(this::needsSendRest).toList(), this::awaitVerdict);
     List<BulkItem> words = Bulk.each(groups, this::settleWrite);
     var entries = new ArrayList<Map.Entry<Entry, BulkItem>>();
     for (int i = 0; i < groups.size(); i++) {
@@ -68,7 +78,32 @@ final class BulkResolution {
       }
     }
     entries.sort(Comparator.comparingInt(each -> each.getKey().place()));
-    return Bulk.each(entries, each -> answer(each.getKey(), each.getValue()));
+    // All are cleared before any row waits, since a sharer awaits that only briefly.
+    var cleared =
+        Bulk.each(
+            entries, each -> Map.entry(each.getKey(), sendRest(each.getKey(), each.getValue())));
+    return Bulk.each(cleared, each -> answer(each.getKey(), each.getValue()));
+  }
+
+  private boolean needsSendRest(Entry entry) {
+    return clearsSharers && entry.sharesAWrite() && entry.request().sendRest() != null;
+  }
+
+  private BulkItem awaitVerdict(Entry sharer) {
+    return Bulk.send(exchange, new Request.AwaitVerdict(Bulk.withoutSteps(sharer.request().key())));
+  }
+
+  /** Returns the sender's answer, or the sharer's own if it could not be cleared. */
+  private BulkItem sendRest(Entry entry, BulkItem word) {
+    if (word.error() != null || !needsSendRest(entry)) {
+      return word;
+    }
+    Request.Resolve request = entry.request();
+    BulkItem own =
+        Bulk.send(
+            exchange,
+            new Request.SendRest(request.output() != null, Bulk.withoutSteps(request.key())));
+    return own.error() == null ? word : own;
   }
 
   private Entry look(int place, Request.Resolve request) {

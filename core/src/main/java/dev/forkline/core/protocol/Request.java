@@ -182,9 +182,18 @@ public sealed interface Request {
   }
 
   /**
-   * Follows a {@link ResolveShared} that was accepted, if its word covers the sharer's later
-   * writes.
+   * Tells a sharer that a word is going straight to its key's holder, and that a {@link SendRest}
+   * follows if that accepts it.
    */
+  @Since(Formats.THIRD)
+  record AwaitVerdict(Get then) implements Request {
+    @Override
+    public WorkflowKey key() {
+      return then.key();
+    }
+  }
+
+  /** Follows a word that the key's holder has accepted, if it covers the sharer's later writes. */
   @Since(Formats.THIRD)
   record SendRest(boolean applied, Get then) implements Request {
     @Override

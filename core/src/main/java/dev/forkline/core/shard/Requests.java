@@ -117,6 +117,7 @@ final class Requests {
       }
       case Request.Decide decide -> run != null && run.decide(decide) ? null : undecided(decide);
       case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
+      case Request.AwaitVerdict notice -> awaitVerdict(notice);
       case Request.SendRest word -> sendRest(word);
       case Request.Resume resume -> Resumption.of(resume, services);
     };
@@ -245,6 +246,15 @@ final class Requests {
     return new Reply.Elsewhere(
         new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
         rest ? new Request.SendRest(resolve.output() != null, state) : state);
+  }
+
+  private Reply awaitVerdict(Request.AwaitVerdict notice) {
+    Run run = runs.caughtUp(notice.key());
+    KeyClaim claim = run == null ? null : run.claim();
+    if (claim != null) {
+      claim.awaitVerdict();
+    }
+    return new Reply.Elsewhere(notice.then(), null);
   }
 
   private Reply sendRest(Request.SendRest word) {

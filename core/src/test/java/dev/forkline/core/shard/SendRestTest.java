@@ -8,6 +8,8 @@ import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a restore, a sharer's later writes go unasked only on a word that the holder accepted. */
 class SendRestTest {
@@ -113,6 +115,33 @@ class SendRestTest {
 
     assertThat(story.writes).hasSize(1);
     assertThat(story.doubt("late").write().workflow()).isEqualTo(Story.key("late"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatGoesStraightToTheHolderCoversASharerThatAwaitsIt(boolean applied) {
+    var state = Request.Get.now(Story.key("sharer"));
+    story.ask(new Request.AwaitVerdict(state));
+    story.resolve("holder", "wake", story.doubt("holder").attempt(), applied ? "{}" : null, true);
+    if (!applied) {
+      story.endWrite(Story.success("{}"));
+    }
+    story.pass(100);
+
+    story.ask(new Request.SendRest(applied, state));
+
+    assertThat(story.writes.getLast().write().workflow()).isEqualTo(Story.key("sharer"));
+    assertThat(story.writes.getLast().call().step()).isEqualTo("tell");
+  }
+
+  @Test
+  void aSharerThatAwaitsOneInVainAsksAgain() {
+    story.ask(new Request.AwaitVerdict(Request.Get.now(Story.key("sharer"))));
+    story.resolve("holder", "wake", story.doubt("holder").attempt(), "{}", false);
+    story.pass(5_000);
+
+    assertThat(story.writes).hasSize(1);
+    assertThat(story.doubt("sharer").write().step()).isEqualTo("tell");
   }
 
   @Test
