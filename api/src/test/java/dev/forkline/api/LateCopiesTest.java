@@ -107,6 +107,33 @@ class LateCopiesTest {
   @Test
   void aChangeWhoseSenderHungUpBeforeItWasReadIsNotMade() throws Exception {
     team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+
+    sendToAPausedNodeAndHangUp(
+        head("PUT", "/workflows/late")
+            + "Forkline-Request: 0123456789abcdef\r\nContent-Length: 17\r\n\r\n{\"runbook\":\"nap\"}");
+
+    team.run("later", "nap");
+    team.get("/workflows/late").expect(404);
+  }
+
+  @Test
+  void norIsAnAdminsChangeThatHasNoId() throws Exception {
+    team.put("/runbooks/nap", "steps: [{id: nap, wait: 1h}]").expect(201);
+    team.put("/hold", "{}").expect(200);
+
+    sendToAPausedNodeAndHangUp(head("DELETE", "/hold") + "\r\n");
+
+    team.put("/runbooks/later", "steps: [{id: nap, wait: 1h}]").expect(201);
+    team.run("later", "nap");
+    assertThat(team.get("/controls").expect(200).get("holds")).hasSize(1);
+  }
+
+  private String head(String method, String path) {
+    return "%s %s%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n"
+        .formatted(method, URI.create(team.base()).getPath(), path, Rig.ROOT_TOKEN);
+  }
+
+  private void sendToAPausedNodeAndHangUp(String late) throws IOException {
     var held = new CompletableFuture<Boolean>();
     var hungUp = new CompletableFuture<Boolean>();
     // The first request holds the connection's thread, as a pause of the node would.
@@ -118,12 +145,6 @@ class LateCopiesTest {
           }
           return null;
         };
-    String head =
-        " "
-            + URI.create(team.base()).getPath()
-            + "/workflows/%s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "
-            + Rig.ROOT_TOKEN
-            + "\r\n";
     var sockets = new ArrayList<Socket>();
     try {
       // Connections take the event loops in turn, and there are four, so the last shares the first
@@ -134,12 +155,8 @@ class LateCopiesTest {
       sockets
           .getFirst()
           .getOutputStream()
-          .write(("GET" + head.formatted("pause") + "\r\n").getBytes(UTF_8));
+          .write((head("GET", "/workflows/pause") + "\r\n").getBytes(UTF_8));
       held.join();
-      String late =
-          "PUT"
-              + head.formatted("late")
-              + "Forkline-Request: 0123456789abcdef\r\nContent-Length: 17\r\n\r\n{\"runbook\":\"nap\"}";
       Socket onThatLoop = sockets.getLast();
       onThatLoop.getOutputStream().write(late.getBytes(UTF_8));
       onThatLoop.shutdownOutput();
@@ -152,9 +169,6 @@ class LateCopiesTest {
         socket.close();
       }
     }
-
-    team.run("later", "nap");
-    team.get("/workflows/late").expect(404);
   }
 
   /** One that has had an answer, and so has its event loop. */

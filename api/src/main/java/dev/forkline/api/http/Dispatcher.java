@@ -84,7 +84,8 @@ final class Dispatcher {
           upload != null
               ? CompletableFuture.completedFuture(BodyReader.NOTHING)
               : bodies.read(request, route.maxBodyBytes(), answered);
-      if (request.getHeader(RequestMark.HEADER) != null) {
+      // Whoever gave up on a change may have made a later one, which this must not undo.
+      if (route.isAdminsChange() || request.getHeader(RequestMark.HEADER) != null) {
         whole = whole.thenCompose(body -> responder.whileAwaited().thenApply(_ -> body));
       }
       if (turns != null) {
