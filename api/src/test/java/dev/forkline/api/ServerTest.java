@@ -56,9 +56,17 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerTest {
+  /** The preface, and empty settings. */
+  private static final String HTTP2_START = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
+
+  /** A whole frame, whose headers are the method, the scheme, the path and the authority. */
+  private static final String HTTP2_REQUEST =
+      "\0\0\30\1\5\0\0\0\1" + "\2\3GET\6\4http\4\10/healthz\1\1a";
+
   private final int port = FreePorts.one();
   private final CountDownLatch parked = new CountDownLatch(1);
   private final CompletableFuture<Answer> awaited = new CompletableFuture<>();
@@ -102,12 +110,32 @@ class ServerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoFramesOfHttp2(boolean secure, @TempDir Path directory) throws Exception {
+    String headersOf16128Bytes = "\0\77\0\1\0\0\0\0\1";
+
+    someAreCutOff(secure, directory, HTTP2_START + headersOf16128Bytes + "\1".repeat(15_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesWhatArrivesWithARequest(boolean secure, @TempDir Path directory) throws Exception {
+    String first12288BytesOfHeaders = "\0\60\0\1\0\0\0\0\3" + "\1".repeat(12_288);
+
+    someAreCutOff(secure, directory, HTTP2_START + HTTP2_REQUEST + first12288BytesOfHeaders);
+  }
+
+  @Test
+  void oneByteAfterARequestCountsForTheBufferThatItKeeps(@TempDir Path directory) throws Exception {
+    String request = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
+
+    someAreCutOff(false, directory, request, request + "G");
+    someAreCutOff(false, directory, HTTP2_START + HTTP2_REQUEST + "\0");
+  }
+
+  /** Ten clients send these parts and no more, to a node with 64 KiB for what is unfinished. */
+  private void someAreCutOff(boolean secure, Path directory, String... parts) throws Exception {
     TlsFiles tls = secure ? useTls(directory) : null;
     SocketFactory sockets =
         tls == null ? SocketFactory.getDefault() : trusting(tls.ca()).getSocketFactory();
-    String settings = "\0\0\0\4\0\0\0\0\0";
-    String headersOf16128Bytes = "\0\77\0\1\0\0\0\0\1";
-    String begun = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + settings + headersOf16128Bytes;
     Duration never = Duration.ofHours(1);
     var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
     var open = new ArrayList<Socket>();
@@ -119,13 +147,54 @@ class ServerTest {
           http2.setApplicationProtocols(new String[] {"h2"});
           encrypted.setSSLParameters(http2);
         }
-        Sockets.offer(open.getLast(), begun + "\1".repeat(15_000));
+        for (int part = 0; part < parts.length; part++) {
+          if (part > 0) {
+            Rig.until(() -> Sockets.hasNews(open.getLast()));
+          }
+          Sockets.offer(open.getLast(), parts[part]);
+        }
       }
 
       Rig.until(() -> open.stream().anyMatch(Sockets::isCutOff));
       for (Socket socket : open) {
         socket.close();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 8", "true, 4"})
+  void connectionsAreBoundedByTheHeapAndHalfAsManyFitWithTls(
+      boolean secure, int most, @TempDir Path directory) throws Exception {
+    TlsFiles tls = secure ? useTls(directory) : null;
+    SocketFactory sockets =
+        tls == null ? SocketFactory.getDefault() : trusting(tls.ca()).getSocketFactory();
+    Duration never = Duration.ofHours(1);
+    var patience = new ApiLimits.Patience(never, never, never, Duration.ofMillis(1));
+    var open = new ArrayList<Socket>();
+    try (Server _ =
+        start(tls, patience, new ApiLimits.Memory(1 << 20, 1 << 20, 1 << 20, 128 << 10))) {
+      for (int i = 0; i < most; i++) {
+        assertThat(isServed(sockets, open)).isTrue();
+      }
+      assertThat(isServed(sockets, open)).isFalse();
+
+      open.getFirst().close();
+      Rig.until(() -> isServed(sockets, open));
+      for (Socket socket : open) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Adds a connection, and tells whether the node answers on it. */
+  private boolean isServed(SocketFactory sockets, List<Socket> open) {
+    try {
+      open.add(sockets.createSocket("127.0.0.1", port));
+      Sockets.offer(open.getLast(), "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n");
+      return open.getLast().getInputStream().read() == 'H';
+    } catch (IOException turnedAway) {
+      return false;
     }
   }
 

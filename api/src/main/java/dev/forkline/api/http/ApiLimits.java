@@ -27,11 +27,16 @@ public final class ApiLimits {
    * @param unreadBytes with answers that they have not taken
    * @param openBytes with open requests, and again with long polls and event streams
    * @param treeBytes with the tree of one body
+   * @param connectionBytes the heap by which the connections are bounded
    */
-  public record Memory(long unreadBytes, long openBytes, long treeBytes) {
+  public record Memory(long unreadBytes, long openBytes, long treeBytes, long connectionBytes) {
     private static final long HEAP = Runtime.getRuntime().maxMemory();
 
     public static final Memory DEFAULT = new Memory(HEAP / 8, HEAP / 6, HEAP / 2);
+
+    public Memory(long unreadBytes, long openBytes, long treeBytes) {
+      this(unreadBytes, openBytes, treeBytes, HEAP);
+    }
   }
 
   /**

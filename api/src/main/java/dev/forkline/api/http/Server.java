@@ -65,10 +65,7 @@ public final class Server implements AutoCloseable {
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
     var transport =
-        new WatchedTransport(
-            settings.patience(),
-            new Backlog(settings.memory().unreadBytes()),
-            settings.tls() != null);
+        new WatchedTransport(settings.patience(), settings.memory(), settings.tls() != null);
     vertx = Vertx.builder().with(options).withTransport(transport).build();
   }
 

@@ -47,10 +47,10 @@ final class WatchedTransport extends NioTransport implements Transport {
   private final long maxConnections;
   private final AtomicInteger connections = new AtomicInteger();
 
-  WatchedTransport(ApiLimits.Patience patience, Backlog backlog, boolean tls) {
+  WatchedTransport(ApiLimits.Patience patience, ApiLimits.Memory memory, boolean tls) {
     long each = tls ? HEAP_FOR_EACH_WITH_TLS : HEAP_FOR_EACH;
-    maxConnections = Math.min(MAX_SOCKETS, Runtime.getRuntime().maxMemory() / each);
-    this.backlog = backlog;
+    maxConnections = Math.min(MAX_SOCKETS, memory.connectionBytes() / each);
+    backlog = new Backlog(memory.unreadBytes());
     this.patience = patience;
   }
 

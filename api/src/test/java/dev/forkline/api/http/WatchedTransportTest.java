@@ -15,7 +15,7 @@ class WatchedTransportTest {
   @Test
   void aConnectionThatAStoppingServerTurnsAwayIsNoError() {
     var bootstrap = new ServerBootstrap();
-    new WatchedTransport(ApiLimits.Patience.DEFAULT, new Backlog(1), false)
+    new WatchedTransport(ApiLimits.Patience.DEFAULT, ApiLimits.Memory.DEFAULT, false)
         .configure(new TcpConfig(), false, bootstrap);
     var withNoLoopLeft =
         new ChannelInboundHandlerAdapter() {
