@@ -33,6 +33,20 @@ class RareAnswersTest {
   @CsvSource({"a.test, is deleted again", "colleague.test, is left as it is"})
   void anApplyUndoesItsOwnChangeEvenAsAnOlderNodeSortsIt(
       String storedHost, String outcome, @TempDir Path directory) throws IOException {
+    assertThat(applyTwoTools(directory, storedHost, StandInNode.REFUSAL))
+        .contains("tool a " + outcome);
+  }
+
+  @Test
+  void anApplyThatGetsNoClearAnswerUndoesNothing(@TempDir Path directory) throws IOException {
+    assertThat(applyTwoTools(directory, "a.test", ""))
+        .contains("tool b may or may not be applied")
+        .doesNotContain("tool a");
+  }
+
+  /** What the command says on its standard error. */
+  private static String applyTwoTools(Path directory, String storedHost, String secondAnswer)
+      throws IOException {
     String tool =
         "{\"kind\": \"tool\", \"name\": \"%s\", \"effect\": \"read\", \"url\": \"http://%s/\", \"body\": {\"z\": 1, \"a\": 2}}";
     Files.writeString(directory.resolve("a.json"), tool.formatted("a", "a.test"));
@@ -41,21 +55,12 @@ class RareAnswersTest {
     UnaryOperator<String> script =
         request ->
             request.endsWith("/tools/b")
-                ? ""
+                ? secondAnswer
                 : "{'digest': '%s', 'allow': ['*']}".formatted(sorted);
     try (var node = new StandInNode(script)) {
-      assertThat(
-              forkline(
-                      "apply",
-                      directory,
-                      "--address",
-                      node.address(),
-                      "--token",
-                      "t",
-                      "--retry-for",
-                      "1ms")
-                  .err())
-          .contains("tool a " + outcome);
+      return forkline(
+              "apply", directory, "--address", node.address(), "--token", "t", "--retry-for", "1ms")
+          .err();
     }
   }
 

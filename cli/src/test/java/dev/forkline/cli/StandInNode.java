@@ -10,6 +10,9 @@ import java.util.function.UnaryOperator;
 
 /** Answers in a coordinator's place, for states that a real one takes long to reach. */
 final class StandInNode implements AutoCloseable {
+  /** A script gives this for a 409. */
+  static final String REFUSAL = "{'detail': 'No.'}";
+
   private final HttpServer server;
 
   /** {@code script} gives the body of a 200 for a request's method and URL. */
@@ -22,7 +25,7 @@ final class StandInNode implements AutoCloseable {
             exchange.getRequestBody().readAllBytes();
             String body =
                 script.apply(exchange.getRequestMethod() + " " + exchange.getRequestURI());
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(body.equals(REFUSAL) ? 409 : 200, 0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
           }
         });

@@ -66,7 +66,14 @@ public final class ApplyCommand extends NamespaceCommand {
                         + " is at version "
                         + applied.path("version")));
       } catch (ForklineException e) {
-        undo.run();
+        if (e instanceof ForklineException.Refused) {
+          undo.run();
+        } else {
+          // It may yet take effect, and a new runbook on an old tool can send what nobody wrote.
+          terminal.note(
+              StoredDefinitions.label(document)
+                  + " may or may not be applied, so nothing is put back. Apply the files again.");
+        }
         terminal.note(
             "%s:%d: stopped at %s:"
                 .formatted(document.file(), document.line(), StoredDefinitions.label(document)));
