@@ -1357,6 +1357,10 @@ components:
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
         restored: {const: true, description: "The cluster of a backup may have made this write. An ended workflow shows such a doubt about a notice."}
+        needed_by_sharers:
+          description: As in next_step, where there is none, as for an ended workflow that holds a key. Lists leave it out.
+          type: array
+          items: {type: string}
         shared_from: {$ref: "#/components/schemas/WorkflowId"}
     Step:
       type: object

@@ -42,6 +42,7 @@ interface Doubt {
   reason: string;
   shared_from?: string;
   restored?: true;
+  needed_by_sharers?: string[];
 }
 interface Summary {
   id: string;

@@ -44,7 +44,7 @@ export function decisionButtons(visit, workflow, { step, message }) {
 export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, shared_from }) {
   function applied() {
     const next = workflow.next_step;
-    const output = outputForm(next?.needed_output ?? [], next?.needed_by_sharers ?? []);
+    const output = outputForm(next?.needed_output ?? [], (next ?? workflow.in_doubt)?.needed_by_sharers ?? []);
     const whose = next?.items ? `the reply to this one item, not as the step's whole list` : "the step's output";
     ask({
       title: `Record the write of “${step}” as applied?`,

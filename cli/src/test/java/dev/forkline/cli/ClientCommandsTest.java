@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -267,6 +268,40 @@ class ClientCommandsTest {
     assertThat(later.json().at("/steps/0/output").asInt()).isEqualTo(7);
     client("cancel", "carried").exits(0);
     client("cancel", "later").exits(0);
+  }
+
+  @Test
+  void aKeysHolderThatHasCarriedOnOrEndedStillNeedsWhatItsSharersRead() throws IOException {
+    String page =
+        "{id: wake, tool: page, args: {who: lost}, idempotency_key: db, idempotency_window: 1h";
+    String runbooks =
+        """
+        {kind: runbook, name: holder, steps: [%1$s, on_doubt: continue}, {id: consent, approval: {message: More}}]}
+        ---
+        {kind: runbook, name: sharer, steps: [%1$s}], output: "${{ steps.wake.incident }}"}
+        """;
+    client("apply", Files.writeString(directory.resolve("db.yaml"), runbooks.formatted(page)))
+        .exits(0);
+    client("run", "holder", "--id", "holder").exits(Exit.NEEDS_PERSON);
+    Supplier<Result> withNoOutput =
+        () -> client("resolve", "holder", "--step", "wake", "--attempt", 1, "--applied");
+
+    assertThat(withNoOutput.get().exits(Exit.REFUSED).err()).contains("/incident");
+    client("cancel", "holder").exits(0);
+    assertThat(withNoOutput.get().exits(Exit.REFUSED).err()).contains("/incident");
+
+    client(
+            "resolve",
+            "holder",
+            "--step",
+            "wake",
+            "--attempt",
+            1,
+            "--applied",
+            "--output",
+            "{\"incident\": 7}")
+        .exits(0);
+    client("run", "sharer").exits(0);
   }
 
   @Test

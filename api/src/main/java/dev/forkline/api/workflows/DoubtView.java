@@ -5,6 +5,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedFrom the workflow that sent it, if another did
  * @param args what this workflow sent; lists leave it out
  * @param restored set if it is the cluster of a backup that may have made the write
+ * @param neededBySharers only in a state that has no next step to tell of them
  */
 record DoubtView(
     String step,
@@ -21,8 +23,14 @@ record DoubtView(
     String reason,
     @Nullable String sharedFrom,
     @Nullable Json args,
-    @Nullable Boolean restored) {
+    @Nullable Boolean restored,
+    @Nullable List<String> neededBySharers) {
   static @Nullable DoubtView of(WorkflowKey key, @Nullable Phase phase) {
+    return of(key, phase, List.of());
+  }
+
+  private static @Nullable DoubtView of(
+      WorkflowKey key, @Nullable Phase phase, List<String> needed) {
     if (!(phase instanceof Phase.Doubting(var step, var doubt))) {
       return null;
     }
@@ -34,12 +42,20 @@ record DoubtView(
         doubt.reason(),
         sender.equals(key) ? null : sender.id(),
         doubt.args().equals(Json.NULL) ? null : doubt.args(),
-        doubt.restored());
+        doubt.restored(),
+        needed.isEmpty() ? null : needed);
   }
 
   /** An ended workflow shows a notice that a restore keeps back. */
   static @Nullable DoubtView of(Reply.Found found) {
-    return of(found.submission().key(), shownBy(found));
+    return of(found, List.of());
+  }
+
+  static @Nullable DoubtView of(Reply.Found found, List<String> neededBySharers) {
+    return of(
+        found.submission().key(),
+        shownBy(found),
+        found.remarks().next() == null ? neededBySharers : List.of());
   }
 
   static Phase shownBy(Reply.Found found) {

@@ -95,7 +95,7 @@ record WorkflowView(
         NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),
         WaitingView.of(progress.phase()),
-        DoubtView.of(found),
+        DoubtView.of(found, neededBySharers),
         Cancelled.of(progress.stop()),
         ended == null ? null : Instant.ofEpochMilli(ended.at()),
         ended == null ? null : ended.error(),

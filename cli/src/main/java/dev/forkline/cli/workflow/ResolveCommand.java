@@ -9,10 +9,13 @@ import dev.forkline.cli.remote.Inputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
+import dev.forkline.runbook.Json;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,9 +109,12 @@ public final class ResolveCommand extends WorkflowCommand {
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
     }
-    if (applied && !insists(verdict) && which.equals(doubt.path("step").asText())) {
-      List<String> missing =
-          NeededOutput.missing(WorkflowView.neededOutput(state).stream(), verdict.path("output"));
+    if (applied && !insists(verdict)) {
+      List<String> needed =
+          which.equals(doubt.path("step").asText())
+              ? WorkflowView.neededOutput(state)
+              : neededBySharers(cluster, state, which);
+      List<String> missing = NeededOutput.missing(needed.stream(), verdict.path("output"));
       if (!missing.isEmpty()) {
         throw new IllegalArgumentException(
             "This is read later of the write's output: %s. Give it with --output JSON, or add --force if the tool's reply lacks it too. Without it, a workflow may fail for good."
@@ -126,6 +132,41 @@ public final class ResolveCommand extends WorkflowCommand {
           gone.problem(),
           () -> terminal.line("It is resolved. The workflow's history has been dropped."));
     }
+  }
+
+  /** A state tells nothing of a step that has carried on, so this goes by the present runbooks. */
+  private List<String> neededBySharers(Cluster cluster, JsonNode state, String carriedOn)
+      throws InterruptedException {
+    if (!state.has("runbook")) {
+      return List.of();
+    }
+    JsonNode own = runbook(cluster, state.path("runbook").asText());
+    String tool =
+        own.path("steps")
+            .valueStream()
+            .filter(each -> each.path("id").asText().equals(carriedOn))
+            .filter(each -> each.has("idempotency_key"))
+            .map(each -> each.path("tool").asText())
+            .findFirst()
+            .orElse(null);
+    if (tool == null) {
+      return List.of();
+    }
+    var callers = new ArrayList<JsonNode>();
+    for (JsonNode listed : cluster.send(route("runbooks")).path("runbooks")) {
+      if (listed.path("tools").valueStream().map(JsonNode::asText).anyMatch(tool::equals)) {
+        callers.add(runbook(cluster, listed.path("name").asText()));
+      }
+    }
+    return NeededOutput.ofSharers(
+        Stream.of(Json.of(own)),
+        carriedOn,
+        _ -> callers.stream().filter(JsonNode::isObject).map(Json::of));
+  }
+
+  /** A missing node if it has been deleted. */
+  private JsonNode runbook(Cluster cluster, String name) throws InterruptedException {
+    return orNothingIfGone(() -> cluster.send(route("runbooks", name))).path("document");
   }
 
   /** Whether any committed step may have been in doubt: one that is not known to be a read. */
@@ -148,8 +189,8 @@ public final class ResolveCommand extends WorkflowCommand {
             .filter(tool -> !tool.path("effect").asText().equals("write"))
             .map(tool -> tool.path("name").asText())
             .collect(Collectors.toSet());
-    orNothingIfGone(() -> cluster.send(route("runbooks", state.path("runbook").asText())))
-        .at("/document/steps")
+    runbook(cluster, state.path("runbook").asText())
+        .path("steps")
         .valueStream()
         .filter(defined -> reads.contains(defined.path("tool").asText()))
         .forEach(read -> calls.remove(read.path("id").asText()));

@@ -78,8 +78,11 @@ final class WorkflowView {
 
   /** What is read later of the output of the write in doubt, here or by those who may share it. */
   static List<String> neededOutput(JsonNode state) {
-    return Stream.of("needed_output", "needed_by_sharers")
-        .flatMap(field -> state.path("next_step").path(field).valueStream())
+    return Stream.of(
+            "/next_step/needed_output",
+            "/next_step/needed_by_sharers",
+            "/in_doubt/needed_by_sharers")
+        .flatMap(field -> state.at(field).valueStream())
         .map(JsonNode::asText)
         .toList();
   }
@@ -179,7 +182,7 @@ final class WorkflowView {
       terminal.line("  " + resolve + " --not-applied");
       if (!needed.isEmpty()) {
         terminal.line(
-            (state.path("next_step").has("needed_by_sharers")
+            (state.path("next_step").has("needed_by_sharers") || doubt.has("needed_by_sharers")
                     ? "Runbooks that may share its key go on"
                     : "The runbook goes on")
                 + " to read this of the output: "
