@@ -14,6 +14,7 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a request about one workflow to its shard's leader, and on to any that one names. */
@@ -29,27 +30,40 @@ public final class Router {
   }
 
   public CompletableFuture<Reply> ask(Request request, long patienceMillis) {
+    return follow(request, each -> askLeader(each, patienceMillis));
+  }
+
+  static CompletableFuture<Reply> follow(
+      Request first, Function<Request, CompletableFuture<Reply>> leaders) {
     var answer = new CompletableFuture<Reply>();
-    send(request, null, patienceMillis, answer);
+    send(first, null, first instanceof Request.Get, leaders, answer);
     return answer;
   }
 
-  private void send(
+  private static void send(
       Request request,
       @Nullable Request then,
-      long patienceMillis,
+      boolean onlyReads,
+      Function<Request, CompletableFuture<Reply>> leaders,
       CompletableFuture<Reply> answer) {
-    Futures.within(answer, askLeader(request, patienceMillis))
+    Futures.within(answer, leaders.apply(request))
         .whenComplete(
             (reply, failure) -> {
               if (failure != null) {
                 answer.completeExceptionally(failure);
               } else if (reply instanceof Reply.Elsewhere(var next, var last)) {
-                send(next, last != null ? last : then, patienceMillis, answer);
+                send(next, last != null ? last : then, onlyReads, leaders, answer);
+              } else if (!onlyReads
+                  && request instanceof Request.Get get
+                  && get.waitMillis() > 0
+                  && reply instanceof Reply.Refused refused
+                  && refused.cause() == Reply.Cause.OVERLOADED) {
+                // The change has been made, and this refusal would say that it had no effect.
+                send(restOf(get, ClusterClock.monotonicMillis()), then, onlyReads, leaders, answer);
               } else if (then == null || reply instanceof Reply.Refused) {
                 answer.complete(reply);
               } else {
-                send(then, null, patienceMillis, answer);
+                send(then, null, onlyReads, leaders, answer);
               }
             });
   }
