@@ -149,6 +149,17 @@ class GreedyClientsTest {
     team.put("/runbooks/r", "steps: [{id: a, tool: echo}]" + "\n#".repeat(100_000)).expect(413);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"args: {a: '${{ %s }}'}", "if: '%s == 0'"})
+  void andForItsExpressions(String field) {
+    Client team = RIG.namespace();
+    String sum = "size([" + "input.a+1,".repeat(1_000) + "1])";
+    String runbook = "steps: [{id: a, tool: echo, %s}]";
+
+    team.put("/runbooks/r", runbook.formatted(field.formatted(sum))).expect(413);
+    team.put("/runbooks/r", runbook.formatted("args: {a: '" + sum + "'}")).expect(201);
+  }
+
   @Test
   void oneLargeTreeIsInHandAtATime() {
     Client team = RIG.namespace();

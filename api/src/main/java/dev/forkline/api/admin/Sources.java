@@ -3,15 +3,16 @@ package dev.forkline.api.admin;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ParsingTurns;
 import dev.forkline.api.http.ProblemException;
-import dev.forkline.api.http.TreeCost;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.TreeCost;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Reads the body of a definition, and refuses it with every mistake. */
@@ -21,14 +22,15 @@ final class Sources {
   static Json read(Document.Kind kind, String name, Exchange exchange, Namespace in) {
     byte[] body = exchange.bodyBytes();
     exchange.holdForTree(TreeCost.ofDefinition(body));
+    // Aliases and expressions can make it far larger. It is compiled to check it, and for use.
+    Consumer<Json> makeRoom = source -> exchange.holdForTree(2 * TreeCost.ofCompiled(source));
     Reading reading =
-        ParsingTurns.take(body, () -> Documents.readBody(kind, name, body, in.effects(), in::tool));
+        ParsingTurns.take(
+            body, () -> Documents.readBody(kind, name, body, in.effects(), in::tool, makeRoom));
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }
-    Json source = reading.documents().getFirst().source();
-    exchange.holdForTree(TreeCost.ofJson(source.bytes())); // Aliases can make it far larger.
-    return source;
+    return reading.documents().getFirst().source();
   }
 
   static ProblemException refusal(int status, String introduction, List<Problem> problems) {

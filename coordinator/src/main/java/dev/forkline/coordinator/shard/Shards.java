@@ -64,6 +64,8 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private final SideThreads side;
   private final StoreReaders readers = new StoreReaders();
   private final LongPolls polls = new LongPolls(Runtime.getRuntime().maxMemory());
+  private final LargeDefinitions definitions =
+      new LargeDefinitions(Runtime.getRuntime().maxMemory());
   private volatile long lagMillis;
   private volatile long commitDelayMillis;
   private volatile long tailDelayMillis;
@@ -267,6 +269,7 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
         node,
         leaders::get,
         new TermTime(node.admission(), side, seat),
+        definitions.open(),
         threads,
         readers);
   }

@@ -15,7 +15,9 @@ import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.StaleTime;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class Preparations {
   private final Context context;
   private final PreparationShelf shelf = new PreparationShelf();
   private final Turnout turnout = new Turnout();
+  private final Map<Name, Runnable> programHolds = new HashMap<>();
 
   Preparations(Services services) {
     this.services = services;
@@ -36,6 +39,15 @@ final class Preparations {
   /** Under an id that is taken, no submission could adopt anything. */
   Reply on(Request.Prepare request, boolean idIsTaken) {
     Program program = context.node.catalog().program(request.key().namespace(), request.runbook());
+    return Vetting.withRoomFor(
+        context,
+        request.key(),
+        program,
+        () -> judge(request, program, idIsTaken),
+        new Reply.Prepared(null));
+  }
+
+  private Reply judge(Request.Prepare request, @Nullable Program program, boolean idIsTaken) {
     Reply refusal =
         Vetting.refusal(
             context,
@@ -80,6 +92,7 @@ final class Preparations {
       var preparation =
           new Preparation(services, own, program, dueAt, turnout.odds(own), it -> review(name, it));
       shelf.put(name, preparation);
+      programHolds.put(name, context.node.programs().hold(request.key().namespace(), program));
       preparation.wake();
     }
   }
@@ -122,7 +135,7 @@ final class Preparations {
       turnout.learn(own.submission(), came);
     }
     if (own != null && came && own.isWanted() && own.isUseful()) {
-      shelf.remove(name);
+      remove(name);
       observe(own, Fate.ADOPTED);
       return own;
     }
@@ -164,13 +177,18 @@ final class Preparations {
   }
 
   private void drop(Name name, Fate fate) {
-    Preparation dropped = shelf.remove(name);
+    Preparation dropped = remove(name);
     if (dropped != null) {
       dropped.drop();
       if (!dropped.isClaimed()) {
         observe(dropped, fate);
       }
     }
+  }
+
+  private @Nullable Preparation remove(Name name) {
+    Optional.ofNullable(programHolds.remove(name)).ifPresent(Runnable::run);
+    return shelf.remove(name);
   }
 
   private void observe(Preparation preparation, Fate fate) {

@@ -29,6 +29,7 @@ final class Runs {
   private final Context context;
   private final Map<WorkflowKey, Run> live = new LinkedHashMap<>();
   private final Map<WorkflowKey, ParkedRun> parked = new HashMap<>();
+  private final Map<WorkflowKey, Runnable> programHolds = new HashMap<>();
 
   /** When each namespace's programs were logged, oldest first. Stores drop one unless renewed. */
   private final SequencedMap<String, Long> loggedAt = new LinkedHashMap<>();
@@ -112,6 +113,8 @@ final class Runs {
             .node
             .suspects()
             .surviving(key, () -> Optional.of(load.apply(program.get())), unloaded);
+    prefix.ifPresent(
+        _ -> programHolds.put(key, context.node.programs().hold(key.namespace(), program.get())));
     String cause = services.writes().whyParked(submission);
     if (prefix.isPresent() && cause != null) {
       park(submission, progress, prefix.get(), UnloadedProgram.UNREADABLE, cause);
@@ -175,6 +178,7 @@ final class Runs {
   private void remove(WorkflowKey key) {
     live.remove(key);
     parked.remove(key);
+    Optional.ofNullable(programHolds.remove(key)).ifPresent(Runnable::run);
     services.watchers().onEndCommitted(key);
   }
 

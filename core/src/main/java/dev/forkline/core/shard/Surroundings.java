@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.ProgramRoom;
 import dev.forkline.core.port.Timeshare;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.sharing.Commons;
@@ -25,7 +26,32 @@ public record Surroundings(
     Timeshare timeshare,
     @Nullable Commons commons,
     Consumer<Event> post,
-    Suspects suspects) {
+    Suspects suspects,
+    ProgramRoom programs) {
+  /** A node with room for any definitions. */
+  public Surroundings(
+      Catalog catalog,
+      Workers workers,
+      Admission admission,
+      Gate gate,
+      Planner planner,
+      Timeshare timeshare,
+      @Nullable Commons commons,
+      Consumer<Event> post,
+      Suspects suspects) {
+    this(
+        catalog,
+        workers,
+        admission,
+        gate,
+        planner,
+        timeshare,
+        commons,
+        post,
+        suspects,
+        ProgramRoom.BOUNDLESS);
+  }
+
   /** A node on which work takes no time. */
   public Surroundings(
       Catalog catalog,
@@ -51,12 +77,12 @@ public record Surroundings(
 
   public Surroundings sharingThrough(Commons others) {
     return new Surroundings(
-        catalog, workers, admission, gate, planner, timeshare, others, post, suspects);
+        catalog, workers, admission, gate, planner, timeshare, others, post, suspects, programs);
   }
 
   /** A node that parks the workflows which make its leaders throw. */
   public Surroundings suspecting(Suspects known) {
     return new Surroundings(
-        catalog, workers, admission, gate, planner, timeshare, commons, post, known);
+        catalog, workers, admission, gate, planner, timeshare, commons, post, known, programs);
   }
 }

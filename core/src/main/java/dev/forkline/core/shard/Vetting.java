@@ -17,10 +17,16 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what is wrong with a request to run a runbook, whatever the load. */
+/** Finds what is wrong with a request to run a runbook, apart from the load. */
 final class Vetting {
+  static final Reply NO_ROOM =
+      new Reply.Refused(
+          Reply.Cause.OVERLOADED,
+          "This runbook and its tools do not fit in the coordinator's memory for large definitions. Let the workflows of other large ones end, or give the coordinators more heap.");
+
   private Vetting() {}
 
   /** Null only if there is such a program, and it can run on this input. */
@@ -54,6 +60,21 @@ final class Vetting {
       return null;
     } catch (InvalidInputException e) {
       return invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** What judging and starting a program gives, which compiles it. Or else {@code noRoom}. */
+  static <T extends @Nullable Reply> T withRoomFor(
+      Context context, WorkflowKey key, @Nullable Program program, Supplier<T> work, T noRoom) {
+    Runnable letGo =
+        program == null ? () -> {} : context.node.programs().tryHold(key.namespace(), program);
+    if (letGo == null) {
+      return noRoom;
+    }
+    try {
+      return work.get();
+    } finally {
+      letGo.run();
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,11 +31,13 @@ public final class Documents {
   private static final String BODY = "body";
 
   private final Catalog catalog;
+  private final Consumer<Json> beforeCompiling;
   private final Map<String, Draft> defined = new HashMap<>();
   private final List<Document> documents = new ArrayList<>();
   private final List<Problem> problems = new ArrayList<>();
 
-  private Documents(Catalog catalog) {
+  private Documents(Catalog catalog, Consumer<Json> beforeCompiling) {
+    this.beforeCompiling = beforeCompiling;
     this.catalog = catalog;
   }
 
@@ -44,7 +47,7 @@ public final class Documents {
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
-    var reader = new Documents(catalog(parsed, knownTools));
+    var reader = new Documents(catalog(parsed, knownTools), _ -> {});
     for (Parsed file : parsed) {
       List<Draft> drafts = drafts(file);
       drafts.forEach(reader::check);
@@ -77,7 +80,18 @@ public final class Documents {
       byte[] body,
       Map<String, ToolEffect> knownTools,
       Function<String, @Nullable Tool> tools) {
-    var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true));
+    return readBody(kind, name, body, knownTools, tools, _ -> {});
+  }
+
+  /** The same, and {@code beforeCompiling} may refuse the document by throwing. */
+  public static Reading readBody(
+      Document.Kind kind,
+      String name,
+      byte[] body,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> tools,
+      Consumer<Json> beforeCompiling) {
+    var reader = new Documents(new Catalog(knownTools, knownTools.keySet(), true), beforeCompiling);
     Draft draft = only(Parsed.fromBody(new SourceFile(BODY, body)), reader.problems);
     if (draft != null) {
       reader.takeFromPath(draft, "kind", kind.word());
@@ -218,6 +232,7 @@ public final class Documents {
                   : "unknown kind " + TextNode.valueOf(draft.text("kind")) + ".",
               "Start it with kind: tool or kind: runbook."));
     } else if (source != null) {
+      beforeCompiling.accept(source);
       JsonNode root = draft.tree().root();
       List<Mistake> mistakes =
           kind == Document.Kind.TOOL ? Tool.check(root) : Runbook.check(root, catalog);

@@ -44,7 +44,7 @@ public final class JsonText {
 
   private JsonText() {}
 
-  static JsonParser parser(byte[] text) throws IOException {
+  public static JsonParser parser(byte[] text) throws IOException {
     return FACTORY.createParser(text);
   }
 

@@ -1,8 +1,13 @@
-package dev.forkline.api.http;
+package dev.forkline.runbook;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.forkline.runbook.Limits;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.json.JsonText;
+import java.io.IOException;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -14,6 +19,14 @@ public final class TreeCost {
   private static final int LIST_BYTES = 60;
   private static final int MEMBER_BYTES = 60;
   private static final int VALUE_BYTES = 24;
+
+  /** A compiled expression, and each of its operators, dots, commas and brackets. */
+  private static final int EXPRESSION_BYTES = 600;
+
+  private static final int OPERATOR_BYTES = 500;
+
+  /** Each step may have these, whose expressions need no placeholder around them. */
+  private static final Set<String> BARE_EXPRESSIONS = Set.of("if", "for_each", "until");
 
   /** A definition's reader keeps each value's line too, and then compiles it. */
   private static final int TREES_OF_A_DEFINITION = 3;
@@ -34,6 +47,31 @@ public final class TreeCost {
     String start = new String(text, 0, Math.min(text.length, 64), ISO_8859_1);
     long tree = of(text, JSON_START.matcher(start).lookingAt());
     return Math.min(TREES_OF_A_DEFINITION * tree, MOST_OF_A_DEFINITION);
+  }
+
+  /** What a definition takes once it is compiled, with its strings and its expressions. */
+  public static long ofCompiled(Json source) {
+    long bytes = source.size() + ofJson(source.bytes());
+    try (JsonParser parser = JsonText.parser(source.bytes())) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        if (token == JsonToken.VALUE_STRING) {
+          boolean bare = BARE_EXPRESSIONS.contains(String.valueOf(parser.currentName()));
+          bytes += bare ? ofExpression(parser.getText()) : ofPlaceholders(parser.getText());
+        }
+      }
+    } catch (IOException _) {
+      // Whoever compiles it will say what is wrong.
+    }
+    return bytes;
+  }
+
+  private static long ofPlaceholders(String text) {
+    return Placeholders.sourcesIn(text).stream().mapToLong(TreeCost::ofExpression).sum();
+  }
+
+  private static long ofExpression(String source) {
+    long operators = source.chars().filter(c -> "+-*/%<>=!&|?:.,([{".indexOf(c) >= 0).count();
+    return EXPRESSION_BYTES + OPERATOR_BYTES * operators;
   }
 
   private static long of(byte[] text, boolean json) {

@@ -1,0 +1,130 @@
+package dev.forkline.coordinator.shard;
+
+import dev.forkline.core.port.ProgramRoom;
+import dev.forkline.core.state.Program;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.TreeCost;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the large definitions that this node's leaders hold compiled, each counted once. A few of
+ * them can fill the heap between two of its readings. Small ones fill it slowly enough to be seen.
+ */
+final class LargeDefinitions {
+  private static final long LARGE_BYTES = 1 << 20;
+  private static final int MAX_WEIGHED = 4_096;
+
+  private record Definition(String digest, long bytes) {}
+
+  private final long maxBytes;
+  private final Map<String, Definition> weighed = new ConcurrentHashMap<>();
+  private final Map<Definition, Integer> holdsOfDefinition = new HashMap<>();
+  private final Map<String, Integer> holdsOfNamespace = new HashMap<>();
+  private long bytes;
+
+  LargeDefinitions(long heapBytes) {
+    maxBytes = heapBytes / 4;
+  }
+
+  /** What one leader holds. */
+  final class Account implements ProgramRoom {
+    private final Set<Hold> holds = new HashSet<>();
+
+    private static final class Hold {
+      final String namespace;
+      final List<Definition> definitions;
+
+      Hold(String namespace, List<Definition> definitions) {
+        this.namespace = namespace;
+        this.definitions = definitions;
+      }
+    }
+
+    @Override
+    public @Nullable Runnable tryHold(String namespace, Program program) {
+      List<Definition> large = largeIn(program);
+      if (large.isEmpty()) {
+        return () -> {};
+      }
+      synchronized (LargeDefinitions.this) {
+        return fits(namespace, large) ? take(new Hold(namespace, large)) : null;
+      }
+    }
+
+    @Override
+    public Runnable hold(String namespace, Program program) {
+      List<Definition> large = largeIn(program);
+      return large.isEmpty() ? () -> {} : take(new Hold(namespace, large));
+    }
+
+    /** Lets go of everything, also for a leader that met a bug half-way. */
+    void close() {
+      List.copyOf(holds).forEach(this::letGo);
+    }
+
+    private Runnable take(Hold hold) {
+      holds.add(hold);
+      count(hold.namespace, hold.definitions, 1);
+      return () -> letGo(hold);
+    }
+
+    private void letGo(Hold hold) {
+      if (holds.remove(hold)) {
+        count(hold.namespace, hold.definitions, -1);
+      }
+    }
+  }
+
+  Account open() {
+    return new Account();
+  }
+
+  /** The last fifth is for namespaces that hold nothing yet. */
+  private synchronized boolean fits(String namespace, List<Definition> definitions) {
+    long more =
+        definitions.stream()
+            .filter(definition -> !holdsOfDefinition.containsKey(definition))
+            .mapToLong(Definition::bytes)
+            .sum();
+    return more == 0
+        || bytes + more <= (holdsOfNamespace.containsKey(namespace) ? maxBytes / 5 * 4 : maxBytes);
+  }
+
+  private synchronized void count(String namespace, List<Definition> definitions, int change) {
+    add(holdsOfNamespace, namespace, change);
+    for (Definition definition : definitions) {
+      if (add(holdsOfDefinition, definition, change)) {
+        bytes += change * definition.bytes();
+      }
+    }
+  }
+
+  /** Returns whether that was the key's first hold, or its last. */
+  private static <K> boolean add(Map<K, Integer> holds, K key, int change) {
+    Integer now =
+        holds.merge(key, change, (before, more) -> before + more == 0 ? null : before + more);
+    return now == null || now == change;
+  }
+
+  private List<Definition> largeIn(Program program) {
+    return Stream.concat(Stream.of(program.runbook()), program.tools().values().stream())
+        .map(this::weigh)
+        .filter(definition -> definition.bytes() >= LARGE_BYTES)
+        .toList();
+  }
+
+  private Definition weigh(Json source) {
+    if (weighed.size() > MAX_WEIGHED) {
+      weighed.clear();
+    }
+    return weighed.computeIfAbsent(
+        source.digest(), digest -> new Definition(digest, TreeCost.ofCompiled(source)));
+  }
+}
