@@ -153,6 +153,23 @@ class SmallHeapTest {
   }
 
   @Test
+  void liveWorkflowsOfLargeRunbooks() {
+    // Each takes a ninth of the heap once it is compiled, and a namespace gets a fifth.
+    String runbook =
+        "[{id: ask, approval: {message: go}}, {id: a, tool: echo, args: {a: %s}}]"
+            .formatted(nests(700_000));
+    run("first", runbook, "{}");
+    insist(() -> team.put("/runbooks/second", "steps: " + runbook));
+
+    assertThat(team.put("/workflows/second", "{'runbook': 'second'}").detail(429))
+        .contains("large definitions");
+
+    insist(() -> team.post("/workflows/first/cancel", ""));
+    insist(() -> team.put("/workflows/second", "{'runbook': 'second'}"));
+    insist(() -> team.post("/workflows/second/cancel", ""));
+  }
+
+  @Test
   void deliveriesOfManySmallAlerts() {
     insist(() -> team.put("/alert-routes", "{'routes': [{'runbook': 'look'}]}"));
     String alert =

@@ -20,16 +20,16 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what is wrong with a request to run a runbook, apart from the load. */
+/** Finds what is wrong with a request to run a runbook, or whether it is too large for now. */
 final class Vetting {
-  static final Reply NO_ROOM =
+  private static final Reply NO_ROOM =
       new Reply.Refused(
           Reply.Cause.OVERLOADED,
           "This runbook and its tools do not fit in the coordinator's memory for large definitions. Let the workflows of other large ones end, or give the coordinators more heap.");
 
   private Vetting() {}
 
-  /** Null only if there is such a program, and it can run on this input. */
+  /** Null only if there is such a program, and it has room and can run on this input. */
   static @Nullable Reply refusal(
       Context context,
       WorkflowKey key,
@@ -37,14 +37,16 @@ final class Vetting {
       @Nullable Program program,
       Json input,
       @Nullable Integer rules) {
-    return context
-        .node
-        .suspects()
-        .surviving(
-            key,
-            () -> Optional.ofNullable(refusal(runbook, program, input, rules)),
-            cause -> Optional.of(bug(cause)))
-        .orElse(null);
+    Supplier<Optional<Reply>> judge =
+        () ->
+            context
+                .node
+                .suspects()
+                .surviving(
+                    key,
+                    () -> Optional.ofNullable(refusal(runbook, program, input, rules)),
+                    cause -> Optional.of(bug(cause)));
+    return withRoomFor(context, key, program, judge, Optional.of(NO_ROOM)).orElse(null);
   }
 
   private static @Nullable Reply refusal(
@@ -63,8 +65,8 @@ final class Vetting {
     }
   }
 
-  /** What judging and starting a program gives, which compiles it. Or else {@code noRoom}. */
-  static <T extends @Nullable Reply> T withRoomFor(
+  /** The result of work that compiles a program, or else {@code noRoom}. */
+  static <T> T withRoomFor(
       Context context, WorkflowKey key, @Nullable Program program, Supplier<T> work, T noRoom) {
     Runnable letGo =
         program == null ? () -> {} : context.node.programs().tryHold(key.namespace(), program);
