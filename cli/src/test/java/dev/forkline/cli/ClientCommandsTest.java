@@ -279,9 +279,9 @@ class ClientCommandsTest {
         {kind: runbook, name: holder, steps: [%1$s, on_doubt: continue}, {id: consent, approval: {message: More}}]}
         ---
         {kind: runbook, name: sharer, steps: [%1$s}], output: "${{ steps.wake.incident }}"}
-        """;
-    client("apply", Files.writeString(directory.resolve("db.yaml"), runbooks.formatted(page)))
-        .exits(0);
+        """
+            .formatted(page);
+    client("apply", Files.writeString(directory.resolve("db.yaml"), runbooks)).exits(0);
     client("run", "holder", "--id", "holder").exits(Exit.NEEDS_PERSON);
     Supplier<Result> withNoOutput =
         () -> client("resolve", "holder", "--step", "wake", "--attempt", 1, "--applied");
