@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,8 @@ final class FormerKeys {
     this.key = key;
     ownItems = items;
     former = new ScopeBindings(formerScope(own), own.outline(), own.position());
-    formerItems = forEach == null || own.dialect() != Dialect.REVISED ? items : listOf(forEach);
+    formerItems =
+        forEach == null || own.dialect() != Dialect.REVISED ? items : listOf(forEach, former);
     if (formerItems.size() != items.size()) {
       for (int place = 0; place < formerItems.size(); place++) {
         formerPlaces.putIfAbsent(formerItems.path(place), place);
@@ -57,9 +59,10 @@ final class FormerKeys {
     }
   }
 
-  private JsonNode listOf(Template forEach) {
+  /** A missing node if a workflow with these values would fail there. */
+  static JsonNode listOf(Template forEach, ScopeBindings bindings) {
     try {
-      return forEach.render(former);
+      return forEach.render(bindings);
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
     }
@@ -85,10 +88,11 @@ final class FormerKeys {
       keys.add(text);
       keys.add(withExponents(text, first));
     }
-    return keys.stream()
+    // A workflow that runs across the upgrade claims the revised spelling of its former values.
+    String across = KeySpeller.spell(key, original.in(Dialect.REVISED));
+    return Stream.concat(keys.stream(), Stream.ofNullable(across))
         .distinct()
-        .filter(it -> !it.equals(spelt.sharedKey()) && !spelt.respelt().containsValue(it))
-        .map(it -> new FormerKey(it, needsProof))
+        .map(it -> new FormerKey(it, needsProof || !keys.contains(it)))
         .toList();
   }
 
