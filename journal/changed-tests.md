@@ -95,3 +95,20 @@ A further reader, who wrote none of these changes, checked the next ones.
 | `StoredFormatTest` | Fixture 1 was written again by c462a9c, with a half-done `for_each`, which the test no longer skips. | Stricter. |
 | `RareAnswersTest`, an undone `apply` | It demanded the rule that caused F401. It now has both outcomes. | Stricter. |
 | `WorkerClocksTest` | It follows a new signature. A worker beside all coordinators speaks only for the earlier clock (F82). | As strict. |
+
+## The changes from adc051bf to ec7ce633
+
+A model that wrote none of them judged these by reading, and ran no test. The simulator's checks are unchanged. Two tests are weaker, and have not been tightened.
+
+| Test | What changed | Verdict, and why |
+| --- | --- | --- |
+| `OlderDoubtsTest`, a late resolve | It demands more writes than there were just before the resolve. It demanded exactly one more than before the upgrade. | **WEAKER.** The old check was right. A resend at the upgrade or the change of leader now passes, and so do two new pages. Count before the upgrade, and demand exactly one more. G4's story is unmarked, and a new one marks what remains. |
+| `HearingTest`, a deaf node | It recovers once all three members hear no worker, not two of three. | Rightly changed: the old answer was F407. But **WEAKER** in one case: nothing checks that a deaf node stops being deaf while a member is silent. Check `isDeaf` after `noneHeardBy(2)` first. |
+| `RareAnswersTest`, an undone `apply` | The undo follows a 409, not an unclear answer. | Rightly changed (F616). Both outcomes remain, and a new test demands that an unclear answer undoes nothing. |
+| `RotatedSecretTest` | Its leader gives each original a go-ahead. | Stricter (F25). The assertions are the same, and an original without one must not leave. |
+| `WriteAsGivenTest`, `KeyAcrossReleasesTest`, `RetryTimeTest` | One story in each lost its mark as a known bug. | Stricter. Their assertions are the same. New marked stories hold what remains of F25 and F74. |
+| `KeyOrderTest` | Arguments' names keep their order, which now makes a definition another. The mark of H12 moved to shared reads. | Rightly changed (H12). It still demands sorted names in the original dialect, and now that a stored definition keeps its digest and bytes. |
+| `StepsTest`, `ItemErrorTest`, `ResumeTest`, `GuessingTest`, `PagesTest`, `TestCommandTest`, `ApiCallStories` | They expect arguments' names as written, not sorted. | Rightly changed (H12). The values are the same, and each still compares exact text. |
+| `LateCopiesTest`, `ServerTest`, `FingerprintsTest`, `FormerKeysTest` | Their set-up moved into methods. | As strict. |
+| The promises checker's clients | All tries of a repeated `PUT` or `DELETE` carry one `Forkline-Request` id. | Rightly changed: only such tries are promised not to undo a later change. The rules are the same, but they no longer meet those changes without an id. |
+| Planted `share-across-namespaces` | It follows a line that was split. | As strict. It plants the same bug, and every planted patch still applies. |
