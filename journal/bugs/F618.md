@@ -7,4 +7,4 @@ Found by a tester of the fixes, a model. It came with [F612](F612.md).
 - **Fix.** `Router` then asks again with no wait.
 - **Test.** `FollowUpTest`, which failed without the fix.
 - **Cost.** Such an answer may still show the doubt.
-- **Open.** In a bulk resolve, the sharer's row still gets that error, though it is resolved. Asking again with no wait in `BulkResolution.answer` passed on real nodes, but was too late for the release. Its test in `BulkGapsTest` is expected to fail.
+- **In bulk.** A sharer's row is asked for again with no wait. `BulkGapsTest` was marked as failing until then.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.testkit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,13 +22,11 @@ class BulkGapsTest {
   }
 
   @Test
-  @KnownBug("F617")
   void soDoesOneThatIsStillLive() {
     assertThat(errorsOnceCarriedOn(", {id: nap, wait: 1h}")).hasSize(1);
   }
 
   @Test
-  @KnownBug("F618")
   void aSharerWhoseLeaderHasNoPlaceForAWaitIsNotShownAsRefused() {
     team.put("/runbooks/wakes", "steps: [{%s}]".formatted(SHARED)).expect(201);
     team.run("sender", "wakes");

@@ -121,7 +121,13 @@ final class BulkResolution {
         && DoubtView.shownBy(found) instanceof Phase.Doubting(var step, var doubt)
         && step.equals(request.step())
         && doubt.attempt() == request.attempt())) {
-      return new Entry(place, request, null, 0, List.of(), null);
+      // A state shows one doubt at most, and a step that has carried on may have another.
+      List<String> needed =
+          checkedOutput != null && reply instanceof Reply.Found other
+              ? NeededOutput.ofSharers(
+                  other, request.step(), exchange.coordinator().catalog().state())
+              : List.of();
+      return new Entry(place, request, null, 0, needed, null);
     }
     var needed = new ArrayList<String>();
     if (checkedOutput != null) {
@@ -171,10 +177,15 @@ final class BulkResolution {
       int status = word.unavailable() != null ? 503 : 409;
       return BulkItem.refused(key, new ProblemException(status, word.error()));
     }
-    return Bulk.send(
-        exchange,
-        new Request.Get(
-            key, Integer.MAX_VALUE, SHARER_WAIT_MILLIS, Status.IN_DOUBT, entry.committed()));
+    BulkItem awaited =
+        Bulk.send(
+            exchange,
+            new Request.Get(
+                key, Integer.MAX_VALUE, SHARER_WAIT_MILLIS, Status.IN_DOUBT, entry.committed()));
+    // Its leader may have no place for a wait, which is no refusal of the word.
+    return awaited.error() != null && awaited.unavailable() == null
+        ? Bulk.send(exchange, Bulk.withoutSteps(key))
+        : awaited;
   }
 
   private static BulkItem refusal(WorkflowKey key, String reason) {
