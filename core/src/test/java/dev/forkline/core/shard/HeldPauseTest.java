@@ -11,6 +11,7 @@ import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.DeskEffect;
 import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,18 @@ class HeldPauseTest {
     assertRetriedAt(endsAt);
     atWorker(new DeskEvent.TimePassed());
     assertThat(desk.remembered()).isZero();
+  }
+
+  @Test
+  @KnownBug("F216")
+  void anEarlyReadsOutlastsItsLeaderAndItsWorker() {
+    refuseAnEarlyRead(true, 30_000);
+    long endsAt = story.now() + 30_000;
+
+    story.failOver(); // The worker has restarted too, and holds nothing.
+    story.reply("slow", "1");
+
+    assertRetriedAt(endsAt);
   }
 
   @Test
