@@ -66,6 +66,38 @@ class RotatedSecretTest extends Rig {
     assertThat(server.seen).noneMatch(seen -> seen.body().contains("second-key"));
   }
 
+  @Test
+  void itLeavesInEachRoundOfAChangeOfTheClustersToken() throws Exception {
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(502, "");
+    putSecret("KEY", "first-key");
+    Uplink.Fingerprint fingerprint = sendOriginal(tool);
+    CallId original = fingerprint.original();
+    leader.outcomeOf(original);
+    String old = StandInLeader.TOKEN;
+    String next = "the-next-cluster-token";
+
+    for (String tokens : List.of(old + "\n" + next, next + "\n" + old, next)) {
+      worker.close();
+      leader.close();
+      leader = new StandInLeader("c1", tokens);
+      worker = leader.startWorker(new Secrets(directory, Map.of()), tokens);
+      leader.read(tool("read"), "{}"); // It takes the original's number.
+      leader.send(new Downlink.Compare(fingerprint));
+      putSecret("KEY", "second-key");
+      assertThat(resend(tool, original)).asString().contains("Rejected", "has changed");
+      putSecret("KEY", "first-key");
+
+      assertThat(resend(tool, original)).isInstanceOf(Outcome.Unknown.class);
+      CallId again = leader.release(tool, "{}", call -> call.asResend().like(original));
+      fingerprint = (Uplink.Fingerprint) nextFingerprint(leader);
+      leader.outcomeOf(again);
+    }
+
+    assertThat(server.seen).filteredOn(seen -> seen.body().contains("first-key")).hasSize(7);
+    assertThat(server.seen).noneMatch(seen -> seen.body().contains("second-key"));
+  }
+
   /** The original may never have left, and the write can then be sent anew. */
   @Test
   void itDoesNotLeaveAWorkerThatDoesNotKnowTheOriginal() throws Exception {

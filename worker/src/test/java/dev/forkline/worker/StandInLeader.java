@@ -58,8 +58,12 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   private long calls;
 
   StandInLeader(String id) throws IOException {
+    this(id, TOKEN);
+  }
+
+  StandInLeader(String id, String tokens) throws IOException {
     network =
-        new Network(new Peer(id, Role.COORDINATOR, "a", Incarnations.current()), TOKEN, null, 1);
+        new Network(new Peer(id, Role.COORDINATOR, "a", Incarnations.current()), tokens, null, 1);
     address = network.listen(Address.parse("0"), this);
   }
 
@@ -74,9 +78,13 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
   }
 
   Worker startWorker(Secrets secrets) {
+    return startWorker(secrets, TOKEN);
+  }
+
+  Worker startWorker(Secrets secrets, String tokens) {
     var duties = new NodeConfig.Worker(null, 1);
     return Worker.start(
-        "w0", new NodeConfig("w0", "a", List.of(address), TOKEN, null, duties), secrets);
+        "w0", new NodeConfig("w0", "a", List.of(address), tokens, null, duties), secrets);
   }
 
   /** Starts worker {@code w1} in a process of its own. */

@@ -11,6 +11,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.transport.ClusterTokens;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,12 +25,15 @@ public final class Originals {
 
   private final Cache<CallId, String> digests =
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
-  private final HashFunction keyed;
+  private final HashFunction presented;
+  private final List<HashFunction> accepted;
   private final Consumer<Uplink.Fingerprint> announce;
 
   /** {@code announce} hears of each attempt before it leaves, on any thread. */
-  public Originals(String clusterToken, Consumer<Uplink.Fingerprint> announce) {
-    keyed = Hashing.hmacSha256(("fingerprints " + clusterToken).getBytes(UTF_8));
+  public Originals(String clusterTokens, Consumer<Uplink.Fingerprint> announce) {
+    var tokens = new ClusterTokens(clusterTokens);
+    presented = keyedBy(tokens.presented());
+    accepted = tokens.accepted().stream().map(Originals::keyedBy).toList();
     this.announce = announce;
   }
 
@@ -56,15 +60,7 @@ public final class Originals {
     if (original == null) {
       return;
     }
-    String digest =
-        keyed
-            .newHasher()
-            .putString(String.valueOf(call.idempotencyKey()), UTF_8)
-            .putInt(request.body().length)
-            .putBytes(request.body())
-            .putString(request.target(), UTF_8)
-            .hash()
-            .toString();
+    String digest = digest(presented, call, request);
     if (original.equals(call.id())) {
       digests.put(original, digest);
     }
@@ -74,11 +70,29 @@ public final class Originals {
       throw new IOException(
           "its worker cannot compare it with an earlier attempt, so did not send it");
     }
-    if (!digest.equals(sent)) {
+    if (!digest.equals(sent)
+        && accepted.stream().noneMatch(keyed -> digest(keyed, call, request).equals(sent))) {
       throw new RequestException(
           "an earlier attempt's outcome is unknown, and a secret in its request has changed since, so it was not sent again",
           false);
     }
+    // The token that keyed the earlier digest may be on its way out.
+    digests.put(original, digest);
     announce.accept(new Uplink.Fingerprint(original, digest));
+  }
+
+  private static HashFunction keyedBy(String token) {
+    return Hashing.hmacSha256(("fingerprints " + token).getBytes(UTF_8));
+  }
+
+  private static String digest(HashFunction keyed, ToolCall call, Request request) {
+    return keyed
+        .newHasher()
+        .putString(String.valueOf(call.idempotencyKey()), UTF_8)
+        .putInt(request.body().length)
+        .putBytes(request.body())
+        .putString(request.target(), UTF_8)
+        .hash()
+        .toString();
   }
 }
