@@ -98,7 +98,7 @@ A further reader, who wrote none of these changes, checked the next ones.
 
 ## The changes from adc051bf to ec7ce633
 
-A model that wrote none of them judged these by reading, and ran no test. The simulator's checks are unchanged. Two tests are weaker, and have not been tightened.
+A model that wrote none of them judged these by reading, and ran no test. The simulator's checks are unchanged. Two tests were weaker, and were then tightened as it advised.
 
 | Test | What changed | Verdict, and why |
 | --- | --- | --- |

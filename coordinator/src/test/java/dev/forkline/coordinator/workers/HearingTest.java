@@ -99,6 +99,9 @@ class HearingTest {
     hearing.judge(heardElsewhere);
     assertThat(hearing.isDeaf()).isTrue();
 
+    hearing.judge(noneHeardBy(2));
+    assertThat(hearing.isDeaf()).isFalse();
+
     hearing.judge(noneHeardBy(3));
     assertThat(pool.isCutOff()).isFalse();
     assertThat(hearing.isDeaf()).isFalse();

@@ -179,11 +179,13 @@ class OlderDoubtsTest {
 
   private void assertALateResolveSwallowsNoPage() {
     story.endWrite(LOST);
+    int attempts = story.writes.size();
     story.stage.format = Formats.THIRD;
     story.passUnnoticed(HOUR);
     story.failOver();
 
     assertThat(pagesAfterAResolve()).isTrue();
+    assertThat(story.writes).hasSize(attempts + 1);
   }
 
   @Test
