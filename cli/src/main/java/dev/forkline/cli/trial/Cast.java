@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNullElse;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.runbook.Endpoint;
+import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.ExpressionException;
 import dev.forkline.runbook.tool.RequestException;
+import dev.forkline.runbook.tool.Requests;
+import dev.forkline.runbook.tool.ToolReply;
 import dev.forkline.worker.call.Caller;
 import dev.forkline.worker.call.Paging;
 import dev.forkline.worker.call.Verdicts;
@@ -37,6 +41,9 @@ final class Cast {
   /** Notices share one list of replies, under a name that no step can have. */
   private static final String NOTICES = "";
 
+  /** A worker draws one for each attempt at a job. */
+  private static final String JOB_KEY = "00000000-0000-4000-8000-000000000000";
+
   private final Scenario scenario;
   private final Map<String, BitSet> used = new HashMap<>();
 
@@ -48,21 +55,29 @@ final class Cast {
   Outcome answer(ToolCall call) {
     Tool tool = Tool.of(call.tool());
     Dialect dialect = Dialect.of(call.rules());
-    Endpoint.Pages pages = tool.endpoint().pages();
-    Json args = tool.spell(call.args());
+    Job job = tool.endpoint().job();
+    Endpoint fetch = job == null ? null : job.fetch();
+    Tool answering = fetch == null ? tool : tool.through(fetch);
+    Endpoint.Pages pages = answering.endpoint().pages();
+    Json firstArgs = tool.spell(call.args());
+    Json args = firstArgs;
     boolean write = tool.effect() == ToolEffect.WRITE;
     Keyring keyring = new Secrets(null, Map.of()).keyring("");
     var paging =
-        new Paging(new Verdicts(tool, dialect, args, null, write, call.resend() != null, keyring));
+        new Paging(
+            new Verdicts(answering, dialect, args, null, write, call.resend() != null, keyring));
     while (true) {
       try {
         // Only to learn whether the arguments can be sent at all.
-        var _ = Caller.request(call, tool, args, _ -> "secret");
+        var _ =
+            job == null
+                ? Caller.request(call, tool, args, _ -> "secret")
+                : Requests.build(tool, dialect, firstArgs, JOB_KEY, _ -> "secret");
       } catch (RequestException e) {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }
       Cue.Answer reply = reply(call.step(), args);
-      Outcome outcome = judge(reply, paging.verdicts());
+      Outcome outcome = judge(reply, paging.verdicts(), fetch != null);
       if (pages == null
           || !(reply instanceof Cue.Http http)
           || !(outcome instanceof Outcome.Succeeded page)) {
@@ -82,13 +97,24 @@ final class Cast {
     return new Ending.Replied(reply.status(), EmptyHttpHeaders.INSTANCE, reply.body(), false);
   }
 
-  private static Outcome judge(Cue.Answer reply, Verdicts verdicts) {
+  private static Outcome judge(Cue.Answer reply, Verdicts verdicts, boolean fetched) {
     return switch (reply) {
       case Cue.Output(var value) -> new Outcome.Succeeded(value, null);
       case Cue.Failure(var reason) -> new Outcome.Rejected(reason, false);
-      case Cue.Http http -> verdicts.of(replied(http));
+      case Cue.Http http -> judge(verdicts.read(replied(http)), verdicts, fetched);
       case Cue.Silence _, Cue.Decision _ -> verdicts.of(new Ending.TimedOut());
     };
+  }
+
+  private static Outcome judge(ToolReply reply, Verdicts verdicts, boolean fetched) {
+    if (verdicts.tool().mcpTool() == null || reply.status() != 500) {
+      return fetched ? verdicts.ofFetch(reply) : verdicts.of(reply);
+    }
+    try {
+      return verdicts.ofMcpError(reply);
+    } catch (ExpressionException e) {
+      return Verdicts.unreadable(e);
+    }
   }
 
   /** The reply to an approval; null if the test gives none. */

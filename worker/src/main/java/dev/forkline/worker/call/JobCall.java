@@ -11,7 +11,6 @@ import dev.forkline.core.job.JobNews;
 import dev.forkline.core.job.JobRequest;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
-import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Job;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
@@ -162,7 +161,7 @@ final class JobCall implements JobMachine.Shell {
                   pass,
                   new Verdicts(asked, dialect, args, false, used),
                   ofPage -> Requests.build(asked, dialect, ofPage, key, id, used::get),
-                  request == JobRequest.FETCH ? this::fetched : this::read,
+                  request == JobRequest.FETCH ? Verdicts::fetched : this::read,
                   sendBy,
                   timeoutAt),
               this::ended);
@@ -183,17 +182,6 @@ final class JobCall implements JobMachine.Shell {
       return outcome instanceof Outcome.Succeeded
           ? new JobNews.Over(outcome)
           : new JobNews.Trouble(outcome);
-    }
-
-    /**
-     * An {@code outcome} that takes a 404 for an answer may be meant for the cancel. A result that
-     * has expired must not pass for an empty one, unless the output is written for that.
-     */
-    private Outcome fetched(Verdicts verdicts, ToolReply reply) {
-      Endpoint.OnReply output = verdicts.tool().endpoint().output();
-      return reply.isSuccess() || (output != null && output.readsStatus())
-          ? verdicts.success(reply)
-          : rejected("the job's result could not be fetched: " + verdicts.describe(reply));
     }
 
     private Outcome read(Verdicts verdicts, ToolReply reply) {

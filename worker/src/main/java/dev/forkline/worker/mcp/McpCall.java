@@ -107,14 +107,7 @@ final class McpCall {
     byte[] body = output(result);
     boolean failed = Boolean.TRUE.equals(result.get("isError"));
     var reply = new ToolReply(failed ? 500 : 200, _ -> null, payload(body), body);
-    if (!failed || verdicts.isJudged(reply)) {
-      return verdicts.of(reply);
-    }
-    String why =
-        "the tool reports an error: "
-            + verdicts.quote(new String(verdicts.keyring().scrub(body), UTF_8));
-    // The tool ran, and nothing says how far it got.
-    return verdicts.write() ? new Outcome.Unknown(why, 0) : new Outcome.Rejected(why, false);
+    return failed ? verdicts.ofMcpError(reply) : verdicts.of(reply);
   }
 
   /** The structured content, or else a lone text (as JSON, if it is an object or list), or all. */
