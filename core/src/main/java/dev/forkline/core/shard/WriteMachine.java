@@ -328,28 +328,36 @@ final class WriteMachine {
           when hasOneUnknownAttempt() && stage instanceof Write.Stage.InDoubt ->
           stage = new Write.Stage.InDoubt(reason);
       case Outcome.NotApplied(var reason, long pause, _) when decides ->
-          retry(call, reason, pause, now);
+          retry(call, refusal(reason, current), pause, now);
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides -> sendAt(now, isUnsure() ? NOT_RESENT : NOT_SENT);
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
         if (conflict && isResend()) {
-          retry(call, reason, 0, now);
+          retry(call, refusal(reason, current), 0, now);
         } else {
-          giveUp(current ? reason : "its tool's refusal came late: " + reason);
+          giveUp(refusal(current ? reason : "its tool's refusal came late: " + reason, current));
         }
       }
       case Outcome.Unknown _, Outcome.NotApplied _, Outcome.NotSent _, Outcome.Rejected _ -> {}
     }
     if (first) {
-      heedPause(call, Pause.in(outcome), now);
+      heedPause(call, outcome, current, now);
     }
   }
 
+  /** Alone, one attempt's refusal would read as proof that the write was not applied. */
+  private String refusal(String reason, boolean ofLatest) {
+    String other = ofLatest ? "an earlier" : "another";
+    return isUnsure() ? reason + "; " + other + " attempt may have been applied" : reason;
+  }
+
   /** A resend may have fallen due while the attempt that got this refusal was open. */
-  private void heedPause(CallId call, @Nullable Pause pause, long now) {
+  private void heedPause(CallId call, Outcome outcome, boolean current, long now) {
+    Pause pause = Pause.in(outcome);
     if (pause != null && stage instanceof Write.Stage.Due due && due.at() < pause.endsAt(now)) {
       retryUntil += Math.max(0, now - due.at()); // The wait for this report was the cluster's.
-      retry(call, pause.reason(), pause.millis(), now);
+      boolean refused = outcome instanceof Outcome.NotApplied;
+      retry(call, refused ? refusal(pause.reason(), current) : pause.reason(), pause.millis(), now);
     }
   }
 
@@ -430,10 +438,12 @@ final class WriteMachine {
 
   /**
    * A person's cancel does not say whether the cluster of a backup made the write. Nothing turns on
-   * that, unless others share its key: they must not be told that it was not applied.
+   * that, unless others share its key: they must not be told that it was not applied. Nor does it
+   * settle a step's write that the backup itself shows may have been applied.
    */
   void halt(boolean byPerson, boolean keyed, long now) {
-    clearedFor = byPerson && !keyed ? restoreId() : clearedFor;
+    boolean decides = byPerson && !keyed && (detached || !isUnsure());
+    clearedFor = decides ? restoreId() : clearedFor;
     halted = true;
     review(now);
   }

@@ -8,9 +8,11 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -121,6 +123,44 @@ class RestoreTest {
     story.ask(new Request.Cancel(Story.key("a"), "test"));
     assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
     assertThat(story.writes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", on_doubt: continue"})
+  void aCancelDecidesNothingAboutAWriteThatWasWithAWorker(String options) {
+    var story = new Story("steps: [{id: act, tool: page%s}]".formatted(options));
+    story.submit("a");
+    story.restore(story.batches.size());
+
+    story.ask(new Request.Cancel(Story.key("a"), "test"));
+    assertThat(story.doubt("a").restored()).isTrue();
+    story.failOver();
+    assertThat(story.doubt("a").restored()).isTrue();
+
+    story.resolve("a", "act", story.doubt("a").attempt(), null, false);
+    assertThat(story.status("a")).isEqualTo(Status.CANCELLED);
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("F321")
+  void aWriteThatStaysHeldSharesNoLaterWriteWhoseWindowIsOver() {
+    var story =
+        new Story("steps: [{id: act, tool: page, idempotency_key: k, idempotency_window: 5s}]");
+    story.stage.heldRunbook = "story";
+    story.submit("held");
+    story.restore(story.batches.size());
+    story.pass(1000);
+    Json input = Story.json("{}");
+    story.ask(
+        new Request.Submit(Story.key("later"), "story-2", input, Mode.SERIAL, false, "", null));
+    story.endWrite(DONE);
+    story.pass(20_000);
+
+    story.stage.heldRunbook = null;
+    story.pass(1000);
+
+    assertThat(story.status("held")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test
