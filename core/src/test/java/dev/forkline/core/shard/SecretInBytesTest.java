@@ -47,7 +47,8 @@ class SecretInBytesTest {
 
     story.endWrite(new Outcome.Rejected("a secret has changed", false));
 
-    assertThat(story.doubt("a").reason()).isEqualTo("a secret has changed");
+    assertThat(story.doubt("a").reason())
+        .isEqualTo("a secret has changed; an earlier attempt may have been applied");
   }
 
   @Test
