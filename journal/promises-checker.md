@@ -54,3 +54,16 @@ The first whole run with a verdict was seed 3001 at 1bf9268b: three coordinators
 | V51 | 1 | Probably the rig. It repeats a definition without `Forkline-Request`, and a try that had timed out seems to have landed late. That sequence was reproduced, and holds with the header. |
 | V58 | 1 | Probably a cold worker, which sent a write 2.7 s late. Not reproduced. |
 | V54, V73, V89, V130, V132 | 2, 4, 7, 3, 77 | Not traced. All are about time, and the rig's own clients lagged by up to 23 s. |
+
+A tester ran seed 4001 at adc051bf: four coordinators, `--deadly`, 47 of 53 episodes and every epilogue, on nine cores that it filled. The rig then sent `Forkline-Request`, and V51 passed.
+Of the rules, 132 passed, 3 had no case and 4 failed. None that failed is about a lost workflow or a repeated write.
+
+| Rule | Violations | Cause |
+| --- | --- | --- |
+| V54 | 3 | The product: a cold, busy worker stretches time-outs ([P1](bugs/P1.md)). |
+| V55 | 1 | Probably the rig, which allows only for a pause of the worker that got the 429. |
+| V89 | 2 | The rig, which charges a whole backoff where less of `retry_for` was left. |
+| V132 | 5; 3 | The rig, for a node that took over 15 s to listen. The product, whose 503s took up to 14 s after every coordinator had restarted; that was not reproduced. |
+
+Seed 4002 had no faults. V54 and V73 failed once each in its first seconds, for P1's reason, and 117 rules passed.
+One lead is not followed: in seed 4001, a node that was a minute old refused submissions for about 5 s as if its 1,200 MB of heap were full. V133 excused that, since the refusals made the cluster look unwell.
