@@ -11,6 +11,7 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.Workflow;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,6 +67,23 @@ abstract class JobStories extends Story {
     assertThat(search.calls())
         .extracting(Call::body)
         .containsSubsequence("{\"cancel\":\"slow\"}", "{\"query\":\"quick\"}");
+  }
+
+  @Test
+  @KnownBug("F115")
+  void aPollsRetryAfterOutlastsItsStepsTimeout() {
+    Tool search = search("");
+    search.answers(
+        call -> call.args().has("poll") ? Reply.status(429).with("Retry-After", 60) : answer(call));
+    Workflow workflow =
+        start(runbook("steps: [{id: 'a', tool: '%s', timeout: '2s', args: {query: 'q'}}]", search));
+    await("a poll is refused").until(() -> !sent(search, "poll").isEmpty());
+    int submitted = sent(search, "query").size();
+
+    pause(5_000);
+    workflow.cancel();
+
+    assertThat(sent(search, "query")).hasSize(submitted);
   }
 
   @Test
