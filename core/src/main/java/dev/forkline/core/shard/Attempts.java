@@ -29,6 +29,10 @@ final class Attempts {
   private final Map<CallId, Lease> strays = new LinkedHashMap<>();
 
   private final Map<WorkerId, List<CallId>> toForget = new LinkedHashMap<>();
+
+  /** The open reads and strays whose workers were told to drop them, and may not have heard. */
+  private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
+
   private final Alarms.Alarm forgetting;
   private boolean adopting;
 
@@ -59,7 +63,7 @@ final class Attempts {
       var target = new Gate.Target(read.namespace(), "", Tool.of(read.tool()), Json.NULL);
       Gate.Permit permit = context.node.gate().adopted(target, context.now());
       var place = context.allowances.place(read.namespace(), target.tool(), worker);
-      var lease = new Lease(context, permit, place, () -> strays.remove(id));
+      var lease = new Lease(context, permit, place, () -> onStrayExpired(id));
       lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
       strays.put(id, lease);
     }
@@ -112,7 +116,13 @@ final class Attempts {
     onDropped(attempt.id, new Outcome.NotSent(), 0);
   }
 
+  private void onStrayExpired(CallId id) {
+    strays.remove(id);
+    unwanted.remove(id);
+  }
+
   private @Nullable Attempt close(CallId id, Outcome outcome, long tookMillis) {
+    unwanted.remove(id);
     Lease stray = strays.remove(id);
     if (stray != null) {
       stray.end(outcome, tookMillis);
@@ -147,6 +157,16 @@ final class Attempts {
     }
   }
 
+  /** An order is lost while its worker has no link, and a job would then run to its time-out. */
+  void onJoined(WorkerId worker) {
+    unwanted.forEach(
+        (id, holder) -> {
+          if (holder.equals(worker)) {
+            forget(worker, id);
+          }
+        });
+  }
+
   /** Cancels a read or drops its result, in one message a worker with all the others. */
   void forget(WorkerId worker, CallId id) {
     toForget.computeIfAbsent(worker, _ -> new ArrayList<>()).add(id);
@@ -154,7 +174,11 @@ final class Attempts {
   }
 
   private void sendForgets() {
-    toForget.forEach((worker, calls) -> context.send(worker, new ToWorker.Forget(calls)));
+    toForget.forEach(
+        (worker, calls) -> {
+          calls.stream().filter(this::isOpen).forEach(id -> unwanted.put(id, worker));
+          context.send(worker, new ToWorker.Forget(calls));
+        });
     toForget.clear();
   }
 

@@ -110,7 +110,10 @@ public final class Leader {
       case Event.GuardAsked() -> keepersLog.serve();
       case Event.RanAside(long ticket) -> context.ranAside(ticket);
       case Event.SharingChanged(long search) -> context.sharers.onChanged(search);
-      case Event.WorkerJoined(var worker) -> adoption.onJoined(worker);
+      case Event.WorkerJoined(var worker) -> {
+        attempts.onJoined(worker);
+        adoption.onJoined(worker);
+      }
       case Event.WorkerLost(var worker) -> {
         attempts.onLost(worker);
         writes.onLost(worker);

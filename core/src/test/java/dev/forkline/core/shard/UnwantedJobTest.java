@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.ToWorker;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A job becomes unwanted while its worker has no link, so the order to drop it is lost. */
@@ -34,7 +33,6 @@ class UnwantedJobTest {
   }
 
   @Test
-  @KnownBug("F116")
   void itsWorkerIsToldAgainWhenItRejoins() {
     ToWorker.Read wrong = refuteAGuessUnheard();
 
