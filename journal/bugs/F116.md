@@ -7,3 +7,4 @@ Found by a tester of the core.
 - **Fix.** The leader remembers which open reads it has told a worker to drop, and tells it again when it rejoins.
 - **Test.** `UnwantedJobTest`, which failed before.
 - **Cost.** One map entry for each unwanted read, until it ends.
+- **Case.** The tester's script holds, 1 run of 1: both jobs were cancelled 2.1 s after their worker woke.
