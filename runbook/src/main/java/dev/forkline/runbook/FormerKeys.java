@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +38,7 @@ final class FormerKeys {
     this.key = key;
     ownItems = items;
     former = new ScopeBindings(formerScope(own), own.outline(), own.position());
-    formerItems =
-        forEach == null || own.dialect() != Dialect.REVISED ? items : listOf(forEach, former);
+    formerItems = forEach == null || own.dialect() != Dialect.REVISED ? items : listOf(forEach);
     if (formerItems.size() != items.size()) {
       for (int place = 0; place < formerItems.size(); place++) {
         formerPlaces.putIfAbsent(formerItems.path(place), place);
@@ -59,10 +57,9 @@ final class FormerKeys {
     }
   }
 
-  /** A missing node if a workflow with these values would fail there. */
-  static JsonNode listOf(Template forEach, ScopeBindings bindings) {
+  private JsonNode listOf(Template forEach) {
     try {
-      return forEach.render(bindings);
+      return forEach.render(former);
     } catch (ExpressionException e) {
       return MissingNode.getInstance();
     }
@@ -88,11 +85,10 @@ final class FormerKeys {
       keys.add(text);
       keys.add(withExponents(text, first));
     }
-    // A workflow that runs across the upgrade claims the revised spelling of its former values.
-    String across = KeySpeller.spell(key, original.in(Dialect.REVISED));
-    return Stream.concat(keys.stream(), Stream.ofNullable(across))
+    return keys.stream()
         .distinct()
-        .map(it -> new FormerKey(it, needsProof || !keys.contains(it)))
+        .filter(it -> !it.equals(spelt.sharedKey()) && !spelt.respelt().containsValue(it))
+        .map(it -> new FormerKey(it, needsProof))
         .toList();
   }
 

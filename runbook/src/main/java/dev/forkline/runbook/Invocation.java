@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedKey the value of the step's {@code idempotency_key}, if it has one
  * @param respelt that value in each other dialect that gives another
  * @param wasCoarser whether the earlier dialects may give that value for other keys too
- * @param inferred what else workflows on the other side of an upgrade may make of it
+ * @param inferred what else earlier releases may have made of it
  */
 public record Invocation(
     Json args,

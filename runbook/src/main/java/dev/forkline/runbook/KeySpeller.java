@@ -9,7 +9,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +19,10 @@ final class KeySpeller {
   private final Template key;
   private final Map<Dialect, ScopeBindings> readings = new EnumMap<>(Dialect.class);
   private final FormerKeys former;
-  private final LaterKeys later;
 
   KeySpeller(Template key, @Nullable Template forEach, JsonNode items, ScopeBindings own) {
     this.key = key;
     former = new FormerKeys(key, forEach, items, own);
-    later = new LaterKeys(key, forEach, items, own);
     for (Dialect dialect : Dialect.values()) {
       readings.put(
           dialect, new ScopeBindings(own.scope().in(dialect), own.outline(), own.position()));
@@ -48,10 +45,7 @@ final class KeySpeller {
             .equals(respelt.getOrDefault(Dialect.REVISED, own));
     boolean coarser = revised && !key.expressions().stream().allMatch(it -> isFaithful(it, item));
     var call = new Invocation(args, own, Map.copyOf(respelt), coarser, List.of());
-    return call.withInferred(
-        Stream.concat(former.of(item, call).stream(), later.of(item))
-            .filter(it -> !it.text().equals(own) && !respelt.containsValue(it.text()))
-            .toList());
+    return call.withInferred(former.of(item, call));
   }
 
   private ScopeBindings in(Dialect dialect, ScopeBindings item) {

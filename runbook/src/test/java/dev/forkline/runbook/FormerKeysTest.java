@@ -6,17 +6,13 @@ import static dev.forkline.runbook.Fixtures.tool;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.runbook.expression.Dialect;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The keys that an earlier release may have made. One that needs equal arguments has a "?". */
 class FormerKeysTest {
-  private static Stream<Invocation> calls(
-      Dialect dialect, String output, String read, String reply, String write) {
+  private static String inferred(String output, String read, String reply, String write) {
     Runbook runbook =
         runbook(
             """
@@ -27,14 +23,11 @@ class FormerKeysTest {
                 .formatted(read, write));
     Json logs = tool("effect: read\nurl: http://h\noutput: " + output).source();
     Scope scope = scope(runbook, "{}", reply).withTools(Map.of("logs", logs));
-    return ((Demand.Calls) runbook.steps().getLast().evaluate(scope.in(dialect))).items().stream();
-  }
-
-  private static String inferred(String output, String read, String reply, String write) {
-    return calls(Dialect.REVISED, output, read, reply, write)
-        .flatMap(call -> call.inferred().stream())
-        .map(key -> key.text() + (key.needsProof() ? "?" : ""))
-        .collect(joining(" "));
+    return ((Demand.Calls) runbook.steps().getLast().evaluate(scope))
+        .items().stream()
+            .flatMap(call -> call.inferred().stream())
+            .map(key -> key.text() + (key.needsProof() ? "?" : ""))
+            .collect(joining(" "));
   }
 
   @ParameterizedTest
@@ -111,43 +104,5 @@ class FormerKeysTest {
     String write = "for_each: \"%s\", idempotency_key: 'k/${{ %s }}'".formatted(list, part);
 
     assertThat(inferred("body", "", reply, write)).isEqualTo(keys);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiterString = " -> ",
-      quoteCharacter = '`',
-      textBlock =
-          """
-          body.?level == 'high' ? 'p1' : 'p3' -> 'p3' -> k/p1
-          body.?n == 1 ? 'p1' : body.?n in [2.5, true] ? 'p2' : 'p3' -> 'p3' -> k/p1 k/p2
-          body.?a == 'x' && body.?b == 'y' ? 'both' : 'no' -> 'no' -> k/both
-          body.?level == 'high' && status == 200 -> false -> k/true
-          body.?level == 'high' ? body.tier : 'p3' -> 'p3' -> k/(unknown)
-          body.?level == 'high' ? 'p1' : body.tier -> 'gold' -> ``
-          body.level == 'high' ? 'p1' : 'p3' -> 'p3' -> ``
-          """)
-  void anOlderWorkflowInfersTheKeysOfLaterOnes(String part, String value, String keys) {
-    String output = "{other: '${{ body.?up == true }}', part: \"${{ " + part + " }}\"}";
-    String reply = "{'other':false,'part':" + value + "}";
-    String write = "idempotency_key: 'k/${{ steps.a.part }}'";
-
-    assertThat(later(output, reply, write)).isEqualTo(keys);
-  }
-
-  @Test
-  void ofSeveralPartsTogether() {
-    String output = "{x: '${{ body.?x == 1 }}', y: '${{ body.?y == 1 }}'}";
-    String write = "idempotency_key: '${{ steps.a.x }}/${{ steps.a.y }}'";
-
-    assertThat(later(output, "{'x':false,'y':false}", write))
-        .isEqualTo("true/false false/true true/true");
-  }
-
-  private static String later(String output, String reply, String write) {
-    return calls(Dialect.ORIGINAL, output, "", reply, write)
-        .flatMap(call -> call.inferred().stream())
-        .map(Invocation.FormerKey::text)
-        .collect(joining(" "));
   }
 }

@@ -46,9 +46,6 @@ public sealed interface KeyMessage {
    * @param former set if this is only how an earlier format spelt the step's key. It is then never
    *     granted, and is {@link Vacant} unless it was granted under such a format
    * @param doubted the holder whose doubt its step shows
-   * @param across set if the step's values are from before the upgrade, and a later workflow may
-   *     make another key of them. With {@code former} it asks about such a key, under whichever
-   *     format that was granted. Without, its own key counts as one of an earlier format
    */
   record Claim(
       KeyId key,
@@ -57,8 +54,7 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable String runbook,
       @Since(Formats.THIRD) @Nullable Long since,
       @Since(Formats.THIRD) @Nullable Boolean former,
-      @Since(Formats.THIRD) @Nullable WriteId doubted,
-      @Since(Formats.THIRD) @Nullable Boolean across)
+      @Since(Formats.THIRD) @Nullable WriteId doubted)
       implements KeyMessage {
     public Claim(KeyId key, WriteId claimant, long windowMillis) {
       this(key, claimant, windowMillis, null, null, null);
@@ -71,31 +67,25 @@ public sealed interface KeyMessage {
         @Nullable String runbook,
         @Nullable Long since,
         @Nullable Boolean former) {
-      this(key, claimant, windowMillis, runbook, since, former, null, null);
+      this(key, claimant, windowMillis, runbook, since, former, null);
     }
 
     public Claim waitingSince(long time) {
-      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted, across);
+      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted);
     }
 
     public Claim showing(WriteId holder) {
-      return new Claim(key, claimant, windowMillis, runbook, since, former, holder, across);
+      return new Claim(key, claimant, windowMillis, runbook, since, former, holder);
     }
   }
 
-  /**
-   * To the holder: the key is yours. It also asks how the write stands.
-   *
-   * @param wantsDigest set if a claimant needs the digest of its arguments
-   */
-  record Granted(KeyId key, WriteId holder, @Since(Formats.THIRD) @Nullable Boolean wantsDigest)
-      implements KeyMessage {}
+  /** To the holder: the key is yours. It also asks how the write stands. */
+  record Granted(KeyId key, WriteId holder) implements KeyMessage {}
 
   /**
    * To the key's shard: the holder's write is not settled.
    *
-   * @param argsDigest set if its workflow is of an earlier format, whose keys may be coarser, or if
-   *     that was asked for
+   * @param argsDigest set if its workflow is of an earlier format, whose keys may be coarser
    */
   record Unsettled(
       KeyId key,

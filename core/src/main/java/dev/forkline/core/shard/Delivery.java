@@ -14,9 +14,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.KeyId;
-import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
-import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
@@ -38,8 +36,6 @@ final class Delivery {
 
   /** Long enough for a link to be dialled again, or a fingerprint to be found at a peer. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
-
-  private static final long FORMAT_RECHECK_MILLIS = 10_000;
 
   private final Context context;
   private final KeptOrder kept;
@@ -72,7 +68,6 @@ final class Delivery {
   private long boundWorkerDueBy = Alarms.NEVER;
   private long reportAt;
   private boolean held;
-  private boolean digestWanted;
   private boolean recorded;
   private boolean forgotten;
 
@@ -198,13 +193,7 @@ final class Delivery {
   }
 
   void resolve(Request.Resolve resolve) {
-    dateOlderDoubt();
     change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
-  }
-
-  void on(KeyMessage.Granted question) {
-    digestWanted |= question.wantsDigest() != null;
-    reportToKeyShard();
   }
 
   void onRecorded() {
@@ -266,7 +255,6 @@ final class Delivery {
       checkOnSenders();
       checkTimeout();
       change(machine -> machine.review(context.now()));
-      dateOlderDoubt();
     }
     if (state.stage() instanceof Write.Stage.Due(long at, _)) {
       releaseFrom(Math.max(at, notBefore));
@@ -282,23 +270,6 @@ final class Delivery {
     } else if (order().sharedKey() != null) {
       alarm.ringBy(reportAt);
     }
-  }
-
-  /** Its key's window must not run from a resolve, which may come days after the upgrade. */
-  private void dateOlderDoubt() {
-    if (order().sharedKey() == null || !machine().isUndatedDoubt()) {
-      return;
-    }
-    if (!context.hasFormat(Formats.THIRD)) {
-      alarm.ringBy(context.now() + FORMAT_RECHECK_MILLIS);
-      return;
-    }
-    Progress progress = state.halted() ? context.store.progress(order().id().workflow()) : null;
-    long sentBy =
-        (progress != null && progress.phase() instanceof Phase.Ended end)
-            ? end.at()
-            : context.now();
-    change(machine -> machine.date(sentBy));
   }
 
   private void checkOnSenders() {
@@ -537,7 +508,7 @@ final class Delivery {
 
   private @Nullable String argsDigest() {
     boolean former = order().rules() == null && context.hasFormat(Formats.THIRD);
-    return (former || digestWanted) ? Digests.ofValue(args()) : null;
+    return former ? Digests.ofValue(args()) : null;
   }
 
   void reportToKeyShard() {

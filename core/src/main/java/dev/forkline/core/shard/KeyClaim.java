@@ -79,9 +79,7 @@ final class KeyClaim {
 
   private KeyMessage.Claim nextClaim(WriteId write, long windowMillis, @Nullable String runbook) {
     Boolean former = toAsk.size() > 1 ? true : null;
-    KeyId key = toAsk.getFirst();
-    Boolean across = (runbook != null && spellings.isAcross(key)) ? true : null;
-    return new KeyMessage.Claim(key, write, windowMillis, runbook, null, former, null, across);
+    return new KeyMessage.Claim(toAsk.getFirst(), write, windowMillis, runbook, null, former);
   }
 
   /** Sends the claim if that is due. It leaves only once the earlier steps are committed. */

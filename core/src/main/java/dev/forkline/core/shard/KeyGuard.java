@@ -234,8 +234,7 @@ final class KeyGuard {
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
       // A key of the third format with the text of a former spelling is another key.
-      boolean other =
-          claim.former() != null && claim.across() == null && key != null && key.revised() != null;
+      boolean other = claim.former() != null && key != null && key.revised() != null;
       if (!other && key != null && key.receipt() != null && wasMadeWithin(claim, key)) {
         tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (other || (free && claim.former() != null)) {
@@ -245,7 +244,7 @@ final class KeyGuard {
       } else if (free && isHeld(claim)) {
         keepWaiting(claim);
       } else if (key == null || free) {
-        Boolean revised = (claim.runbook() == null || claim.across() != null) ? null : true;
+        Boolean revised = claim.runbook() == null ? null : true;
         displaceLateReceipt();
         change(new SharedKey(id, claimant, claim.windowMillis(), null, revised, null));
         askHolder();
@@ -263,7 +262,7 @@ final class KeyGuard {
             known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
         waiters.put(claimant, new Waiter(claim, since, context.now()));
         if (claim.former() != null && news != null && news.argsDigest() == null) {
-          // That news may be from before the upgrade had ended, or of a later workflow.
+          // That news may be from before the upgrade had ended.
           news = null;
           someUntold = true;
           askHolder();
@@ -289,20 +288,12 @@ final class KeyGuard {
 
     void askHolder() {
       if (key != null && key.receipt() == null) {
-        tell(
-            id,
-            key.holder(),
-            new KeyMessage.Granted(id, key.holder(), wantsDigest() ? true : null));
+        tell(id, key.holder(), new KeyMessage.Granted(id, key.holder()));
         alarm.ringBy(context.keyLinks.repeatAt());
         if (!context.keyLinks.isReliable()) {
           waiters.values().removeIf(w -> context.now() - w.heardAt() > WAITER_SILENCE_MILLIS);
         }
       }
-    }
-
-    private boolean wantsDigest() {
-      return waiters.values().stream()
-          .anyMatch(it -> it.claim().former() != null && it.claim().across() != null);
     }
 
     void hear(KeyMessage.Unsettled latest) {

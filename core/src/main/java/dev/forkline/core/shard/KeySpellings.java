@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One write's shared key as each format spells it. The cluster's format says which one is claimed,
  * whatever the workflow's own dialect, so that workflows from either side of an upgrade meet.
  *
- * @param inferred what workflows of the other dialect may have made of it, which it never claims
- * @param older whether its workflow is of the original dialect
+ * @param inferred further former spellings, which no format claims
  * @param proof the digest of its arguments, if a spelling needs that
  */
 record KeySpellings(
@@ -23,7 +22,6 @@ record KeySpellings(
     Spelling second,
     Spelling third,
     List<Spelling> inferred,
-    boolean older,
     @Nullable String proof) {
   /** With {@code needsProof}, other keys too may have had it. */
   record Spelling(String text, KeyId id, boolean needsProof) {}
@@ -41,7 +39,6 @@ record KeySpellings(
         spelling(prefix, call, Dialect.ORIGINAL),
         spelling(prefix, call, Dialect.REVISED),
         inferred,
-        prefix.submission().rules() == null,
         needsProof ? Digests.ofValue(call.args()) : null);
   }
 
@@ -72,13 +69,6 @@ record KeySpellings(
 
   private Stream<Spelling> former() {
     return Stream.concat(Stream.of(first, second), inferred.stream());
-  }
-
-  /** Whether a claim of the third format for this key is one {@code across} the upgrade. */
-  boolean isAcross(KeyId key) {
-    return older
-        && inferred.stream()
-            .anyMatch(it -> it.needsProof() && (key.equals(it.id()) || key.equals(third.id())));
   }
 
   /** Whether a write under a former spelling was this one. */

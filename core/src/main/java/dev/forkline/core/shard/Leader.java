@@ -185,7 +185,7 @@ public final class Leader {
   private void onGranted(KeyMessage.Granted granted) {
     Delivery delivery = writes.get(granted.holder());
     if (delivery != null && granted.key().equals(delivery.order().sharedKey())) {
-      delivery.on(granted);
+      delivery.reportToKeyShard();
       return;
     }
     KeyClaim claim = runs.claimOf(granted.holder(), granted.key()).orElse(null);

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key that is granted to one write. It is open until that write is applied.
  *
- * @param revised set if it was claimed under the third format, and so in the revised dialect,
- *     unless its values were from before the upgrade
+ * @param revised set if it was claimed under the third format, and so in the revised dialect
  * @param keptUntil set if some who waited within its window may ask for its receipt after that
  */
 public record SharedKey(

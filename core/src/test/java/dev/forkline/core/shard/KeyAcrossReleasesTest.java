@@ -12,7 +12,6 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.testkit.KnownBug;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +26,6 @@ class KeyAcrossReleasesTest {
   /** The original dialect gives "rest" for every region. */
   private static final String COARSER = "${{ input.?region == 'eu' ? 'europe' : 'rest' }}";
 
-  private static final String PRIORITY = "body.?severity == 'critical' ? 'p1' : 'p3'";
   private static final String SAYS_ALL = ", args: {about: '${{ input }}'}";
   private static final String EU = "{'region':'eu'}";
   private static final String TIME = "{'at':1799222400.123}";
@@ -126,12 +124,7 @@ class KeyAcrossReleasesTest {
 
   /** Its key reads what a tool's {@code output} works out. */
   private static Story shaped(int format, String part) {
-    return shaped(format, part, "cart", "");
-  }
-
-  private static Story shaped(int format, String part, String prefix, String moreFields) {
-    String key = prefix + "/${{ steps.look.part }}";
-    Story story = keyed(format, key, "- {id: look, tool: health}", moreFields);
+    Story story = keyed(format, "cart/${{ steps.look.part }}", "- {id: look, tool: health}", "");
     story.stage.redefine("health", "output", Map.of("part", "${{ " + part + " }}"));
     return story;
   }
@@ -180,142 +173,10 @@ class KeyAcrossReleasesTest {
     assertShared(story, "b", "a");
   }
 
-  /** To its leader, this is the story before. Every release sends both pages. */
-  @Test
-  void equalArgumentsAloneJoinNoKeys() {
-    Story story = shaped(Formats.SECOND, "body.?severity == 'critical' ? 'p1' : body.tier");
-    looks(story, "a", "gold"); // Of a minor alert.
-    story.endWrite(Story.success("{}"));
-
-    story.stage.format = Formats.THIRD;
-    looks(story, "b", "p1"); // Of a critical one, whose tier is silver.
-
-    assertThat(story.writes).hasSize(2);
-  }
-
-  /** Workflow "old" waits for its read as the upgrade ends. */
-  private static Story upgradedUnder(Story story) {
-    story.submit("old");
-    story.stage.format = Formats.THIRD;
-    return story;
-  }
-
-  private static void oldLooks(Story story) {
-    story.end(story.reads.getFirst(), Story.success("{'part':'p3'}"));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          body.?severity == 'critical' ? 'p1' : 'p3'      | cart
-          body.?severity == 'critical' ? body.tier : 'p3' | cart
-          body.?severity == 'critical' ? 'p1' : 'p3'      | ${{ input.?region.orValue('all') }}
-          """)
-  void aWriteThatAnOlderWorkflowMakesAfterTheUpgradeIsShared(String part, String prefix) {
-    Story story = upgradedUnder(shaped(Formats.SECOND, part, prefix, ""));
-    oldLooks(story);
-    story.endWrite(Story.success("{}"));
-
-    looks(story, "new", "p1");
-
-    assertShared(story, "new", "old");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
-  void butNoOtherArgumentsWaitForItOrShareIt(boolean oldFirst, boolean inDoubt) {
-    String args = ", args: {priority: '${{ steps.look.part }}'}";
-    Story story = upgradedUnder(shaped(Formats.SECOND, PRIORITY, "cart", args));
-    List<Runnable> turns = List.of(() -> oldLooks(story), () -> looks(story, "new", "p1"));
-
-    for (Runnable turn : oldFirst ? turns : turns.reversed()) {
-      turn.run();
-      story.endWrite(inDoubt ? new Outcome.Unknown("no reply", 0) : Story.success("{}"));
-    }
-
-    assertThat(story.writes).hasSize(2);
-  }
-
-  @Test
-  void norDoesAnOlderWorkflowWhoseKeyIsKnownSwallowAnother() {
-    Story story = upgradedUnder(keyed(Formats.SECOND, COARSER, "- {id: look, tool: health}", ""));
-    oldLooks(story);
-    story.endWrite(Story.success("{}"));
-
-    story.ask(Story.submission("new", EU));
-    story.reply("look", "{}");
-
-    assertThat(story.writes).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anOlderWorkflowSharesTheDoubtOfALaterOne(boolean failsOver) {
-    Story story = upgradedUnder(shaped(Formats.SECOND, PRIORITY));
-    looks(story, "new", "p1");
-    oldLooks(story);
-    story.endWrite(new Outcome.Unknown("no reply", 0));
-    if (failsOver) {
-      story.failOver();
-    }
-    assertThat(story.status("old")).isEqualTo(Status.IN_DOUBT);
-
-    story.resolve("old", "wake", 1, "{}", false);
-
-    assertShared(story, "old", "new");
-  }
-
-  @Test
-  void andSendsItsOwnWriteIfThatFails() {
-    Story story = upgradedUnder(shaped(Formats.SECOND, PRIORITY));
-    looks(story, "new", "p1");
-    oldLooks(story);
-    assertThat(story.writes).hasSize(1);
-
-    story.endWrite(new Outcome.Rejected("403", false));
-    story.endWrite(Story.success("{}"));
-
-    assertThat(story.status("old")).isEqualTo(Status.COMPLETED);
-    assertThat(story.writes).hasSize(2);
-    assertThat(story.store().openKeys()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anItemMeetsItsNewSpellingInEitherOrder(boolean oldFirst) {
-    String list = ", for_each: \"${{ [input.?region.orValue('all')] }}\"";
-    Story story =
-        upgradedUnder(
-            keyed(Formats.SECOND, "cart/${{ item }}", "- {id: look, tool: health}", list));
-    List<Runnable> turns = List.of(() -> oldLooks(story), () -> looks(story, "new", "p1"));
-
-    (oldFirst ? turns : turns.reversed()).forEach(Runnable::run);
-    story.endWrite(Story.success("{}"));
-
-    assertShared(story, oldFirst ? "new" : "old", oldFirst ? "old" : "new");
-  }
-
-  /** Each finds the other's spelling vacant, before either has claimed its own. */
   @Test
   @KnownBug("F74")
-  void evenIfBothComeToItAtOnce() {
-    Story story = upgradedUnder(shaped(Formats.SECOND, PRIORITY));
-    story.deliveringKeyMail = false;
-    looks(story, "new", "p1");
-    oldLooks(story);
-
-    story.deliveringKeyMail = true;
-    story.pass(1000);
-
-    assertThat(story.writes).hasSize(1);
-  }
-
-  @Test
-  void aWorkflowFromBeforeTheUpgradeSharesAKeyWhoseOutputIsSpeltAnew() {
-    Story story = shaped(Formats.SECOND, PRIORITY);
+  void orIfAWorkflowFromBeforeTheUpgradeComesToItLast() {
+    Story story = shaped(Formats.SECOND, "body.?severity == 'critical' ? 'p1' : 'p3'");
     story.submit("old");
     story.stage.format = Formats.THIRD;
     looks(story, "new", "p1");

@@ -61,22 +61,6 @@ class OlderDoubtsTest {
     assertALateResolveSwallowsNoPage();
   }
 
-  @Test
-  void orFromTheEndOfAWorkflowThatCarriedOn() {
-    story = keyed("page, on_doubt: continue");
-    story.submit("a");
-    story.endWrite(BUSY);
-    story.pass(1000);
-    story.on(new Event.WorkerLost(Story.WORKER));
-    story.pass(60_000);
-    story.endWrite(LOST);
-    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
-    story.passUnnoticed(HOUR);
-    story.stage.format = Formats.THIRD;
-
-    assertThat(pagesAfterAResolve()).isTrue();
-  }
-
   /** Its first attempt is written off, and a hold keeps the second back for so long. */
   private void resendAfter(long heldMillis, boolean byPerson) {
     story.submit("a");
@@ -106,19 +90,7 @@ class OlderDoubtsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anAttemptThatWasNeverDatedCountsAsSentBeforeTheUpgradeEnded(boolean byPerson) {
-    resendAfter(0, byPerson);
-    story.stage.format = Formats.THIRD;
-    story.pass(20_000);
-    story.passUnnoticed(HOUR);
-    story.failOver();
-
-    assertThat(pagesAfterAResolve()).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void andNoEarlierSinceItMayHaveLeftLongAfterTheFirst(boolean byPerson) {
+  void butNotFromAnAttemptThatAnotherMayHaveFollowedLongAfter(boolean byPerson) {
     resendAfter(HOUR, byPerson);
     story.stage.format = Formats.THIRD;
     story.pass(20_000);
@@ -129,7 +101,7 @@ class OlderDoubtsTest {
   /** What is stored is just as in the story before, whose key must hold. */
   @Test
   @KnownBug("G4")
-  void butThatIsTooLateIfItLeftLongBeforeTheUpgrade() {
+  void evenIfThatLeftLongBeforeTheUpgrade() {
     resendAfter(0, false);
     story.passUnnoticed(HOUR);
     story.stage.format = Formats.THIRD;

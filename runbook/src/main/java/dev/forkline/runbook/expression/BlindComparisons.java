@@ -1,20 +1,14 @@
 package dev.forkline.runbook.expression;
 
-import static java.util.Objects.requireNonNullElse;
-import static java.util.Objects.requireNonNullElseGet;
+import static java.util.stream.Collectors.toCollection;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.BooleanNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.fasterxml.jackson.databind.node.TextNode;
-import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.navigation.CelNavigableExpr;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,72 +19,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlindComparisons {
   private static final Set<String> COMPARISONS = Set.of("_==_", "_!=_", "@in");
-  private static final int MAX_REPLIES = 64;
-
-  /** Stands for a value that is taken from the reply. */
-  private static final JsonNode UNKNOWN = TextNode.valueOf("(unknown)");
 
   private BlindComparisons() {}
 
   /** What the original dialect gives for every reply, or null if that depends on the reply. */
   public static @Nullable JsonNode valueOf(Template template) {
-    Map<Access, JsonNode> absent = absent(template);
-    return absent.isEmpty() ? null : render(template, new NoReply(absent, Dialect.ORIGINAL));
-  }
-
-  /**
-   * What else the revised dialect gives for some reply, if the original gives one value for all.
-   * Each optional is tried as absent, and as each constant that something is compared with.
-   */
-  public static List<JsonNode> alternativesTo(Template template) {
-    JsonNode former = valueOf(template);
-    if (former == null || former.isBoolean()) {
-      return former == null ? List.of() : List.of(BooleanNode.valueOf(!former.booleanValue()));
-    }
-    List<JsonNode> constants =
-        template.expressions().stream().flatMap(BlindComparisons::compared).distinct().toList();
-    Map<Access, JsonNode> absent = absent(template);
-    List<Map<Access, JsonNode>> replies = List.of(absent);
-    for (Access access : absent.keySet()) {
-      Stream<Map<Access, JsonNode>> given =
-          replies.stream().flatMap(reply -> constants.stream().map(it -> with(reply, access, it)));
-      replies = Stream.concat(replies.stream(), given).limit(MAX_REPLIES).toList();
-    }
-    return replies.stream()
-        .map(it -> requireNonNullElse(render(template, new NoReply(it, Dialect.REVISED)), UNKNOWN))
-        .filter(it -> !it.equals(former))
-        .distinct()
-        .toList();
-  }
-
-  private static Map<Access, JsonNode> with(
-      Map<Access, JsonNode> reply, Access access, JsonNode value) {
-    var changed = new LinkedHashMap<>(reply);
-    changed.put(access, value);
-    return changed;
-  }
-
-  /** The optionals that it only compares with constants, each as absent. */
-  private static Map<Access, JsonNode> absent(Template template) {
-    var blind = new LinkedHashMap<Access, JsonNode>();
-    template
-        .accesses()
-        .filter(BlindComparisons::givesOptional)
-        .forEach(access -> blind.put(access, MissingNode.getInstance()));
+    Set<Access> blind =
+        template
+            .accesses()
+            .filter(BlindComparisons::givesOptional)
+            .collect(toCollection(HashSet::new));
     template.expressions().stream().flatMap(BlindComparisons::seen).forEach(blind::remove);
-    return blind;
-  }
-
-  private static @Nullable JsonNode render(Template template, NoReply reply) {
     try {
-      return template.render(reply);
+      return blind.isEmpty() ? null : template.render(new NoReply(blind));
     } catch (ExpressionException e) {
       return null;
     }
   }
 
   /** CEL passes over an error in a part that the result does not depend on. */
-  private record NoReply(Map<Access, JsonNode> blind, Dialect dialect) implements Bindings {
+  private record NoReply(Set<Access> blind) implements Bindings {
     @Override
     public JsonNode get(Variable variable) {
       throw new ExpressionException("it depends on the reply");
@@ -98,7 +46,7 @@ public final class BlindComparisons {
 
     @Override
     public JsonNode follow(Access access) {
-      return requireNonNullElseGet(blind.get(access), () -> get(access.variable()));
+      return blind.contains(access) ? MissingNode.getInstance() : get(access.variable());
     }
   }
 
@@ -113,27 +61,6 @@ public final class BlindComparisons {
         .filter(node -> slotOf(node.expr()) >= 0)
         .filter(node -> node.parent().filter(it -> comparesWithConstant(it.expr())).isEmpty())
         .map(node -> expression.accesses().get(slotOf(node.expr())));
-  }
-
-  private static Stream<JsonNode> compared(Expression expression) {
-    CelExpr tree = expression.tree();
-    return Stream.ofNullable(tree)
-        .flatMap(it -> CelNavigableExpr.fromExpr(it).allNodes())
-        .filter(node -> comparesWithConstant(node.expr()))
-        .flatMap(CelNavigableExpr::allNodes)
-        .filter(node -> node.getKind() == Kind.CONSTANT)
-        .map(node -> jsonOf(node.expr().constant()));
-  }
-
-  private static JsonNode jsonOf(CelConstant constant) {
-    JsonNodeFactory make = JsonNodeFactory.instance;
-    return switch (constant.getKind()) {
-      case STRING_VALUE -> make.textNode(constant.stringValue());
-      case INT64_VALUE -> make.numberNode(constant.int64Value());
-      case DOUBLE_VALUE -> make.numberNode(constant.doubleValue());
-      case BOOLEAN_VALUE -> make.booleanNode(constant.booleanValue());
-      default -> make.nullNode();
-    };
   }
 
   private static boolean givesOptional(Access access) {
