@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +30,26 @@ final class FormerKeys {
 
   private final Template key;
   private final ScopeBindings former;
-  private final JsonNode ownItems;
   private final JsonNode formerItems;
   private final Map<JsonNode, Integer> formerPlaces = new HashMap<>();
+  private final boolean pairsByPlace;
 
   /** Without a {@code for_each}, its items are a missing node. */
   FormerKeys(Template key, @Nullable Template forEach, JsonNode items, ScopeBindings own) {
     this.key = key;
-    ownItems = items;
     former = new ScopeBindings(formerScope(own), own.outline(), own.position());
     formerItems = forEach == null || own.dialect() != Dialect.REVISED ? items : listOf(forEach);
-    if (formerItems.size() != items.size()) {
-      for (int place = 0; place < formerItems.size(); place++) {
-        formerPlaces.putIfAbsent(formerItems.path(place), place);
-      }
+    for (int place = 0; place < formerItems.size(); place++) {
+      formerPlaces.putIfAbsent(formerItems.path(place), place);
     }
+    pairsByPlace =
+        formerItems.isArray()
+            && formerItems.size() == items.size()
+            && IntStream.range(0, items.size()).noneMatch(at -> hasMoved(items.path(at), at));
+  }
+
+  private boolean hasMoved(JsonNode item, int place) {
+    return !item.equals(formerItems.path(place)) && formerPlaces.containsKey(item);
   }
 
   private static Scope formerScope(ScopeBindings own) {
@@ -92,9 +98,9 @@ final class FormerKeys {
         .toList();
   }
 
-  /** Lists of one length pair by place. Otherwise a filter has changed, and equal items pair. */
+  /** If a filter or the order has changed, only equal items pair. */
   private ScopeBindings counterpart(ScopeBindings item) {
-    if (formerItems.isArray() && formerItems.size() == ownItems.size()) {
+    if (pairsByPlace) {
       return former.with(formerItems.path(item.index()), item.index());
     }
     return former.with(item.local(), formerPlaces.getOrDefault(item.local(), item.index()));
