@@ -514,6 +514,11 @@ paths:
       summary: Define a runbook, as JSON or YAML
       tags: [definitions]
       x-role: admin
+      parameters:
+        - name: allow_unused_args
+          in: query
+          description: Accept a step that passes an argument which its tool does not use yet.
+          schema: {type: boolean}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:

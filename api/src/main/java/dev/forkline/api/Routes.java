@@ -114,7 +114,10 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(DELETE, TOOL, ADMIN, blocking(Tools::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)).takingTurns(),
         Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)).withQuery("version"),
-        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put)).takingTurns().withLargeBody(),
+        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put))
+            .takingTurns()
+            .withQuery("allow_unused_args")
+            .withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(Runbooks::delete)),
         Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)).takingTurns(),
         Route.of(PUT, NAMESPACE + "/alert-routes", ADMIN, blocking(AlertRoutes::put)),

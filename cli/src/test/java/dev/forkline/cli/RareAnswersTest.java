@@ -8,6 +8,8 @@ import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +44,29 @@ class RareAnswersTest {
     assertThat(applyTwoTools(directory, "a.test", ""))
         .contains("tool b may or may not be applied")
         .doesNotContain("tool a");
+  }
+
+  @Test
+  void anUndoLeavesNoNewRunbookOnAnOldTool(@TempDir Path directory) throws IOException {
+    String tool = "{'kind': 'tool', 'name': 'a', 'effect': 'read', 'url': 'http://a.test/'}";
+    String runbook = "{'kind': 'runbook', 'name': '%s', 'steps': [{'id': 'x', 'tool': 'a'}]}";
+    var digests = new HashMap<String, String>();
+    for (var entry :
+        Map.of("a", tool, "r", runbook.formatted("r"), "s", runbook.formatted("s")).entrySet()) {
+      String text = entry.getValue().replace('\'', '"');
+      Files.writeString(directory.resolve(entry.getKey() + ".json"), text);
+      digests.put(entry.getKey(), Json.of(Json.parse(text).tree()).digest());
+    }
+    UnaryOperator<String> script =
+        request ->
+            request.endsWith("/runbooks/s")
+                ? StandInNode.REFUSAL
+                : "{'digest': '%s', 'allow': ['*']}"
+                    .formatted(digests.get(request.substring(request.lastIndexOf('/') + 1)));
+    try (var node = new StandInNode(script)) {
+      assertThat(forkline("apply", directory, "--address", node.address(), "--token", "t").err())
+          .containsSubsequence("runbook r is deleted again", "tool a is deleted again");
+    }
   }
 
   /** What the command says on its standard error. */

@@ -24,9 +24,18 @@ final class Sources {
     exchange.holdForTree(TreeCost.ofDefinition(body));
     // Aliases and expressions can make it far larger. It is compiled to check it, and for use.
     Consumer<Json> makeRoom = source -> exchange.holdForTree(2 * TreeCost.ofCompiled(source));
+    boolean checksArgs = !exchange.query().flag("allow_unused_args", false);
     Reading reading =
         ParsingTurns.take(
-            body, () -> Documents.readBody(kind, name, body, in.effects(), in::tool, makeRoom));
+            body,
+            () ->
+                Documents.readBody(
+                    kind,
+                    name,
+                    body,
+                    in.effects(),
+                    tool -> checksArgs ? in.tool(tool) : null,
+                    makeRoom));
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }

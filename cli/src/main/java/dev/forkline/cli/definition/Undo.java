@@ -31,13 +31,16 @@ final class Undo {
     changes.add(new Change(applied, before));
   }
 
-  /** A tool and its callers are checked against each other, so one may have to wait for another. */
+  /**
+   * Goes backwards, since a new runbook on an old tool can send what nobody wrote. A tool and its
+   * callers are checked against each other, so one may still have to wait for another.
+   */
   void run() throws InterruptedException {
     String obstacle = "";
     try {
       for (int left = -1; left != changes.size(); ) {
         left = changes.size();
-        for (Change change : List.copyOf(changes)) {
+        for (Change change : List.copyOf(changes).reversed()) {
           try {
             putBack(change);
             changes.remove(change);
@@ -71,8 +74,7 @@ final class Undo {
     if (before == null) {
       cluster.send(route.delete());
     } else {
-      boolean tool = document.kind() == Document.Kind.TOOL;
-      cluster.send(route.with("allow_unused_args", tool ? true : null).put(before));
+      cluster.send(route.with("allow_unused_args", true).put(before));
     }
     terminal.note(label + (before == null ? " is deleted again." : " is put back as it was."));
   }
