@@ -25,7 +25,7 @@ Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F
   | An `output` whose former value came from the reply, as in `body.?a == 1 ? 'x' : body.b`, or from a loop | No leader has the reply. We traced a design in which workers send each dialect's output, and did not build it. That second value would have to pass through pages, jobs, shared reads, preparations and receipts, and be stored with each step, for ever. |
 
   A repeated page does less harm than a lost one.
-- **Built for the second form, and not taken in.** The older workflow's key is stored as one of an earlier format, and it asks about each key that its blind comparisons may give in the revised dialect. Both need equal arguments. The stories passed, unless the two came to the key at the same moment. The other checks did not end before the code was frozen.
+- **Built for the second form, and undone.** The older workflow's key is stored as one of an earlier format, and it asks about each key that its blind comparisons may give in the revised dialect. Both need equal arguments. The stories passed, unless the two came to the key at the same moment. A tester then showed that it [loses writes](F409.md).
 - **Tried for the last form.**
 
   | Idea | Result |
