@@ -7,3 +7,4 @@ Found by a tester of the fixes. It is what remained of [F616](F616.md) and [N2](
 - **Fix.** It goes backwards, and so passes only through states that the `apply` passed through. For that, a runbook's `PUT` takes `allow_unused_args` too.
 - **Test.** `RareAnswersTest.anUndoLeavesNoNewRunbookOnAnOldTool` and `UnusedArgumentTest`, which both failed before.
 - **Cost.** A write that starts in that moment fails unsent. The parameter also skips the check of `workflow.started_at` in a prepared runbook, which is then not prepared. A node of an earlier release refuses the old runbook, so there the tool still goes first.
+- **Case.** The finder's script holds, 1 run of 1. A run before it had too large a heap to get the refusal, and showed nothing.

@@ -62,7 +62,7 @@ final class Logbook {
   }
 
   boolean isCancelled() {
-    return progress.stop() != null && progress.stop().by() != null;
+    return progress.wasCancelled();
   }
 
   void addStep(Step step, StepRecord record) {

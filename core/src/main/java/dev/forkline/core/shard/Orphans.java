@@ -15,6 +15,13 @@ final class Orphans {
   private Orphans() {}
 
   static void halt(Context context, Writes writes, Runs runs) {
+    // The leader that answered the cancel could not stop a notice that it had parked.
+    for (Delivery notice : writes.unhaltedNotices()) {
+      Progress progress = runs.progress(notice.order().id().workflow());
+      if (progress != null && progress.wasCancelled()) {
+        notice.halt(true);
+      }
+    }
     for (Delivery write : writes.attached()) {
       WriteId id = write.order().id();
       if (!runs.awaits(id)) {

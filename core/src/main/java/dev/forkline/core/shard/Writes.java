@@ -135,6 +135,12 @@ final class Writes {
     return deliveries.values().stream().filter(write -> !write.state().detached()).toList();
   }
 
+  List<Delivery> unhaltedNotices() {
+    return deliveries.values().stream()
+        .filter(write -> write.order().id().isNotice() && !write.state().halted())
+        .toList();
+  }
+
   /** The notices of a workflow that a restore keeps back until a person decides. */
   List<Delivery> unclearedNotices(WorkflowKey workflow) {
     return context.restoreId() == null

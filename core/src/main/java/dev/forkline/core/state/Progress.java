@@ -118,6 +118,10 @@ public record Progress(
    */
   public record Stop(@Nullable String by, long at) {}
 
+  public boolean wasCancelled() {
+    return stop != null && stop.by() != null;
+  }
+
   /** The same, with another count of committed steps. */
   public Progress withCommitted(int steps) {
     return new Progress(

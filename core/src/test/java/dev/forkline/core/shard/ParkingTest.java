@@ -286,6 +286,24 @@ class ParkingTest {
   }
 
   @Test
+  void aCancelStopsANoticeThatItsLeaderHadSetAside() {
+    Story story = story(TIMED);
+    story.submit("a");
+    story.endWrite(new Outcome.Unknown("502", 0));
+    var bug = new WorkflowBug(Story.key("a"), null, new IllegalStateException("a planted bug"));
+    story.suspects.note(bug, story.writes.getLast().write());
+    story.endWrite(new Outcome.NotApplied("429", 1000, true));
+    story.failOver();
+    cancel(story, "a");
+
+    story.suspects = Suspects.none();
+    story.failOver();
+    story.pass(5000);
+
+    assertThat(story.writtenArgs()).containsExactly("{}", "{'doubted':'wake'}");
+  }
+
+  @Test
   void itsDoubtIsShownAndToldOnce() {
     Story story = parkedWithAnOpenWrite();
 
