@@ -14,3 +14,4 @@ Found by a tester of the fixes. It came with [W4](W4.md). **A part is open.**
 - **Case.** On a real cluster, 12 pages each completed with one body after both workers were killed, after one was drained, and after both were killed with a coordinator. With the secret changed first, all 12 were in doubt and none was resent. The three gaps put 12, 24 and 15 of 24 pages in doubt before the second fix, and none after. With the secret changing every 0.1 s while nodes were frozen and killed, 37 of 1,597 pages were in doubt, and none was sent twice. Each is 1 run.
 - **Cost.** A stored field, four messages and a question of format 3, and up to 20,000 digests on each coordinator. Until an upgrade has ended, there is no such resend. Each such write waits one round trip to its leader. If the leader is lost within that, the write waits out its 4 s and is ordered again. A doubt for want of a digest now always takes 10 s, even if the worker has exited.
 - **Open.** The write is still in doubt in two cases. In one, its order is lost with the worker, and its shard changes leader before the old one has recalled it. `WriteAsGivenTest` has a story of that, marked as failing. The new leader cannot tell that no go-ahead was given, unless each is logged first, at a second commit for every such write. In the other, the worker is dead and every coordinator that it told has restarted. For that the digest would have to be on a disk beside its key. A file's age is no evidence, since two workers' files may differ.
+- **A rolling restart does it too.** A tester held such a resend for a minute, and restarted the coordinators and then the workers cleanly: 8 of 8 were in doubt, and none if one coordinator stayed up. A worker tells a new link only the digests of its open calls. A draining one could tell its recent ones as well; that was not tried, and has no test.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,6 +165,24 @@ class PagesTest extends Rig {
 
     assertThat(leader.read(tool, "{\"page\":1,\"q\":\"x\"}")).asString().startsWith(outcome);
     assertThat(server.seen).hasSize(4);
+  }
+
+  @Test
+  @KnownBug("F412")
+  void soMayOneThatEqualsANumberInNext() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() < 3 ? 200 : 404, server.seen.size() < 2 ? "{\"id\":1}" : "{}");
+    String next = "{'id': has(body.id) ? body.id : args.id, 'page': args.page + 1}";
+    Json tool =
+        tool(
+            "read",
+            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
+            "outcome: \"status == 404 ? 'applied' : null\"",
+            "output: []");
+
+    assertThat(leader.read(tool, "{\"page\":1}")).isInstanceOf(Outcome.Rejected.class);
   }
 
   @Test
