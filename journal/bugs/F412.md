@@ -1,8 +1,10 @@
-# F412. A search's id that equals a number in `next` passes for a count
+# F412. A search that had expired passed for the end of a counted list
 
-Found by a tester of the fixes. It is what remains of [F515](F515.md). **It is open.**
+Found by a tester of the fixes. It is what remained of [F515](F515.md).
 
-- **Showed.** Only page 1 named the search's id, which was 1, and `next` had `+ 1`. The search expired before page 3, `outcome` accepted the 404, and two pages of four passed for the list. Other ids failed the read, as they should.
-- **Cause.** `PageCounts` takes a value that it finds in the text of `next` for a default. It tries only the last reply shifted, and that had no id.
-- **Test.** `PagesTest.soMayOneThatEqualsANumberInNext` is expected to fail.
-- **Why it is open.** No fix has been tried. A list could remember that an earlier turn brought a cursor.
+- **Showed.** Only page 1 named the search's id, which was 1, and `next` had `+ 1`. The search expired before page 3, `outcome` accepted the 404, and two pages of four passed for the list. So did any id among the step's own arguments.
+- **Cause.** `PageCounts` judged by the arguments alone. Nothing there tells a step's `id` from its `query`, and an expired search answers just as the end of a list does.
+- **Fix.** The tool is asked. When a count ends at a page that is no 2xx, `Paging` asks for the last good page again, and fails the read unless that is still a 2xx. Only the counts are turned back, so an id that page 1 gave is sent too. Also, the shifted reply is now tried on the arguments that it came for, which finds `args.?id.orValue(body.id)` at once.
+- **Test.** `PagesTest.soMayOneThatEqualsANumberInNext`, `aSearchThatExpiresFailsTheReadWhereverItsIdCameFrom` and the two after it: 12 cases, which all failed before. Three older tests had a tool that answered 404 to everything after its nth request, which is an expired search. It now refuses only that page, so their cursors must still be found without the new request. On real processes, both forms gave `[1,2]` before and fail now, and a plain count gives its four pages either way, 1 run each.
+- **Cost.** One more request for a counted list that ends with a 404. A tool that gives each page only once now fails such a read. `forkline test` does not ask again.
+- **Not taken.** To remember that an earlier turn brought a cursor. That misses an id among the step's arguments, and a job's.

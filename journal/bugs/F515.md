@@ -8,4 +8,4 @@ Found by a tester of clients and connectors. It is what remained of [F512](F512.
 - **Test.** `PagesTest.aCursorThatStaysTheSameMayExpireOnAnyPage`, whose six cursors failed before. One row at first named its cursor in `next` and gave it no value, which rightly drops it, so it was rewritten, and then seen to fail too. The finder's script holds, 1 run of 1.
 - **Cost.** A counted list that also passes on a total, or a computed constant, now fails at a 404 on any page. Before, it did only on the second.
 - **Not taken.** To end all counting once one turn was no count. A written text, such as `sort: 'asc'`, would then fail every list that ends with a 404.
-- **Limit.** An id that is among the step's own arguments is no cursor. If it expires, only `outcome` can tell that 404 from the end of the list.
+- **Limit.** An id that is among the step's own arguments is no cursor. [F412](F412.md) covers it.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,7 +124,7 @@ class PagesTest extends Rig {
     server.script =
         request ->
             request.reply(
-                server.seen.size() == 1 ? 200 : 404, "{\"next\":17,\"url\":\"/?since=17\"}");
+                server.seen.size() == 2 ? 404 : 200, "{\"next\":17,\"url\":\"/?since=17\"}");
     Json tool =
         tool(
             "read",
@@ -134,7 +133,7 @@ class PagesTest extends Rig {
             "output: []");
 
     assertThat(leader.read(tool, "{\"at\":{\"page\":1}}")).asString().startsWith(outcome);
-    assertThat(server.seen).hasSize(2);
+    assertThat(server.seen).hasSize(outcome.equals("Succeeded") ? 3 : 2);
   }
 
   @ParameterizedTest
@@ -155,7 +154,7 @@ class PagesTest extends Rig {
   void aCursorThatStaysTheSameMayExpireOnAnyPage(String next, String outcome) throws Exception {
     server.script =
         request ->
-            request.reply(server.seen.size() < 4 ? 200 : 404, "{\"number\":17,\"text\":\"a\"}");
+            request.reply(server.seen.size() == 4 ? 404 : 200, "{\"number\":17,\"text\":\"a\"}");
     Json tool =
         tool(
             "read",
@@ -164,11 +163,10 @@ class PagesTest extends Rig {
             "output: []");
 
     assertThat(leader.read(tool, "{\"page\":1,\"q\":\"x\"}")).asString().startsWith(outcome);
-    assertThat(server.seen).hasSize(4);
+    assertThat(server.seen).hasSize(outcome.equals("Succeeded") ? 5 : 4);
   }
 
   @Test
-  @KnownBug("F412")
   void soMayOneThatEqualsANumberInNext() throws Exception {
     server.script =
         request ->
@@ -185,9 +183,66 @@ class PagesTest extends Rig {
     assertThat(leader.read(tool, "{\"page\":1}")).isInstanceOf(Outcome.Rejected.class);
   }
 
+  private Json countedBy(String next) {
+    return tool(
+        "read",
+        "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
+        "outcome: \"status == 404 ? 'applied' : null\"",
+        "output: \"status == 404 ? [] : [args.page]\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'page': args.page + 1}                                    | {"page":1,"id":1}  | 2
+          {'page': args.page + 1}                                    | {"page":1,"id":1}  | 3
+          {'page': args.page + 1, 'id': body.id}                     | {"page":1,"id":1}  | 3
+          {'page': args.page + 1, 'id': body.name}                   | {"page":1,"q":"x"} | 3
+          {'page': args.page + 1, 'id': args.?id.orValue(body.id)}   | {"page":1}         | 2
+          {'page': args.page + 1, 'id': args.?id.orValue(body.id)}   | {"page":1}         | 4
+          {'page': args.page + 1, 'id': body.id == 1 ? body.id : null} | {"page":1}       | 2
+          """)
+  void aSearchThatExpiresFailsTheReadWhereverItsIdCameFrom(String next, String args, int expiresAt)
+      throws Exception {
+    server.script =
+        request -> {
+          boolean expired = server.seen.size() >= expiresAt && request.body().contains("\"id\"");
+          request.reply(expired ? 404 : 200, "{\"id\":1,\"name\":\"x\"}");
+        };
+
+    assertThat(leader.read(countedBy(next), args))
+        .isInstanceOfSatisfying(
+            Outcome.Rejected.class, it -> assertThat(it.reason()).contains("HTTP 404"));
+  }
+
+  @Test
+  void anIdIsACursorThoughTheFirstPageWouldStartANewSearch() throws Exception {
+    server.script = request -> request.reply(server.seen.size() == 2 ? 404 : 200, "{\"id\":1}");
+    Json tool = countedBy("{'page': args.page + 1, 'id': args.?id.orValue(body.id)}");
+
+    assertThat(leader.read(tool, "{\"page\":1}")).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, Succeeded", "410, Rejected", "503, Unknown"})
+  void theEndOfACountHoldsOnlyIfTheLastPageIsStillThere(int status, String outcome)
+      throws Exception {
+    List<Integer> statuses = List.of(200, 200, 404, status);
+    server.script = request -> request.reply(statuses.get(server.seen.size() - 1), "{}");
+
+    assertThat(leader.read(countedBy("{'page': args.page + 1}"), "{\"page\":1,\"id\":7}"))
+        .asString()
+        .startsWith(outcome);
+    assertThat(server.seen).hasSize(4);
+    assertThat(server.seen.getLast().body()).isEqualTo(server.seen.get(1).body());
+  }
+
   @Test
   void pagesThatAreCountedMayEndWithA404() throws Exception {
-    server.script = request -> request.reply(server.seen.size() < 3 ? 200 : 404, "[1]");
+    server.script = request -> request.reply(request.body().contains("3") ? 404 : 200, "[1]");
     Json counted =
         tool(
             "read",

@@ -87,6 +87,9 @@ final class Cast {
         case Paging.End(var whole) -> {
           return whole;
         }
+        case Paging.Recheck(_, var whole) -> {
+          return whole; // A case gives each page once.
+        }
         case Paging.Again(var changed) -> args = changed;
         case Paging.Follow _ -> {}
       }

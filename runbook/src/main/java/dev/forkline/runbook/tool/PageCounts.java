@@ -31,7 +31,7 @@ final class PageCounts {
    * @param before those of the last page
    * @param now those of this page
    * @param again what {@code next} gives on these, and the last reply
-   * @param otherwise the same, on that reply {@link #shifted}
+   * @param otherwise what it gives on the last page's, and that reply {@link #shifted}
    */
   static boolean isCount(
       Template next,
@@ -46,6 +46,25 @@ final class PageCounts {
             .anyMatch(it -> !Json.sameValue(it.getValue(), now.path(it.getKey())))
         && !hasCursor(
             written(next) + " " + first, first, now, again, Suppliers.memoize(otherwise::get));
+  }
+
+  /**
+   * This page's arguments, with each count as it was before. All else stays, since a number that
+   * has just been added may be the id of a search.
+   */
+  static JsonNode turnedBack(JsonNode before, JsonNode now, JsonNode again) {
+    if (!now.isObject()) {
+      return again.isMissingNode() || Json.sameValue(again, now) ? now : before;
+    }
+    ObjectNode earlier = JsonNodeFactory.instance.objectNode();
+    now.forEachEntry(
+        (key, part) -> {
+          JsonNode was = turnedBack(before.path(key), part, again.path(key));
+          if (!was.isMissingNode()) {
+            earlier.set(key, was);
+          }
+        });
+    return earlier.isEmpty() && !now.isEmpty() ? before : earlier;
   }
 
   private static String written(Template template) {

@@ -279,21 +279,24 @@ public record Replies(
     return KeyOrder.ofValue(parts.setAll(changes), dialect);
   }
 
-  /** Whether this page was reached by a count, which may find the end only by asking past it. */
-  public boolean countsOnFrom(Json before, Endpoint.Pages pages, ToolReply lastReply) {
+  /**
+   * If this page was reached by a count, which may find the end only by asking past it: the
+   * arguments that ask the same search for the last page. Otherwise null.
+   */
+  public @Nullable Json countedFrom(Replies last, Endpoint.Pages pages, ToolReply lastReply) {
     OnReply next = pages.next();
     try {
-      return next != null
-          && nextPage(pages, lastReply) instanceof ObjectNode again
-          && PageCounts.isCount(
-              next.value(),
-              args.tree(),
-              before.tree(),
-              argsSent().tree(),
-              again,
-              () -> onShifted(next, lastReply));
+      if (next == null || !(nextPage(pages, lastReply) instanceof ObjectNode again)) {
+        return null;
+      }
+      JsonNode before = last.argsSent().tree();
+      JsonNode now = argsSent().tree();
+      return PageCounts.isCount(
+              next.value(), args.tree(), before, now, again, () -> last.onShifted(next, lastReply))
+          ? KeyOrder.ofValue(PageCounts.turnedBack(before, now, again), dialect)
+          : null;
     } catch (ExpressionException e) {
-      return false;
+      return null;
     }
   }
 

@@ -194,6 +194,7 @@ final class HttpCall {
           return outcome;
         }
         case Paging.Again(var args) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
+        case Paging.Recheck(var args, _) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
         case Paging.Follow(var address) ->
             send(Links.follow(request, address, home()), Long.MAX_VALUE, INLINE);
       }
