@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class ShortRunTest {
+  private static final Pattern EVIDENCE = Pattern.compile("^[A-Z_]+: ");
+
   @Test
   void aMinuteOfFaultsBreaksNoPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
       throws Exception {
@@ -47,9 +51,15 @@ class ShortRunTest {
     Process run = command.start();
     try {
       assertThat(run.waitFor(Duration.ofMinutes(20))).as("ended").isTrue();
-      assertThat(run.exitValue()).as(Files.readString(output)).isZero();
+      String text = Files.readString(output);
+      assertThat(run.exitValue()).as("%s%n%s", evidenceIn(text), text).isZero();
     } finally {
       run.destroy();
     }
+  }
+
+  /** A report has it last, where a log that is cut short loses it. */
+  private static String evidenceIn(String report) {
+    return report.lines().filter(EVIDENCE.asPredicate()).collect(Collectors.joining("\n"));
   }
 }
