@@ -46,6 +46,8 @@ public sealed interface KeyMessage {
    * @param former set if this is only how an earlier format spelt the step's key. It is then never
    *     granted, and is {@link Vacant} unless it was granted under such a format
    * @param doubted the holder whose doubt its step shows
+   * @param restoredAt set if its turn came before that restore. For a write of the old cluster, it
+   *     has waited since then
    */
   record Claim(
       KeyId key,
@@ -54,7 +56,8 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable String runbook,
       @Since(Formats.THIRD) @Nullable Long since,
       @Since(Formats.THIRD) @Nullable Boolean former,
-      @Since(Formats.THIRD) @Nullable WriteId doubted)
+      @Since(Formats.THIRD) @Nullable WriteId doubted,
+      @Since(Formats.THIRD) @Nullable Long restoredAt)
       implements KeyMessage {
     public Claim(KeyId key, WriteId claimant, long windowMillis) {
       this(key, claimant, windowMillis, null, null, null);
@@ -67,15 +70,19 @@ public sealed interface KeyMessage {
         @Nullable String runbook,
         @Nullable Long since,
         @Nullable Boolean former) {
-      this(key, claimant, windowMillis, runbook, since, former, null);
+      this(key, claimant, windowMillis, runbook, since, former, null, null);
     }
 
     public Claim waitingSince(long time) {
-      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted);
+      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted, restoredAt);
+    }
+
+    public Claim fromBeforeRestore(@Nullable Long at) {
+      return new Claim(key, claimant, windowMillis, runbook, since, former, doubted, at);
     }
 
     public Claim showing(WriteId holder) {
-      return new Claim(key, claimant, windowMillis, runbook, since, former, holder);
+      return new Claim(key, claimant, windowMillis, runbook, since, former, holder, restoredAt);
     }
   }
 

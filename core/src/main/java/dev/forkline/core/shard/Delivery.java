@@ -511,6 +511,12 @@ final class Delivery {
     return former ? Digests.ofValue(args()) : null;
   }
 
+  /** A restore forgets when it was last sent, and only a release by this cluster tells it again. */
+  private @Nullable Boolean madeBeforeRestore() {
+    boolean restored = context.node.catalog().restore() != null && state.lastSentAt() == null;
+    return (restored && context.hasFormat(Formats.THIRD)) ? true : null;
+  }
+
   void reportToKeyShard() {
     KeyId key = requireNonNull(order().sharedKey());
     Doubt doubt = doubt();
@@ -525,7 +531,8 @@ final class Delivery {
               new KeyMessage.Settled(
                   key,
                   order().id(),
-                  new SharedKey.Receipt(args(), output, error, state.resolved(), at));
+                  new SharedKey.Receipt(
+                      args(), output, error, state.resolved(), at, madeBeforeRestore()));
         };
     int revision = state.revision();
     context.journal.then(

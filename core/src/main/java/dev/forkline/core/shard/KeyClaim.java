@@ -91,8 +91,8 @@ final class KeyClaim {
     if (context.now() >= askAt) {
       askAt = context.keyLinks.repeatAt();
       if (!asked && claim.runbook() != null) {
-        since = requireNonNullElse(since, beginsAt());
-        claim = claim.waitingSince(since);
+        since = requireNonNullElse(since, context.now());
+        claim = claim.waitingSince(since).fromBeforeRestore(restoredAt());
       }
       asked = true;
       boolean shows = doubt != null && claim.runbook() != null;
@@ -102,18 +102,17 @@ final class KeyClaim {
     run.wakeAt(askAt);
   }
 
-  /** The hold of a restore does not end a wait that the old cluster had begun. */
-  private long beginsAt() {
+  /** No hold ends its wait for a write of the old cluster, if its turn had come there. */
+  private @Nullable Long restoredAt() {
     Restore restore = context.node.catalog().restore();
     List<StepRecord> items = run.progress().items();
     long turnAt =
         items.isEmpty() ? run.prefix().confirmedAt() : items.getLast().timing().confirmedAt();
     return restore != null
-            && !run.isCleared()
             && run.prefix().submission().startedAt() <= restore.at()
             && turnAt <= restore.at()
-        ? restore.at()
-        : context.now();
+        ? Long.valueOf(restore.at())
+        : null;
   }
 
   /** Gives up its place in the queue, and the key if it has been granted. */

@@ -101,7 +101,19 @@ final class KeyGuard {
 
   /** However long it then took to get here, as when a leader that knew of it was lost. */
   private static boolean wasMadeWithin(KeyMessage.Claim claim, SharedKey key) {
-    return claim.since() != null && claim.since() < key.expiresAt();
+    return claim.since() != null
+        && waitBegan(claim, claim.since(), key.receipt()) < key.expiresAt();
+  }
+
+  /** A restored write did not wait for what this cluster sent while it was held. */
+  private static long waitBegan(
+      KeyMessage.Claim claim, long since, SharedKey.@Nullable Receipt receipt) {
+    Long restoredAt = claim.restoredAt();
+    return restoredAt != null
+            && receipt != null
+            && (receipt.restored() != null || receipt.at() <= restoredAt)
+        ? Math.min(since, restoredAt)
+        : since;
   }
 
   private boolean isHeld(KeyMessage.Claim claim) {
@@ -322,7 +334,9 @@ final class KeyGuard {
       for (Waiter waiter : waiting) {
         WriteId claimant = waiter.claim().claimant();
         // The receipt may have been long on its way, and the window over before this one asked.
-        if (receipt == null || waiter.since() >= receipt.at() + open.windowMillis()) {
+        if (receipt == null
+            || waitBegan(waiter.claim(), waiter.since(), receipt)
+                >= receipt.at() + open.windowMillis()) {
           claim(waiter.claim());
         } else {
           tell(id, claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));

@@ -27,9 +27,23 @@ public record SharedKey(
     return new SharedKey(id, holder, windowMillis, applied, revised, until);
   }
 
-  /** What the holder sent and got, for all who share the key. */
+  /**
+   * What the holder sent and got, for all who share the key.
+   *
+   * @param restored set if the cluster of a backup made it, although {@code at} may be later
+   */
   public record Receipt(
-      Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {}
+      Json args,
+      Json output,
+      @Nullable String error,
+      @Nullable Resolution resolved,
+      long at,
+      @Since(Formats.THIRD) @Nullable Boolean restored) {
+    public Receipt(
+        Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
+      this(args, output, error, resolved, at, null);
+    }
+  }
 
   /** When the key may be deleted. */
   public long forgottenAt() {

@@ -12,7 +12,6 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -142,25 +141,102 @@ class RestoreTest {
     assertThat(story.writes).hasSize(1);
   }
 
-  @Test
-  @KnownBug("F321")
-  void aWriteThatStaysHeldSharesNoLaterWriteWhoseWindowIsOver() {
+  /** "held" has come to its key under its runbook's hold. */
+  private static Story heldAtAKey() {
     var story =
         new Story("steps: [{id: act, tool: page, idempotency_key: k, idempotency_window: 5s}]");
     story.stage.heldRunbook = "story";
     story.submit("held");
-    story.restore(story.batches.size());
-    story.pass(1000);
+    return story;
+  }
+
+  private static void submitUnheld(Story story) {
     Json input = Story.json("{}");
     story.ask(
-        new Request.Submit(Story.key("later"), "story-2", input, Mode.SERIAL, false, "", null));
-    story.endWrite(DONE);
-    story.pass(20_000);
+        new Request.Submit(Story.key("other"), "story-2", input, Mode.SERIAL, false, "", null));
+  }
 
+  private static void releaseAfter(Story story, long millis) {
+    story.pass(millis);
     story.stage.heldRunbook = null;
     story.pass(1000);
+  }
 
+  private static Story heldThroughALaterWrite(Outcome outcome) {
+    Story story = heldAtAKey();
+    story.restore(story.batches.size());
+    story.pass(1000);
+    submitUnheld(story);
+    story.endWrite(outcome);
+    return story;
+  }
+
+  private static void assertAskedAboutItsOwnWrite(Story story) {
     assertThat(story.status("held")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.doubt("held").write().workflow()).isEqualTo(Story.key("held"));
+    assertThat(story.writes).hasSize(1);
+  }
+
+  @Test
+  void aWriteThatStaysHeldSharesNoLaterWriteWhoseWindowIsOver() {
+    Story story = heldThroughALaterWrite(DONE);
+
+    releaseAfter(story, 20_000);
+
+    assertAskedAboutItsOwnWrite(story);
+  }
+
+  @Test
+  void norOneThatAPersonCalledApplied() {
+    Story story = heldThroughALaterWrite(new Outcome.Unknown("502", 0));
+    story.resolve("other", "act", 1, "{}", false);
+
+    releaseAfter(story, 20_000);
+
+    assertAskedAboutItsOwnWrite(story);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneWhoseDoubtOutlastedItsWindow(boolean failsOver) {
+    Story story = heldThroughALaterWrite(new Outcome.Unknown("502", 0));
+    releaseAfter(story, 600_000);
+    if (failsOver) {
+      story.failOver();
+    }
+
+    story.resolve("other", "act", 1, "{}", false);
+
+    assertAskedAboutItsOwnWrite(story);
+  }
+
+  @Test
+  void butItSharesALaterWriteWhoseWindowIsOpen() {
+    Story story = heldThroughALaterWrite(DONE);
+
+    releaseAfter(story, 1000);
+
+    assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andOneOfTheOldClusterHoweverLongItIsHeld(boolean appliedInTheBackup) {
+    Story story = heldAtAKey();
+    submitUnheld(story);
+    if (appliedInTheBackup) {
+      story.endWrite(DONE);
+    }
+    story.restore(story.batches.size());
+    story.pass(1000);
+    if (!appliedInTheBackup) {
+      story.resolve("other", "act", 1, "{}", false);
+    }
+    story.failOver();
+
+    releaseAfter(story, 20_000);
+
+    assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("other");
   }
 
   @Test
