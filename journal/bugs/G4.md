@@ -8,5 +8,13 @@ Found by the tester of commit and rollback. **A part is open.**
 - **Test.** `LastingDoubtTest.aKeysWindowRunsFromItsWriteAndNotFromAResolve`, which failed before. The original case holds.
 - **Before format 3.** Those formats have no `lastSentAt`. One attempt is dated by `firstAt`, and several by `firstAt` and the tool's `deduplicates`. Each release sets `firstAt` or falls within that window, unless a doubt was lifted before it. That takes a resolve, which is stored, or a report after a silence, which adds a move to `revision`. `retryUntil` is no bound, since a hold or a queue can outlast it. Two stories in `OlderDoubtsTest` fail without this, and two more hold the key for a resend that a hold kept back for an hour.
 - **F318, found on the way.** The second release keeps `firstAt` after a resolve. So a restored write that was sent again days later was dated by the restore, and its key was freed early. The restore now dates only a write that nobody has resolved since (`aRestoreDoesNotDateAnAttemptThatFollowedIt`). [A tester showed it](F318.md) on real processes.
-- **Open.** A write that was resolved before, or that has more moves than two for each attempt, is still dated by its resolve. A long `deduplicates` makes the bound late. No exact date is possible: a resend that left at once, and one that a hold kept back until just before the upgrade, leave the same stored state, and the second one's key must hold. `OlderDoubtsTest` has both, the first marked as failing.
-- **Built, and not taken in.** Two more bounds are safe: the end of its workflow, and the moment at which a leader first sees the doubt under format 3. Their stories passed, but they were undone with the change that caused [F409](F409.md).
+- **Where the state gives no bound, or a late one.** A leader that sees such a doubt under format 3 stores the earliest of these as `lastSentAt`. It looks every 10 s, and at a resolve. That costs one log entry for each doubt.
+
+  | Bound | Why it is safe |
+  | --- | --- |
+  | That moment | Nothing is released in doubt, and a later release replaces the date. |
+  | When its step was committed as in doubt, for its first item | The write was halted in the same move. |
+
+  Three runs in `OlderDoubtsTest` fail without this. On real processes, from the second release, a new page was swallowed before and is sent with it, 1 run of each. A run of each before those broke, since the script named no attempt.
+- **Wrong guess.** The end of its workflow was first taken for a safe bound. But an earlier release could end a workflow and go on sending its write ([L1](L1.md)), so the key would have been freed early. `norFromTheEndOfAWorkflowWhoseWriteWasStillSent` guards that.
+- **Open.** If no earlier bound applies, the window runs from the end of the upgrade. No exact date is possible: a resend that left at once, and one that a hold kept back until just before the upgrade, leave the same stored state, and the second one's key must hold. `OlderDoubtsTest` has both, the first marked as failing.

@@ -37,6 +37,8 @@ final class Delivery {
   /** Long enough for a link to be dialled again, or a fingerprint to be found at a peer. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
+  private static final long FORMAT_RECHECK_MILLIS = 10_000;
+
   private final Context context;
   private final KeptOrder kept;
   private final Runnable onForgotten;
@@ -193,6 +195,7 @@ final class Delivery {
   }
 
   void resolve(Request.Resolve resolve) {
+    dateOlderDoubt();
     change(m -> m.resolve(resolve.output(), resolve.force(), resolve.by(), context.now()));
   }
 
@@ -255,6 +258,7 @@ final class Delivery {
       checkOnSenders();
       checkTimeout();
       change(machine -> machine.review(context.now()));
+      dateOlderDoubt();
     }
     if (state.stage() instanceof Write.Stage.Due(long at, _)) {
       releaseFrom(Math.max(at, notBefore));
@@ -270,6 +274,19 @@ final class Delivery {
     } else if (order().sharedKey() != null) {
       alarm.ringBy(reportAt);
     }
+  }
+
+  /** Its key's window must not run from a resolve, which may come days after the upgrade. */
+  private void dateOlderDoubt() {
+    if (order().sharedKey() == null || !machine().isUndatedDoubt()) {
+      return;
+    }
+    if (!context.hasFormat(Formats.THIRD)) {
+      alarm.ringBy(context.now() + FORMAT_RECHECK_MILLIS);
+      return;
+    }
+    long leftAt = state.detached() ? CarriedOn.at(context.store, order().id()) : Alarms.NEVER;
+    change(machine -> machine.date(Math.min(leftAt, context.now())));
   }
 
   private void checkOnSenders() {

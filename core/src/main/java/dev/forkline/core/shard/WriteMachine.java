@@ -489,6 +489,16 @@ final class WriteMachine {
     return resolved != null || moves > 2 * attempts + (halted ? 1 : 0);
   }
 
+  /** Whether it is in doubt about attempts that an earlier format released. */
+  boolean isUndatedDoubt() {
+    return stage instanceof Write.Stage.InDoubt && lastSentAt == null && isCleared();
+  }
+
+  /** Stores the earlier of two bounds for their time: its own, and this one. */
+  void date(long noneAfter) {
+    lastSentAt = Math.min(sentBy(), noneAfter);
+  }
+
   void resolve(@Nullable Json output, boolean force, String by, long now) {
     invariant(stage instanceof Write.Stage.InDoubt, "only a doubt is resolved", by);
     boolean forced = output == null && !senders.isEmpty();

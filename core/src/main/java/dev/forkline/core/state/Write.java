@@ -89,7 +89,7 @@ public record Write(Order order, State state) {
    * @param firstAt when the first attempt that the tool may remember was released
    * @param revision grows with each change
    * @param clearedFor the id of the {@link Restore} after which it needs no person's word
-   * @param lastSentAt when its latest attempt was released
+   * @param lastSentAt when its latest attempt was released; for one of an earlier format, by when
    * @param original if a secret is part of its bytes, the attempt that a resend must equal. Only
    *     that attempt's worker can tell whether it does.
    * @param firstToLeave set if its latest attempt follows others, none of which has left

@@ -1,15 +1,21 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Fact;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
+import dev.forkline.core.state.StepRecord;
+import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
 import dev.forkline.testkit.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +67,22 @@ class OlderDoubtsTest {
     assertALateResolveSwallowsNoPage();
   }
 
+  @Test
+  void orFromWhenItsWorkflowCarriedOn() {
+    story = keyed("page, on_doubt: continue");
+    story.submit("a");
+    story.endWrite(BUSY);
+    story.pass(1000);
+    story.on(new Event.WorkerLost(Story.WORKER));
+    story.pass(60_000);
+    story.endWrite(LOST);
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    story.passUnnoticed(HOUR);
+    story.stage.format = Formats.THIRD;
+
+    assertThat(pagesAfterAResolve()).isTrue();
+  }
+
   /** Its first attempt is written off, and a hold keeps the second back for so long. */
   private void resendAfter(long heldMillis, boolean byPerson) {
     story.submit("a");
@@ -90,7 +112,19 @@ class OlderDoubtsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butNotFromAnAttemptThatAnotherMayHaveFollowedLongAfter(boolean byPerson) {
+  void anAttemptThatWasNeverDatedCountsAsSentBeforeTheUpgradeEnded(boolean byPerson) {
+    resendAfter(0, byPerson);
+    story.stage.format = Formats.THIRD;
+    story.pass(20_000);
+    story.passUnnoticed(HOUR);
+    story.failOver();
+
+    assertThat(pagesAfterAResolve()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andNoEarlierSinceItMayHaveLeftLongAfterTheFirst(boolean byPerson) {
     resendAfter(HOUR, byPerson);
     story.stage.format = Formats.THIRD;
     story.pass(20_000);
@@ -98,10 +132,37 @@ class OlderDoubtsTest {
     assertThat(pagesAfterAResolve()).isFalse();
   }
 
-  /** What is stored is just as in the story before, whose key must hold. */
+  /** An earlier release could end a workflow, and go on sending the write of its step. */
+  @Test
+  void norFromTheEndOfAWorkflowWhoseWriteWasStillSent() {
+    long endedAt = story.now();
+    resendAfter(HOUR, true);
+    Submission submission = requireNonNull(story.store().submission(Story.key("a")));
+    var timing = new StepRecord.Timing(endedAt, endedAt, endedAt, endedAt, 0, false);
+    var step =
+        new StepRecord(
+            "wake", StepRecord.Result.SKIPPED, null, null, null, null, null, false, timing);
+    var end = new Phase.Ended(Status.COMPLETED, null, null, endedAt, List.of(), List.of(), null);
+    Progress ended =
+        requireNonNull(story.store().progress(submission.key())).withCommitted(1).withPhase(end);
+    story.log(
+        new Fact.StepCommitted(submission.key(), 0, step),
+        new Fact.Advanced(submission.key(), "story", submission.startedAt(), ended));
+    story.failOver();
+    story.stage.format = Formats.THIRD;
+    story.pass(20_000);
+    story.submit("b");
+
+    story.resolve("b", "wake", story.doubt("b").attempt(), "{}", false);
+
+    assertThat(story.get("b").steps().getFirst().sharedFrom()).isEqualTo("a");
+    assertThat(story.writes).hasSize(2);
+  }
+
+  /** What is stored is just as for a resend that left long after the first, whose key must hold. */
   @Test
   @KnownBug("G4")
-  void evenIfThatLeftLongBeforeTheUpgrade() {
+  void butThatIsTooLateIfItLeftLongBeforeTheUpgrade() {
     resendAfter(0, false);
     story.passUnnoticed(HOUR);
     story.stage.format = Formats.THIRD;
