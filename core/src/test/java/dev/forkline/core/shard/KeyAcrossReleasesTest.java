@@ -122,6 +122,47 @@ class KeyAcrossReleasesTest {
     pages(story, "b", EU);
   }
 
+  /** Each item says whether its pod is up, which the original dialect never finds. */
+  private static Story marking(String pods) {
+    var story =
+        new Story(
+            """
+            steps:
+              - id: wake
+                tool: page
+                for_each: "${{ (%s).map(p, p.name + (p.?up == true ? '+' : '-')) }}"
+                idempotency_key: "${{ item }}"
+                idempotency_window: 1m
+            """
+                .formatted(pods));
+    story.stage.format = Formats.SECOND;
+    return story;
+  }
+
+  @Test
+  void eachItemOfAListThatIsSpeltAnewKeepsItsKey() {
+    Story story = marking("input.pods");
+    pages(story, "a", "{'pods':[{'name':'x','up':true}]}");
+    pages(story, "b", "{'pods':[{'name':'y','up':true}]}");
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "c", "{'pods':[{'name':'x','up':true},{'name':'y','up':true}]}", "a");
+  }
+
+  /** The original dialect gives [x-, y-], and the revised one [y+, x+]. */
+  @Test
+  @KnownBug("F409")
+  void anItemThatMovesAndIsSpeltAnewTakesNoOthersKey() {
+    Story story =
+        marking("input.pods.filter(p, p.?tier == 1) + input.pods.filter(p, p.?tier != 1)");
+    pages(story, "a", "{'pods':[{'name':'x','up':true}]}");
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "b", "{'pods':[{'name':'x','up':true},{'name':'y','up':true,'tier':1}]}");
+
+    assertThat(story.store().key(key("y+"))).isNotNull();
+  }
+
   /** Its key reads what a tool's {@code output} works out. */
   private static Story shaped(int format, String part) {
     Story story = keyed(format, "cart/${{ steps.look.part }}", "- {id: look, tool: health}", "");
