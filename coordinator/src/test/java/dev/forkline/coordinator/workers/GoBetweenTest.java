@@ -13,7 +13,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
@@ -59,7 +58,6 @@ class GoBetweenTest {
   }
 
   @Test
-  @KnownBug("F413")
   void itAlsoTellsThatWorkerOfAReadThatNobodyWants() {
     var forget = new ToWorker.Forget(List.of(CALL));
 
