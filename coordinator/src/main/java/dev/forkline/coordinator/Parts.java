@@ -299,6 +299,8 @@ final class Parts {
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
     pulse.every(Mesh.BEAT_MILLIS, inSecondFormat(mesh::findDetours));
     pulse.every(GoBetween.EVERY_MILLIS, inSecondFormat(shards.workers().goBetween()::search));
+    pulse.every(
+        GoBetween.EVERY_MILLIS, inFormat(Formats.THIRD, shards.workers()::copyFingerprints));
     pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
   }
 
@@ -307,8 +309,12 @@ final class Parts {
   }
 
   private Runnable inSecondFormat(Runnable job) {
+    return inFormat(Formats.SECOND, job);
+  }
+
+  private Runnable inFormat(int needed, Runnable job) {
     return () -> {
-      if (hasSecondFormat()) {
+      if (format.get() >= needed) {
         job.run();
       }
     };

@@ -16,6 +16,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
+import dev.forkline.worker.call.Originals;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import io.netty.channel.EventLoop;
@@ -56,6 +57,7 @@ final class OpenCalls {
   private record Shipment(Link link, CallId call) {}
 
   private final Caller caller;
+  private final Originals originals;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Stalls stalls;
@@ -64,8 +66,14 @@ final class OpenCalls {
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
 
   OpenCalls(
-      Caller caller, EventLoop loop, LongSupplier clock, Stalls stalls, Consumer<DeskEvent> desk) {
+      Caller caller,
+      Originals originals,
+      EventLoop loop,
+      LongSupplier clock,
+      Stalls stalls,
+      Consumer<DeskEvent> desk) {
     this.caller = caller;
+    this.originals = originals;
     this.loop = loop;
     this.clock = clock;
     this.stalls = stalls;
@@ -288,6 +296,9 @@ final class OpenCalls {
         sending.cut(); // Its leader takes this report for the end of its sender.
       }
       heldUntilEnd.forEach(Room.Portion::close);
+      if (original != null) {
+        originals.onEnded(original, outcome);
+      }
       desk.accept(new DeskEvent.CallEnded(id, outcome));
       if (write && outcome instanceof Outcome.Unknown) {
         var _ = loop.schedule(this::close, Desk.LATE_REPLY_MILLIS, MILLISECONDS);

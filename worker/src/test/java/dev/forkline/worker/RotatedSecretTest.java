@@ -3,11 +3,13 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.worker.secret.Secrets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,35 @@ class RotatedSecretTest extends Rig {
       leader.send(both);
       other.send(both);
       assertThat(nextFingerprint(other)).isEqualTo(fingerprint);
+    }
+  }
+
+  @Test
+  void aCoordinatorThatLinksIsToldThoseOfEndedWritesThatDidNotSucceed() throws Exception {
+    putSecret("KEY", "first-key");
+    Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
+    server.script = request -> request.reply(502, "");
+    var failed = new ArrayList<Uplink.Fingerprint>();
+    for (int i = 0; i < 3; i++) {
+      failed.add(sendOriginal(tool));
+      leader.outcomeOf(failed.getLast().original());
+    }
+    server.script = request -> request.reply(200, "{}");
+    assertThat(resend(tool, failed.remove(1).original())).isInstanceOf(Outcome.Succeeded.class);
+
+    try (var other = new StandInLeader("c1")) {
+      var both =
+          new Downlink.Coordinators(
+              1, List.of(leader.address.toString(), other.address.toString()));
+      leader.send(both);
+      other.send(both);
+      other.order(new ToWorker.Adopt(0, 2)); // Its answer bounds the wait.
+
+      assertThat(
+              other.await(
+                  Uplink.class,
+                  it -> it instanceof Uplink.EarlierFingerprints || it instanceof Uplink.Report))
+          .isEqualTo(new Uplink.EarlierFingerprints(failed.reversed()));
     }
   }
 

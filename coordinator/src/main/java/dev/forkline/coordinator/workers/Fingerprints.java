@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,10 @@ final class Fingerprints {
   private static final int MAX_ASKED = 1_000;
 
   private static final long ANSWER_MILLIS = 1_000;
+  private static final long COPY_MILLIS = 5_000;
+
+  @Since(Formats.THIRD)
+  record Everything() {}
 
   @Since(Formats.THIRD)
   record Lacking(List<CallId> originals) {}
@@ -47,11 +52,16 @@ final class Fingerprints {
 
   private static final Question<Lacking, Known> KNOWN =
       new Question<>("fingerprints", Lacking.class, Known.class);
+  private static final Question<Everything, Known> ALL =
+      new Question<>("all-fingerprints", Everything.class, Known.class);
 
   private final Peers peers;
   private final SequencedMap<CallId, Uplink.Fingerprint> byOriginal = new LinkedHashMap<>();
   private final SequencedMap<CallId, WorkerId> awaitingGoAhead = new LinkedHashMap<>();
   private final Set<CallId> sought = new LinkedHashSet<>();
+
+  /** The peers that have been copied from, or are being asked. */
+  private final Set<String> copied = ConcurrentHashMap.newKeySet();
 
   Fingerprints(Peers peers) {
     this.peers = peers;
@@ -61,6 +71,7 @@ final class Fingerprints {
             completedFuture(
                 new Known(
                     lacking.originals().stream().map(this::of).filter(Objects::nonNull).toList())));
+    peers.answer(ALL, _ -> completedFuture(new Known(newestFirst())));
   }
 
   /** Takes note of an order before it leaves, which a release does only once. */
@@ -102,6 +113,34 @@ final class Fingerprints {
     }
   }
 
+  /** Otherwise a rolling restart would lose those whose workers had restarted first. */
+  void copyFromPeers() {
+    for (String peer : peers.live()) {
+      if (!peer.equals(peers.self()) && copied.add(peer)) {
+        var _ =
+            peers
+                .ask(peer, ALL, new Everything(), COPY_MILLIS)
+                .whenComplete(
+                    (known, failure) -> {
+                      if (failure == null) {
+                        inherit(known.fingerprints());
+                      } else {
+                        copied.remove(peer);
+                      }
+                    });
+      }
+    }
+  }
+
+  /** They may be older than any that this node has, so they replace none and push none out. */
+  synchronized void inherit(List<Uplink.Fingerprint> newestFirst) {
+    for (Uplink.Fingerprint each : newestFirst) {
+      if (byOriginal.size() < MAX_REMEMBERED && !byOriginal.containsKey(each.original())) {
+        byOriginal.putFirst(each.original(), each);
+      }
+    }
+  }
+
   /** What a worker must have been told to obey this order, if it is a resend. */
   Optional<Downlink> aheadOf(ToWorker order) {
     return order instanceof ToWorker.Release release
@@ -111,6 +150,10 @@ final class Fingerprints {
 
   private synchronized Uplink.@Nullable Fingerprint of(CallId original) {
     return byOriginal.get(original);
+  }
+
+  private synchronized List<Uplink.Fingerprint> newestFirst() {
+    return List.copyOf(byOriginal.sequencedValues().reversed());
   }
 
   private synchronized List<CallId> takeSought() {

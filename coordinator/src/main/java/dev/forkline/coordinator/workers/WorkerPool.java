@@ -241,6 +241,11 @@ public final class WorkerPool implements Workers, Link.Handler {
     fingerprints.search();
   }
 
+  /** Copies each peer's fingerprints, once. Every node must read the third format. */
+  public void copyFingerprints() {
+    fingerprints.copyFromPeers();
+  }
+
   @Override
   public synchronized void opened(Link link) {
     var worker = new WorkerLink(link, listener::reported);
@@ -265,6 +270,7 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Exited(var other) -> departed.exited(other);
       case Uplink.Fingerprint fingerprint ->
           fingerprints.onTold(worker.id, fingerprint).ifPresent(worker::send);
+      case Uplink.EarlierFingerprints(var earlier) -> fingerprints.inherit(earlier);
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {

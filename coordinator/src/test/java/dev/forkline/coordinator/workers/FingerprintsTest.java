@@ -18,6 +18,7 @@ import dev.forkline.transport.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +92,60 @@ class FingerprintsTest {
     trio.deliver();
 
     assertThat(restarted.hasFingerprint(ORIGINAL)).isTrue();
+  }
+
+  @Test
+  void oneOutlastsARollingRestartThatBeganWithItsWorker() {
+    Trio.Wire sender = join("w0");
+    pool.received(sender, Codec.encode(FINGERPRINT));
+    pool.closed(sender);
+
+    var second = new WorkerPool(new Leaders(), trio.mesh("b"));
+    second.copyFingerprints();
+    trio.deliver();
+    var first = new WorkerPool(new Leaders(), trio.mesh("a"));
+    first.copyFingerprints();
+    trio.deliver();
+
+    assertThat(first.hasFingerprint(ORIGINAL)).isTrue();
+  }
+
+  @Test
+  void aCopyThatFailedIsAskedForAgain() {
+    var restarted = new WorkerPool(new Leaders(), trio.mesh("b"));
+    restarted.copyFingerprints(); // Nothing answers for c yet.
+    trio.deliver();
+    var late = new WorkerPool(new Leaders(), trio.mesh("c"));
+    Trio.Wire link = join("w0");
+    late.opened(link);
+    late.received(link, Codec.encode(FINGERPRINT));
+
+    restarted.copyFingerprints();
+    trio.deliver();
+
+    assertThat(restarted.hasFingerprint(ORIGINAL)).isTrue();
+  }
+
+  @Test
+  void earlierOnesFillTheRoomThatIsLeftAndReplaceNone() {
+    Trio.Wire link = join("w0");
+    pool.received(link, Codec.encode(FINGERPRINT));
+    List<Uplink.Fingerprint> earlier =
+        IntStream.rangeClosed(1, 20_001)
+            .mapToObj(number -> new Uplink.Fingerprint(new CallId(0, 1, number), "stale"))
+            .toList();
+
+    pool.received(link, Codec.encode(new Uplink.EarlierFingerprints(earlier)));
+    var restarted = new WorkerPool(new Leaders(), trio.mesh("b"));
+    restarted.copyFingerprints();
+    trio.deliver();
+
+    pool.send(SENDER, release(new CallId(0, 2, 1)));
+    assertThat(orders).startsWith(new Downlink.Compare(FINGERPRINT));
+    for (WorkerPool each : List.of(pool, restarted)) {
+      assertThat(each.hasFingerprint(new CallId(0, 1, 20_000))).isTrue();
+      assertThat(each.hasFingerprint(new CallId(0, 1, 20_001))).isFalse();
+    }
   }
 
   private void orderOriginal() {

@@ -6,6 +6,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a worker to a coordinator. */
@@ -61,4 +62,8 @@ public sealed interface Uplink {
       return "the fingerprint of " + original;
     }
   }
+
+  /** To a coordinator that links: those of ended attempts that may yet be resent, newest first. */
+  @Since(Formats.THIRD)
+  record EarlierFingerprints(List<Fingerprint> fingerprints) implements Uplink {}
 }

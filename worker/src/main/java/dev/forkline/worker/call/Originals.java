@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Uplink;
@@ -13,7 +14,9 @@ import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.transport.ClusterTokens;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -23,8 +26,12 @@ import java.util.function.Consumer;
 public final class Originals {
   private static final int MAX_REMEMBERED = 65_536;
 
+  /** A coordinator keeps no more. */
+  private static final int MAX_UNSUCCESSFUL = 20_000;
+
   private final Cache<CallId, String> digests =
       CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
+  private final SequencedSet<CallId> unsuccessful = new LinkedHashSet<>();
   private final HashFunction presented;
   private final List<HashFunction> accepted;
   private final Consumer<Uplink.Fingerprint> announce;
@@ -49,8 +56,26 @@ public final class Originals {
         .toList();
   }
 
+  /** Takes the outcome of an original, or of a resend of it. */
+  public synchronized void onEnded(CallId original, Outcome outcome) {
+    if (outcome instanceof Outcome.Succeeded) {
+      unsuccessful.remove(original);
+    } else {
+      unsuccessful.addFirst(original);
+      if (unsuccessful.size() > MAX_UNSUCCESSFUL) {
+        unsuccessful.removeLast();
+      }
+    }
+  }
+
+  /** The fingerprints of those whose last attempt here did not succeed, newest first. */
+  public synchronized List<Uplink.Fingerprint> ofUnsuccessful() {
+    return of(List.copyOf(unsuccessful));
+  }
+
   /** Another cluster may give the same names to other attempts. */
-  public void forget() {
+  public synchronized void forget() {
+    unsuccessful.clear();
     digests.invalidateAll();
   }
 
