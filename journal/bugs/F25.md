@@ -15,6 +15,6 @@ Found by a tester of the fixes. It came with [W4](W4.md). **A part is open.**
 - **Cost.** A stored field, four messages and a question of format 3, and up to 20,000 digests on each coordinator. Until an upgrade has ended, there is no such resend. Each such write waits one round trip to its leader. If the leader is lost within that, the write waits out its 4 s and is ordered again. A doubt for want of a digest now always takes 10 s, even if the worker has exited.
 - **Open.** The write is still in doubt in two cases. In one, its order is lost with the worker, and its shard changes leader before the old one has recalled it. `WriteAsGivenTest` has a story of that, marked as failing. The new leader cannot tell that no go-ahead was given, unless each is logged first, at a second commit for every such write. In the other, the worker is gone and then all coordinators are down at once, as in any restart of a lone one. For that the digest would have to be on a disk beside its key. A file's age is no evidence, since two workers' files may differ.
 - **Third fix: a clean rolling restart.** A tester held such a resend and restarted the coordinators, then the workers: 8 of 8 were in doubt. A worker told a new link only the digests of its open calls. The other order lost them too, since a coordinator asked its peers only when a resend was due. Now a worker also tells those of its writes that did not succeed, and a coordinator that starts copies each peer's. Neither replaces or pushes out a digest that the node has. Telling them in a drain was not chosen: it would not help if the worker were then killed.
-  - *Test.* Three in `FingerprintsTest` and one in `RotatedSecretTest`. They use the new messages, so the proof of failure before is the case.
+  - *Test.* Three in `FingerprintsTest` and one in `RotatedSecretTest`. All four failed with the fix taken out.
   - *Case.* In each order, 8 of 8 held pages were in doubt before, and 8 of 8 completed with one body after. Each is 1 run, and the later two held the resends longer.
   - *Cost.* A message and a question of format 3, each of up to 20,000 digests, when a link opens or a coordinator starts.
