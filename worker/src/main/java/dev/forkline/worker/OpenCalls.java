@@ -89,7 +89,7 @@ final class OpenCalls {
           if (open.room.isUnwanted()) {
             open.ended(new Outcome.NotSent());
           } else {
-            caller.read(call, deadline, open.room, open.stopped, open::ended);
+            caller.read(call, deadline, open.room, open.stopped, open::askedToWait, open::ended);
           }
         };
     Runnable startLate =
@@ -174,6 +174,9 @@ final class OpenCalls {
           reportLargeWrite(link, ended);
       case FromWorker.ReadsDelayed _
           when link != null && link.peer().format() < Formats.SECOND -> {}
+      case FromWorker.ReadOverdue overdue
+          when link != null && link.peer().format() < Formats.THIRD ->
+          link.send(encode(new FromWorker.ReadOverdue(overdue.call())));
       default -> {
         if (link != null) {
           link.send(encode(report));
@@ -277,6 +280,10 @@ final class OpenCalls {
     @Override
     public void overdue(long timeoutMillis) {
       tellLater(new DeskEvent.WriteOverdue(id, timeoutMillis));
+    }
+
+    void askedToWait(long millis) {
+      tellLater(new DeskEvent.AskedToWait(id, millis));
     }
 
     /**

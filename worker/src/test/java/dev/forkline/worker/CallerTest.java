@@ -97,6 +97,7 @@ class CallerTest {
             SEND_BY,
             ReplyRoom.unlimited(),
             new CompletableFuture<>(),
+            _ -> {},
             ended::complete);
 
     assertThat(ended.get()).isInstanceOf(Outcome.Succeeded.class);

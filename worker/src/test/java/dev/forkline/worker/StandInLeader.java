@@ -128,6 +128,27 @@ final class StandInLeader implements Link.Handler, AutoCloseable {
     return call.id();
   }
 
+  /** For a step that has a time-out of its own. */
+  void startImpatientRead(Json tool, long overdueMillis) throws Exception {
+    Json args = Json.parse("{}");
+    var call =
+        new ToolCall(
+            nextCall(),
+            workflow,
+            "logs",
+            tool,
+            args,
+            false,
+            null,
+            null,
+            overdueMillis,
+            null,
+            null,
+            null,
+            Dialect.REVISED.rules());
+    order(new ToWorker.Read(call, new Version(workflow, "n", 0, 0, "t", args, -1), Long.MAX_VALUE));
+  }
+
   Outcome write(Json tool, String args) throws Exception {
     return outcomeOf(release(tool, args, Long.MAX_VALUE));
   }

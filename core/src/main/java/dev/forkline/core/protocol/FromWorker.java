@@ -28,9 +28,18 @@ public sealed interface FromWorker {
     }
   }
 
-  /** A read is still open, past its step's own time-out. It is repeated until that is forgotten. */
+  /**
+   * A read is still open, past its step's own time-out. It is repeated until that is forgotten.
+   *
+   * @param pauseMillis what is left of a {@code Retry-After} that one of its requests has got
+   */
   @Since(Formats.SECOND)
-  record ReadOverdue(CallId call) implements FromWorker {
+  record ReadOverdue(CallId call, @Since(Formats.THIRD) @Nullable Long pauseMillis)
+      implements FromWorker {
+    public ReadOverdue(CallId call) {
+      this(call, null);
+    }
+
     @Override
     public int shard() {
       return call.shard();

@@ -33,6 +33,9 @@ final class Attempt {
 
   @Nullable Pause pause;
 
+  /** What it had taken when it got that pause. One that is overdue goes on. */
+  long pausedAfterMillis;
+
   /** Its worker is out of touch. A result may still come, but nobody waits for it. */
   boolean lost;
 

@@ -98,11 +98,11 @@ final class Attempts {
   }
 
   /** Its step waits no longer, but the attempt keeps its lease. */
-  void onOverdue(CallId id) {
+  void onOverdue(CallId id, long pauseMillis) {
     Open late = open.get(id);
     if (late != null) {
       Call call = late.attempt().call;
-      call.guarded(() -> call.onOverdue(late.attempt()));
+      call.guarded(() -> call.onOverdue(late.attempt(), pauseMillis));
     }
   }
 

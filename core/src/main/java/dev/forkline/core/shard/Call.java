@@ -226,7 +226,7 @@ final class Call implements Outlook.Call {
     } else if (refused != null) {
       Pause pause = requireNonNull(refused.pause);
       // By the earliest that it can have begun, so that a slow report fails no step.
-      long endsAt = pause.endsAt(refused.sentAt + refused.tookMillis);
+      long endsAt = pause.endsAt(refused.sentAt + refused.pausedAfterMillis);
       // Serial mode may never have met a refusal of a guess, or one that guesses caused.
       boolean excused = refused.guessed || refused.wasCrowdedOut();
       long allowed = time.until(now + retryMillisLeft());
@@ -421,11 +421,17 @@ final class Call implements Outlook.Call {
     return limits.stopsWaitingFirst() ? limits.timeoutMillis() : null;
   }
 
-  void onOverdue(Attempt attempt) {
+  void onOverdue(Attempt attempt, long pauseMillis) {
+    var outcome = new Outcome.Unknown(limits.timeoutReason(), pauseMillis);
+    attempt.pausedAt = context.now();
+    notePause(attempt, outcome);
     if (attempt.repliedAt == 0) {
       attempt.repliedAt = context.now();
       attempt.tookMillis = limits.timeoutMillis();
-      onEnded(attempt, new Outcome.Unknown(limits.timeoutReason(), 0));
+      onEnded(attempt, outcome);
+      if (attempt.equals(refused)) {
+        reads.forget(attempt); // That stops its job. Its worker keeps the pause all the same.
+      }
       attempt.overdue = true;
       abandoned = attempt;
     }
@@ -518,6 +524,7 @@ final class Call implements Outlook.Call {
       time.allowFrom(pause.endsAt(attempt.pausedAt));
       forgetRefusal();
       attempt.pause = pause;
+      attempt.pausedAfterMillis = attempt.tookMillis;
       refused = attempt;
     }
   }

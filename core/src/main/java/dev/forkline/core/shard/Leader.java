@@ -141,7 +141,8 @@ public final class Leader {
     switch (message) {
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           attempts.onEnded(call, outcome, took);
-      case FromWorker.ReadOverdue(var call) -> attempts.onOverdue(call);
+      case FromWorker.ReadOverdue(var call, var pause) ->
+          attempts.onOverdue(call, pause == null ? 0 : pause);
       case FromWorker.ReadsDelayed(_, var calls) -> calls.forEach(attempts::onDelayed);
       case FromWorker.ReadDropped(var call, var outcome, long took) ->
           attempts.onDropped(call, outcome, took);

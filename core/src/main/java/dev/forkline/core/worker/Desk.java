@@ -58,6 +58,7 @@ public final class Desk {
         reads.waitEnded(call, now);
         attempts.waitsOf(call).ifPresent(waits -> waits.end(now));
       }
+      case DeskEvent.AskedToWait(var call, long millis) -> reads.askedToWait(call, millis, now);
       case DeskEvent.Stalled(long millis) -> {
         reads.stalled(millis);
         attempts.stalled(millis);

@@ -21,6 +21,9 @@ public sealed interface DeskEvent {
   /** Also due for each large {@code ReadEnded} that was told, once it has left or been dropped. */
   record WaitEnded(CallId call) implements DeskEvent {}
 
+  /** A job's request or a later page has got a {@code Retry-After}, and its read stays open. */
+  record AskedToWait(CallId call, long millis) implements DeskEvent {}
+
   /** The worker itself has just stood still for so long, which is no open call's time. */
   record Stalled(long millis) implements DeskEvent {}
 

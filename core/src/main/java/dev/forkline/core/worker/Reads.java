@@ -128,8 +128,9 @@ final class Reads {
     if (read.forgotten) {
       tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis).dropped());
       // Its step has stopped waiting for it, but will ask again.
-      if (read.overdue && outcome.retryAfterMillis() > 0) {
-        read.outcome = outcome;
+      Outcome last = read.pauseLeft(now) > outcome.retryAfterMillis() ? read.refusal(now) : outcome;
+      if (read.overdue && last.retryAfterMillis() > 0) {
+        read.outcome = last;
         read.forgotten = false;
         keepRefusal(call, read);
       }
@@ -180,6 +181,17 @@ final class Reads {
     if (read != null) {
       delayed.put(call, read);
       read.waits.begin(now);
+    }
+  }
+
+  void askedToWait(CallId call, long millis, long now) {
+    Read read = open.get(call);
+    if (read != null && millis > read.pauseLeft(now)) {
+      read.pausedAt = now;
+      read.pauseMillis = millis;
+      if (read.overdue) {
+        tellOverdue(call, read, now);
+      }
     }
   }
 
@@ -270,6 +282,8 @@ final class Reads {
               read.leader = leader;
               if (!read.forgotten) {
                 held.add(read.held(call, isLarge(read) ? null : read.outcome, now));
+              } else if (read.overdue && read.pauseLeft(now) > 0) {
+                held.add(read.heldAsRefused(call, now));
               }
               if (isLarge(read)) {
                 following.add(() -> report(leader, call, read, now));
@@ -299,11 +313,16 @@ final class Reads {
         long left = requireNonNull(read.overdueMillis) - read.toolMillis(now);
         if (left <= 0) {
           read.overdue = true;
-          tell(read.leader, new FromWorker.ReadOverdue(call));
+          tellOverdue(call, read, now);
         }
         reminders.add(new Reminder(now + (left <= 0 ? REMIND_AGAIN_MILLIS : left), call));
       }
     }
+  }
+
+  private void tellOverdue(CallId call, Read read, long now) {
+    long pause = read.pauseLeft(now);
+    tell(read.leader, new FromWorker.ReadOverdue(call, pause > 0 ? Long.valueOf(pause) : null));
   }
 
   private void reportDelays(long now) {
@@ -349,6 +368,11 @@ final class Reads {
     @Nullable Outcome outcome;
     long tookMillis;
 
+    /** The last {@code Retry-After} that it has waited out while open, and when that came. */
+    long pauseMillis;
+
+    long pausedAt;
+
     /** Kept only while the read is open. */
     @Nullable Json tool;
 
@@ -368,6 +392,20 @@ final class Reads {
 
     long toolMillis(long now) {
       return Math.max(0, now - askedAt - waits.millis(now));
+    }
+
+    long pauseLeft(long now) {
+      return pauseMillis == 0 ? 0 : Math.max(0, pauseMillis - (now - pausedAt));
+    }
+
+    Outcome refusal(long now) {
+      return new Outcome.Unknown("no reply within " + overdueMillis + " ms", pauseLeft(now));
+    }
+
+    /** It is still open, but only its pause is of use. */
+    FromWorker.HeldRead heldAsRefused(CallId call, long now) {
+      long age = now - askedAt + 1;
+      return new FromWorker.HeldRead(call, version, speculative, age, refusal(now), age);
     }
 
     boolean expiredAt(long now) {

@@ -128,6 +128,70 @@ class HeldPauseTest {
     assertRetriedAt(story.now() + 8_000);
   }
 
+  /** A poll or a later page is refused after 400 ms, and the step stops waiting at 1,000. */
+  private CallId timeOutInAPause(String retryFor, long pauseMillis) {
+    story = started("{id: look, tool: owners, timeout: 1s, retry_for: " + retryFor + "}");
+    CallId call = order("look");
+    story.pass(400);
+    heard(new DeskEvent.AskedToWait(call, pauseMillis));
+    story.pass(600);
+    heard(new DeskEvent.TimePassed());
+    return call;
+  }
+
+  @Test
+  void oneThatAnOpenReadWaitsOutOutlastsItsStepsTimeoutAndItsJobIsStopped() {
+    CallId call = timeOutInAPause("1m", 12_000);
+    long endsAt = story.now() + 11_400;
+    story.pass(600);
+
+    assertThat(story.forgotten()).contains(call);
+    assertRetriedAt(endsAt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void thatOneOutlastsItsLeaderToo(boolean ended) {
+    CallId call = timeOutInAPause("1m", 12_000);
+    long endsAt = story.now() + 11_400;
+    story.pass(600);
+    atWorker(new DeskEvent.Ordered("c0", new ToWorker.Forget(List.of(call))));
+    story.otherOrders.clear();
+    if (ended) {
+      heard(new DeskEvent.CallEnded(call, new Outcome.Rejected("not wanted", false)));
+    }
+
+    failOver();
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void thatOneFailsItsStepAtOnceIfItIsTooLong() {
+    timeOutInAPause("10s", 12_000);
+
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void thatOneIsNoLongerBecauseItsReadEndsLate() {
+    CallId call = timeOutInAPause("15s", 12_000);
+    long endsAt = story.now() + 11_400;
+    story.pass(10_000);
+    heard(new DeskEvent.CallEnded(call, Story.success("1")));
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void oneThatComesJustAfterItsStepsTimeoutHoldsTheRetry() {
+    CallId call = timeOutInAPause("1m", 0);
+
+    heard(new DeskEvent.AskedToWait(call, 8_000));
+
+    assertRetriedAt(story.now() + 8_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anEarlyReadsOutlastsTheWorkersOtherResults(boolean sure) {

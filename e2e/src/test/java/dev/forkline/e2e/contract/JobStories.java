@@ -11,7 +11,6 @@ import dev.forkline.e2e.rig.Reply;
 import dev.forkline.e2e.rig.Story;
 import dev.forkline.e2e.rig.Tool;
 import dev.forkline.e2e.rig.Workflow;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,7 +69,6 @@ abstract class JobStories extends Story {
   }
 
   @Test
-  @KnownBug("F115")
   void aPollsRetryAfterOutlastsItsStepsTimeout() {
     Tool search = search("");
     search.answers(

@@ -3,10 +3,12 @@ package dev.forkline.worker.call;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
+import java.util.function.LongConsumer;
 
 /**
  * One request to make for a call, with its redirects and pages. Only a job has more than one.
  *
+ * @param askedToWait hears each {@code Retry-After} that a later page waits out
  * @param sendBy no byte leaves after this, on the worker's clock
  * @param timeoutAt as in an {@code Order}
  */
@@ -18,5 +20,6 @@ record CallPart(
     Verdicts verdicts,
     HttpCall.Maker maker,
     Verdicts.AnswerReader reader,
+    LongConsumer askedToWait,
     long sendBy,
     long timeoutAt) {}

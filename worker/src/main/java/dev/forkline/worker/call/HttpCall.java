@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,7 @@ final class HttpCall {
   private final Verdicts.AnswerReader reader;
   private final Executor thread;
   private final Consumer<Outcome> report;
+  private final LongConsumer askedToWait;
   private final Paging paging;
   private int redirects;
   private boolean timedOut;
@@ -65,6 +67,7 @@ final class HttpCall {
     this.signer = signer;
     this.maker = maker;
     this.reader = part.reader();
+    this.askedToWait = part.askedToWait();
     this.thread = thread;
     this.report = report;
   }
@@ -159,6 +162,7 @@ final class HttpCall {
       // To start again from the first page would meet the same limit at the same page.
       long pause = Math.max(wait.retryAfterMillis(), MIN_PAUSE_MILLIS);
       if (http.now() + pause < first.dueAt()) {
+        askedToWait.accept(wait.retryAfterMillis());
         send(
             request,
             Long.MAX_VALUE,

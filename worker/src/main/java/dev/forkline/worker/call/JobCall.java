@@ -28,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,7 @@ final class JobCall implements JobMachine.Shell {
   private final Bars.Pass pass;
   private final Means means;
   private final Keyring keyring;
+  private final LongConsumer askedToWait;
   private final Consumer<Outcome> report;
   private final JobMachine machine;
   private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -69,12 +71,14 @@ final class JobCall implements JobMachine.Shell {
       ReplyRoom room,
       Bars.Pass pass,
       Means means,
+      LongConsumer askedToWait,
       Consumer<Outcome> report) {
     this.call = call;
     this.tool = tool;
     this.room = room;
     this.pass = pass;
     this.means = means;
+    this.askedToWait = askedToWait;
     this.report = report;
     args = tool.spell(call.args());
     job = requireNonNull(tool.endpoint().job());
@@ -162,12 +166,16 @@ final class JobCall implements JobMachine.Shell {
                   new Verdicts(asked, dialect, args, false, used),
                   ofPage -> Requests.build(asked, dialect, ofPage, key, id, used::get),
                   request == JobRequest.FETCH ? Verdicts::fetched : this::read,
+                  askedToWait,
                   sendBy,
                   timeoutAt),
               this::ended);
     }
 
     private void ended(Outcome outcome) {
+      if (outcome.retryAfterMillis() > 0) {
+        askedToWait.accept(outcome.retryAfterMillis());
+      }
       JobNews heard = newsOf(outcome);
       // Otherwise the room of every poll's reply would be held until the job ends.
       room.hold(heard instanceof JobNews.Over(Outcome last) ? last.bytes() : 0);
