@@ -8,4 +8,4 @@ Found by a tester of the fixes. It is what remained of [F116](F116.md).
 - **Test.** `GoBetweenTest.itAlsoTellsThatWorkerOfAReadThatNobodyWants`, which was marked as failing, and a story in `UnwantedJobTest`. Both failed without the fix.
 - **Case.** With one link cut and 48 workflows cancelled, 9 of 57 jobs had no cancel after 20 s. With the fix, all 56 were cancelled within 2.3 s. Each is 1 run.
 - **Cost.** Two messages a second from a shard for each such worker, until its unwanted reads have timed out. The worker's report is not relayed, so the job keeps its place at the tool until then, as it did before.
-- **What remains.** From reading, a leader that is elected during the cut cannot ask that worker what it holds. An earlier leader's job there is polled until it ends or times out, or the link heals.
+- **What remains.** From reading, a leader that is elected during the cut cannot ask that worker what it holds. An earlier leader's job there is polled until it ends or times out, or the link heals. `GoBetweenTest.aNewLeaderAsksThatWorkerWhatItHolds` is expected to fail.

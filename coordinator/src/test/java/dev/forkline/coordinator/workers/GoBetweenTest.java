@@ -16,6 +16,7 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
+import dev.forkline.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +66,17 @@ class GoBetweenTest {
     send(forget);
 
     assertThat(orders).contains(new Downlink.Order(forget));
+  }
+
+  @Test
+  @KnownBug("F413")
+  void aNewLeaderAsksThatWorkerWhatItHolds() {
+    var adopt = new ToWorker.Adopt(0, 2);
+
+    send(adopt);
+    send(adopt);
+
+    assertThat(orders).contains(new Downlink.Order(adopt));
   }
 
   private void send(ToWorker order) {
