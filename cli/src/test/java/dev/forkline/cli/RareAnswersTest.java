@@ -43,7 +43,8 @@ class RareAnswersTest {
   void anApplyThatGetsNoClearAnswerUndoesNothing(@TempDir Path directory) throws IOException {
     assertThat(applyTwoTools(directory, "a.test", ""))
         .contains("tool b may or may not be applied")
-        .doesNotContain("tool a");
+        .contains("applied only in part. Applied: tool a.")
+        .doesNotContain("is deleted again");
   }
 
   @Test

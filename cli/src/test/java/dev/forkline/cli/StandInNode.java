@@ -13,6 +13,9 @@ final class StandInNode implements AutoCloseable {
   /** A script gives this for a 409. */
   static final String REFUSAL = "{'detail': 'No.'}";
 
+  /** A script gives this for a 429. */
+  static final String BUSY = "{'detail': 'Later.'}";
+
   private final HttpServer server;
 
   /** {@code script} gives the body of a 200 for a request's method and URL. */
@@ -25,7 +28,13 @@ final class StandInNode implements AutoCloseable {
             exchange.getRequestBody().readAllBytes();
             String body =
                 script.apply(exchange.getRequestMethod() + " " + exchange.getRequestURI());
-            exchange.sendResponseHeaders(body.equals(REFUSAL) ? 409 : 200, 0);
+            exchange.sendResponseHeaders(
+                switch (body) {
+                  case REFUSAL -> 409;
+                  case BUSY -> 429;
+                  default -> 200;
+                },
+                0);
             exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
           }
         });

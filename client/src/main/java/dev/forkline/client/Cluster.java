@@ -192,6 +192,10 @@ public final class Cluster implements AutoCloseable {
       this.file = file;
     }
 
+    boolean mayHaveChanged() {
+      return inDoubt && !request.method().equals("GET");
+    }
+
     long failed(Duration patience) {
       if (deadline == null) {
         long now = System.nanoTime();
@@ -228,17 +232,18 @@ public final class Cluster implements AutoCloseable {
           best = best != null && best.getCause() == null ? best : setback;
         }
       }
-      backOff(requireNonNull(best), pause, deadline - System.nanoTime());
+      backOff(errand, requireNonNull(best), pause, deadline - System.nanoTime());
     }
   }
 
-  private static void backOff(Setback setback, long pauseMillis, long nanosLeft)
+  private static void backOff(Errand errand, Setback setback, long pauseMillis, long nanosLeft)
       throws InterruptedException {
     long millis =
         Math.max(setback.retryAfterMillis, pauseMillis)
             + ThreadLocalRandom.current().nextLong(pauseMillis);
     if (TimeUnit.MILLISECONDS.toNanos(millis) > nanosLeft) {
-      throw new Unavailable(String.valueOf(setback.getMessage()), setback.getCause());
+      throw new Unavailable(
+          String.valueOf(setback.getMessage()), errand.mayHaveChanged(), setback.getCause());
     }
     Thread.sleep(millis);
   }
@@ -267,10 +272,12 @@ public final class Cluster implements AutoCloseable {
           reason, seconds.matches("[0-9]{1,6}") ? 1000 * Long.parseLong(seconds) : 0, null);
     }
     if (status / 100 == 3 || (status / 100 == 4 && status != 408)) {
-      if (errand.inDoubt && !request.method().equals("GET")) {
+      if (errand.mayHaveChanged()) {
         // This may be the earlier try's own work, or be over by the time that that one is served.
         throw new Unavailable(
-            reason + " (an earlier try may have taken effect, or may yet, so check first)", null);
+            reason + " (an earlier try may have taken effect, or may yet, so check first)",
+            true,
+            null);
       }
       throw new Refused(status, body);
     }
@@ -342,7 +349,8 @@ public final class Cluster implements AutoCloseable {
 
   private static Setback unknownOutcome(Errand errand, String reason, @Nullable Throwable cause) {
     if (!errand.request.repeatable()) {
-      throw new Unavailable(reason + " (the request may have taken effect, so check first)", cause);
+      throw new Unavailable(
+          reason + " (the request may have taken effect, so check first)", true, cause);
     }
     errand.inDoubt = true;
     return new Setback(reason, 0, cause);

@@ -34,12 +34,22 @@ public abstract sealed class ForklineException extends RuntimeException {
     }
   }
 
-  /** No node gave a sure answer in time. The request may or may not have taken effect. */
+  /** No node gave a sure answer in time. */
   public static final class Unavailable extends ForklineException {
     private static final long serialVersionUID = 1;
+    private final boolean inDoubt;
 
-    Unavailable(String message, @Nullable Throwable cause) {
+    Unavailable(String message, boolean inDoubt, @Nullable Throwable cause) {
       super(message, cause);
+      this.inDoubt = inDoubt;
+    }
+
+    /**
+     * Whether the request may have changed something, or may yet. It has not if it only reads, or
+     * if every try got a 429 or no connection.
+     */
+    public boolean inDoubt() {
+      return inDoubt;
     }
   }
 }

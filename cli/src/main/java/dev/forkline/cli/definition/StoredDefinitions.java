@@ -35,7 +35,7 @@ final class StoredDefinitions {
       String list = kind.word() + "s";
       for (JsonNode stored : cluster.send(namespace.under(list)).path(list)) {
         String name = stored.path("name").asText();
-        digests.put(kind.word() + " " + name, stored.path("digest").asText());
+        digests.put(label(kind, name), stored.path("digest").asText());
         if (kind == Document.Kind.TOOL) {
           String effect = stored.path("effect").asText().replace('-', '_');
           effects.put(name, ToolEffect.valueOf(effect.toUpperCase(Locale.ROOT)));
@@ -45,7 +45,23 @@ final class StoredDefinitions {
   }
 
   static String label(Document document) {
-    return document.kind().word() + " " + document.name();
+    return label(document.kind(), document.name());
+  }
+
+  static String label(Document.Kind kind, String name) {
+    return kind.word() + " " + name;
+  }
+
+  /** Which tools the runbooks call now, and which runbooks anyone has changed since. */
+  Ties ties() throws InterruptedException {
+    var ties = new Ties();
+    for (JsonNode runbook : cluster.send(namespace.under("runbooks")).path("runbooks")) {
+      String name = runbook.path("name").asText();
+      List<String> tools = runbook.path("tools").valueStream().map(JsonNode::asText).toList();
+      String digest = digests.get(label(Document.Kind.RUNBOOK, name));
+      ties.addRunbook(name, tools, !runbook.path("digest").asText().equals(digest));
+    }
+    return ties;
   }
 
   Request route(Document document) {

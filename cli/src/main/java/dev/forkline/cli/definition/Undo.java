@@ -6,12 +6,14 @@ import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.file.Document;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Puts back what an {@code apply} has changed before it was stopped. */
+/** Puts back what an {@code apply} has changed before it was stopped, where that is safe. */
 final class Undo {
   /** {@code before} is null if the document was new. */
   private record Change(Document document, @Nullable JsonNode before) {}
@@ -31,35 +33,70 @@ final class Undo {
     changes.add(new Change(applied, before));
   }
 
-  /**
-   * Goes backwards, since a new runbook on an old tool can send what nobody wrote. A tool and its
-   * callers are checked against each other, so one may still have to wait for another.
-   */
-  void run() throws InterruptedException {
-    String obstacle = "";
-    try {
-      for (int left = -1; left != changes.size(); ) {
-        left = changes.size();
-        for (Change change : List.copyOf(changes).reversed()) {
-          try {
-            putBack(change);
-            changes.remove(change);
-          } catch (ForklineException.Refused refused) {
-            obstacle = String.valueOf(refused.getMessage());
-          }
+  boolean isEmpty() {
+    return changes.isEmpty();
+  }
+
+  /** Those that are changed, and not put back. */
+  List<Document> documents() {
+    return changes.stream().map(Change::document).toList();
+  }
+
+  Ties ties() throws InterruptedException {
+    Ties ties = stored.ties();
+    for (Change change : changes) {
+      Document document = change.document();
+      JsonNode before = change.before();
+      if (document.kind() == Document.Kind.TOOL) {
+        ties.addChangedTool(document.name(), before != null);
+      } else {
+        ties.addRunbook(document.name(), Runbook.of(document.source()).tools(), true);
+        if (before != null) {
+          ties.addRunbook(document.name(), Runbook.of(Json.of(before)).tools(), false);
         }
       }
-    } catch (ForklineException.Unavailable lost) {
-      obstacle = String.valueOf(lost.getMessage());
     }
-    for (Change change : changes) {
-      terminal.note(
-          "%s has changed, and could not be put back: %s"
-              .formatted(StoredDefinitions.label(change.document()), obstacle));
+    return ties;
+  }
+
+  /**
+   * Takes each group backwards and skips nothing in it, so that it is only ever in a state that the
+   * {@code apply} has passed through.
+   */
+  void run() throws InterruptedException {
+    Ties ties = ties();
+    var stopped = new HashSet<String>();
+    for (Change change : List.copyOf(changes).reversed()) {
+      String label = StoredDefinitions.label(change.document());
+      if (ties.bind(label)) {
+        terminal.note(
+            label + " stays as applied, since a workflow may have begun with a new runbook.");
+      } else if (stopped.contains(label)) {
+        terminal.note(label + " stays as applied, since it goes with one that is not put back.");
+      } else if (!tryToPutBack(change)) {
+        stopped.addAll(ties.group(label));
+      }
     }
   }
 
-  private void putBack(Change change) throws InterruptedException {
+  private boolean tryToPutBack(Change change) throws InterruptedException {
+    try {
+      return putBack(change);
+    } catch (ForklineException.Refused refused) {
+      terminal.note(
+          "%s has changed, and could not be put back: %s"
+              .formatted(StoredDefinitions.label(change.document()), refused.getMessage()));
+      return false;
+    } catch (ForklineException.Unavailable lost) {
+      if (lost.inDoubt()) {
+        changes.remove(change);
+        terminal.note(StoredDefinitions.label(change.document()) + " may or may not be put back.");
+      }
+      throw lost;
+    }
+  }
+
+  private boolean putBack(Change change) throws InterruptedException {
     Document document = change.document();
     String label = StoredDefinitions.label(document);
     Request route = stored.route(document);
@@ -68,7 +105,8 @@ final class Undo {
         List.of(document.source().digest(), Json.of(document.source().tree()).digest());
     if (!own.contains(cluster.send(route).path("digest").asText())) {
       terminal.note(label + " is left as it is, since someone else has changed it meanwhile.");
-      return;
+      changes.remove(change);
+      return false;
     }
     JsonNode before = change.before();
     if (before == null) {
@@ -77,5 +115,7 @@ final class Undo {
       cluster.send(route.with("allow_unused_args", true).put(before));
     }
     terminal.note(label + (before == null ? " is deleted again." : " is put back as it was."));
+    changes.remove(change);
+    return true;
   }
 }
