@@ -1806,6 +1806,7 @@ components:
         upgrade_waits_for: {type: string, description: What keeps the cluster from this release's format.}
         balanced: {type: boolean, description: "Every shard has a leader, and no leader or replica is due to move."}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        removed: {type: array, items: {type: string}, description: "A coordinator has left once it is named here, and not under coordinators."}
         metadata: {$ref: "#/components/schemas/Group"}
         shards: {type: array, items: {$ref: "#/components/schemas/Group"}}
         workers:

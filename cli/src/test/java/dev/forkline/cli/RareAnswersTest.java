@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +90,35 @@ class RareAnswersTest {
               "apply", directory, "--address", node.address(), "--token", "t", "--retry-for", "1ms")
           .err();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'removed': []                        | 'cluster_id': 'x', 'removed': ['c3']
+          'cluster_id': 'x', 'removed': ['c2'] | 'cluster_id': 'x', 'removed': ['c2', 'c3']
+          'cluster_id': null                   | 'cluster_id': 'x'
+          """)
+  void aRemovalIsNotOverOnTheWordOfANodeThatHasNotHeardOfIt(String unaware, String aware)
+      throws IOException {
+    String status = "{%s, 'shards': [{'group': 0}], 'coordinators': [{'id': '%s'}]}";
+    var answers =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                status.formatted(aware, "c3"),
+                status.formatted(unaware, "c0"),
+                status.formatted(aware, "c0")));
+    try (var node = new StandInNode(_ -> answers.remove())) {
+      assertThat(
+              forkline("members", "remove", "c3", "--address", node.address(), "--token", "t")
+                  .exits(0)
+                  .out())
+          .contains("c3 has left");
+    }
+    assertThat(answers).isEmpty();
   }
 
   @Test

@@ -17,6 +17,7 @@ record ClusterView(
     @Nullable String upgradeWaitsFor,
     boolean balanced,
     List<Node> coordinators,
+    List<String> removed,
     ClusterStatus.@Nullable Group metadata,
     List<ClusterStatus.Group> shards,
     List<WorkerView> workers) {
@@ -94,6 +95,7 @@ record ClusterView(
         node.whyNotUpgraded(),
         status.balanced(),
         status.coordinators().stream().map(Node::of).toList(),
+        status.removed(),
         status.metadata(),
         status.shards(),
         status.workers().stream()

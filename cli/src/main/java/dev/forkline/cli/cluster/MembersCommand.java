@@ -48,7 +48,9 @@ public final class MembersCommand {
     @Override
     protected int run(Cluster cluster) throws InterruptedException {
       JsonNode status = cluster.send(Request.to("cluster", "coordinators", node).delete());
-      terminal.note("Moving replicas off " + node + ". Keep it running until `status` drops it.");
+      terminal.note(
+          "Moving replicas off %s. Keep it running until `members remove` says that it has left."
+              .formatted(node));
       if (detach) {
         return show(status, () -> {});
       }
@@ -59,10 +61,19 @@ public final class MembersCommand {
       return show(status, () -> terminal.line(node + " has left, and can be stopped."));
     }
 
-    /** A node that knows no shards yet lists no coordinators either, which proves nothing. */
     private boolean mayHoldReplicas(JsonNode status) {
-      return status.path("shards").isEmpty()
+      return !knowsOfRemoval(status)
           || status.path("coordinators").findValuesAsText("id").contains(node);
+    }
+
+    /**
+     * A node that has just started lists only those that it can reach, and one that is cut off
+     * those that it last heard of. An earlier release does not say who was removed.
+     */
+    private boolean knowsOfRemoval(JsonNode status) {
+      return status.has("removed")
+          ? status.path("removed").valueStream().map(JsonNode::asText).anyMatch(node::equals)
+          : status.hasNonNull("cluster_id");
     }
   }
 }

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId null until this node has learned it
  * @param balanced whether every shard has a leader, and no leader or replica is due to move
+ * @param removed the coordinators that are leaving, or have left
  */
 public record ClusterStatus(
     @Nullable String clusterId,
     boolean balanced,
     List<Node> coordinators,
+    List<String> removed,
     @Nullable Group metadata,
     List<Group> shards,
     List<NodeStatus.Worker> workers) {

@@ -47,6 +47,7 @@ public final class Survey {
         contacts.values().stream()
             .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
             .toList(),
+        removed,
         metadata,
         shards,
         workers(accounts.values()));

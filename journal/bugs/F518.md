@@ -1,0 +1,10 @@
+# F518. `members remove` said that a node had left while it held replicas
+
+Found by the tester of the operator's tools, a model.
+
+- **Showed.** The coordinators crashed during a removal, and the leaving one came back last. The command said that it could be stopped. Without its disk, the metadata group had no leader.
+- **Cause.** The command took a node's absence from the list as proof. A node with no topology lists only those that it can reach, and one that is cut off lists those that it last heard of.
+- **Fix.** `GET /v1/cluster` names the `removed` coordinators, and the command waits until the node is named there and is no longer listed. From an earlier release it needs a `cluster_id`. Its first line no longer says to go by `status`, which has the same list.
+- **Test.** `RareAnswersTest.aRemovalIsNotOverOnTheWordOfANodeThatHasNotHeardOfIt`, whose three cases failed without the fix.
+- **Cost.** One more field in an answer. Nothing new is stored, or sent between nodes.
+- **Case.** The finder's runs show it. At a load average above 300, two runs here before the fix and one after broke too early to show anything.
