@@ -7,4 +7,4 @@ Found by the tester of the operator's tools, a model.
 - **Fix.** `GET /v1/cluster` names the `removed` coordinators, and the command waits until the node is named there and is no longer listed. From an earlier release it needs a `cluster_id`. Its first line no longer says to go by `status`, which has the same list.
 - **Test.** `RareAnswersTest.aRemovalIsNotOverOnTheWordOfANodeThatHasNotHeardOfIt`, whose three cases failed without the fix.
 - **Cost.** One more field in an answer. Nothing new is stored, or sent between nodes.
-- **Case.** The finder's runs show it. At a load average above 300, two runs here before the fix and one after broke too early to show anything.
+- **Case.** With 12 shards and `--retry-for 120s`: before, it said "has left" 13 s after the crash, while the leaving node was still down. After, it waited until that node was back and held nothing. One run each. Three earlier runs, at a load average above 300, broke too early to show anything.
