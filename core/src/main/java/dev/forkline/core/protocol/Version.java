@@ -18,6 +18,10 @@ public record Version(
     return new Version(workflow, nonce, step, round, tool, other, after);
   }
 
+  public Version withTool(String digest) {
+    return new Version(workflow, nonce, step, round, digest, args, after);
+  }
+
   @Override
   public String toString() {
     return workflow + " step " + step;

@@ -197,7 +197,7 @@ final class Call implements Outlook.Call {
     if (unsendable != null) {
       return;
     }
-    long pausedUntil = reads.pauses.endOf(version);
+    long pausedUntil = reads.pauses.endOf(version, tool);
     if (pausedUntil - RetryTime.CROWDED_MILLIS <= time.until(now + retryMillisLeft())) {
       time.allowFrom(pausedUntil);
     }
@@ -329,7 +329,7 @@ final class Call implements Outlook.Call {
             && (bid.hedge() ? (bid.isRescue() || open() == 1) && waiting() > 0 : ownOpen() == 0);
     if (!useful
         || failures > 0
-        || reads.pauses.endOf(version) > context.now()
+        || reads.pauses.endOf(version, tool) > context.now()
         || unsendable != null
         || !reads.maySend(version)) {
       return;
@@ -513,7 +513,7 @@ final class Call implements Outlook.Call {
   void notePause(Attempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
     if (pause != null && !isExtra(attempt)) {
-      reads.pauses.note(version, pause.endsAt(attempt.pausedAt));
+      reads.pauses.note(version, tool, pause.endsAt(attempt.pausedAt));
     }
   }
 
@@ -662,7 +662,7 @@ final class Call implements Outlook.Call {
     retired = true;
     stopSeeking();
     // While its step is still to come, the worker keeps a running pause for the next leader.
-    if (reads.pauses.endOf(version) <= context.now()) {
+    if (reads.pauses.endOf(version, tool) <= context.now()) {
       forgetRefusal();
     }
     account();

@@ -1,13 +1,11 @@
 package dev.forkline.core.shard;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.Room;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,24 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptOrder {
   private static final Json NO_ARGS = Json.parse("{}");
-
-  /** The fields of a tool that cannot change its request. */
-  private static final List<String> NOT_SENT =
-      List.of(
-          "affects",
-          "deduplicates",
-          "description",
-          "max_burst",
-          "max_concurrency",
-          "max_rate",
-          "max_rate_per",
-          "never_guess",
-          "not_applied",
-          "outcome",
-          "output",
-          "replies",
-          "retry_for",
-          "timeout");
 
   private final Context context;
 
@@ -112,19 +92,16 @@ final class KeptOrder {
    * another key, since a backup may hold the old one, which a restored cluster would send.
    */
   void redefine(Tool current) {
-    String request = requestOf(current);
+    String request = RequestDigest.of(current);
     String key = order.idempotencyKey();
     order =
         whole()
             .withTool(
-                current.source(), request.equals(requestOf(tool)) ? key : Digests.of(key, request));
+                current.source(),
+                request.equals(RequestDigest.of(tool)) ? key : Digests.of(key, request));
     tool = current;
     definitions++;
     stored = false;
-  }
-
-  private static String requestOf(Tool tool) {
-    return Json.inOrder(((ObjectNode) tool.source().tree()).remove(NOT_SENT)).digest();
   }
 
   void log(Write.State state) {

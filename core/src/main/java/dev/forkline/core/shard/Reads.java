@@ -259,6 +259,9 @@ final class Reads {
     Outcome outcome = held.outcome();
     long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
     Pause pause = outcome == null ? null : Pause.in(outcome);
+    if (pause != null && sendsAsPinned(step, version)) {
+      version = version.withTool(prefix.tool(step).digest());
+    }
     boolean matters =
         ((outcome == null || outcome instanceof Outcome.Succeeded) && !isOutOfSerialOrder(held))
             || (pause != null && pause.endsAt(repliedBy) > context.now());
@@ -285,6 +288,17 @@ final class Reads {
       call.onEnded(attempt, outcome);
     }
     return true;
+  }
+
+  /**
+   * Whether it names the workflow's first definition of its tool, whose request is still the
+   * current one. A new leader knows no other earlier definition.
+   */
+  private boolean sendsAsPinned(Step step, Version version) {
+    Tool pinned = prefix.pinnedTool(step);
+    return !isCurrent(version)
+        && pinned.digest().equals(version.tool())
+        && RequestDigest.of(pinned).equals(RequestDigest.of(prefix.tool(step)));
   }
 
   /** Whether serial mode has used a reply, for an earlier step, that is newer than this read. */

@@ -15,6 +15,7 @@ import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real desk keeps a {@code Retry-After} that is in no log, and a new leader waits it out. */
@@ -217,6 +218,75 @@ class HeldPauseTest {
     story.reply("slow", "1");
 
     assertRetriedAt(endsAt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "description, Logs, false",
+    "fresh_for, 5s, false",
+    "share_for, 5s, false",
+    "timeout, 9s, false",
+    "timeout, 9s, true"
+  })
+  void itOutlastsAChangeThatLeavesItsRequestAsItWas(String field, String value, boolean newLeader) {
+    refuseAnEarlyRead(true, 30_000);
+    long endsAt = story.now() + 30_000;
+
+    story.stage.redefine("logs", field, value);
+    if (newLeader) {
+      failOver();
+    }
+    story.reply("slow", "1");
+
+    assertRetriedAt(endsAt);
+    assertThat(story.reads.getLast().call().tool().tree().path(field).asText()).isEqualTo(value);
+  }
+
+  @Test
+  void oneFromItsStepsTurnOutlastsANewLimitAndItsLeader() {
+    heard(new DeskEvent.CallEnded(order("look"), refusal(30_000)));
+    long endsAt = story.now() + 30_000;
+
+    story.stage.redefine("logs", "max_concurrency", 20);
+    failOver();
+
+    assertRetriedAt(endsAt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itEndsWithAChangeThatMendsItsRequest(boolean newLeader) {
+    refuseAnEarlyRead(true, 30_000);
+
+    story.stage.redefine("logs", "url", "http://127.0.0.1/mended");
+    if (newLeader) {
+      failOver();
+    }
+    story.reply("slow", "1");
+
+    assertThat(story.readsOf("look")).hasSize(2);
+  }
+
+  @Test
+  @KnownBug("F619")
+  void aGuessesOutlastsANewLimit() {
+    refuseAnEarlyRead(false, 30_000);
+
+    story.stage.redefine("logs", "max_concurrency", 20);
+    story.reply("slow", "1");
+
+    assertThat(story.readsOf("look")).hasSize(1);
+  }
+
+  @Test
+  @KnownBug("F619")
+  void oneThatIsTooLongForItsStepOutlastsANewLimit() {
+    refuseAnEarlyRead(true, 3_600_000);
+
+    story.stage.redefine("logs", "max_concurrency", 20);
+    story.reply("slow", "1");
+
+    assertThat(story.readsOf("look")).hasSize(1);
   }
 
   @Test
