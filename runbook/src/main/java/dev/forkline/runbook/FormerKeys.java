@@ -32,6 +32,7 @@ final class FormerKeys {
   private final ScopeBindings former;
   private final JsonNode formerItems;
   private final Map<JsonNode, Integer> formerPlaces = new HashMap<>();
+  private final Map<JsonNode, Integer> copies = new HashMap<>();
   private final boolean pairsByPlace;
 
   /** Without a {@code for_each}, its items are a missing node. */
@@ -42,6 +43,7 @@ final class FormerKeys {
     for (int place = 0; place < formerItems.size(); place++) {
       formerPlaces.putIfAbsent(formerItems.path(place), place);
     }
+    items.forEach(item -> copies.merge(item, 1, Integer::sum));
     pairsByPlace =
         formerItems.isArray()
             && formerItems.size() == items.size()
@@ -98,10 +100,16 @@ final class FormerKeys {
         .toList();
   }
 
-  /** If a filter or the order has changed, only equal items pair. */
+  /**
+   * If a filter or the order has changed, only equal items pair. Copies of one item keep their own
+   * places, or they would all take the key of the first.
+   */
   private ScopeBindings counterpart(ScopeBindings item) {
     if (pairsByPlace) {
       return former.with(formerItems.path(item.index()), item.index());
+    }
+    if (copies.getOrDefault(item.local(), 0) > 1) {
+      return former.with(item.local(), item.index());
     }
     return former.with(item.local(), formerPlaces.getOrDefault(item.local(), item.index()));
   }

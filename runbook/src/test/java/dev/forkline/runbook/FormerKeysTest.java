@@ -98,6 +98,8 @@ class FormerKeysTest {
           steps.a.filter(p, p.?up != true) -> index -> k/1?
           steps.a.filter(p, p.?up == true) -> item.name -> ``
           steps.a.filter(p, p.?up == false) + steps.a.filter(p, p.?up != false) -> item.name -> ``
+          (steps.a + steps.a).filter(p, p.?up != true) -> index -> ``
+          steps.a.filter(p, p.?up == true) + steps.a -> index -> k/1?
           [string(steps.a[0].at)] -> item -> k/1.7992320005E9
           """)
   void ofAnItem(String list, String part, String keys) {

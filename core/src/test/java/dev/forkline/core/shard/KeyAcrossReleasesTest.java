@@ -163,6 +163,31 @@ class KeyAcrossReleasesTest {
     assertThat(story.store().key(key("y+"))).isNotNull();
   }
 
+  /** The original dialect leaves [x, x, y] as it is, and the revised one gives [y, x, x]. */
+  @Test
+  void equalItemsThatMoveAreNotTakenForTheFirstOfThem() {
+    var story =
+        new Story(
+            """
+            steps:
+              - id: wake
+                tool: page
+                for_each: "${{ input.pods.filter(p, p.?tier == 1) + input.pods.filter(p, p.?tier != 1) }}"
+                idempotency_key: "${{ item.name }}/${{ index }}"
+                idempotency_window: 1m
+            """);
+    story.stage.format = Formats.SECOND;
+    pages(story, "a", "{'pods':[{'name':'x'}]}");
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "b", "{'pods':[{'name':'x'},{'name':'x'},{'name':'y','tier':1}]}");
+    assertThat(story.writes).hasSizeGreaterThan(2);
+    story.endWrite(Story.success("{}"));
+    story.endWrite(Story.success("{}"));
+
+    assertThat(story.writes).hasSize(4);
+  }
+
   /** Its key reads what a tool's {@code output} works out. */
   private static Story shaped(int format, String part) {
     Story story = keyed(format, "cart/${{ steps.look.part }}", "- {id: look, tool: health}", "");
