@@ -65,15 +65,11 @@ final class KeySpeller {
     }
   }
 
-  /**
-   * Whether its original value tells its revised one: they are equal, or the one value that it
-   * reads is null, and has only now a fixed stand-in.
-   */
+  /** Only an equal value tells the revised one: a null may have stood for any fallback. */
   private boolean isFaithful(Expression part, ScopeBindings item) {
     try {
-      var original = part.evaluate(in(Dialect.ORIGINAL, item));
-      return (original.isNull() && part.accesses().size() == 1)
-          || original.equals(part.evaluate(in(Dialect.REVISED, item)));
+      return part.evaluate(in(Dialect.ORIGINAL, item))
+          .equals(part.evaluate(in(Dialect.REVISED, item)));
     } catch (ExpressionException e) {
       return false;
     }

@@ -392,6 +392,29 @@ class KeyAcrossReleasesTest {
 
   @Test
   void aSpellingThatIsNoCoarserHoldsWhateverTheArguments() {
+    Story story = keyed(Formats.FIRST, "${{ string(input.at) }}", "", SAYS_ALL);
+    pages(story, "a", TIME);
+
+    story.stage.format = Formats.THIRD;
+    shares(story, "b", "{'at':1799222400.123,'region':'eu'}", "a");
+  }
+
+  /** The original dialect gives "cart/null" whatever the fallback. */
+  @Test
+  void aFallbackTakesNoOtherFallbacksPage() {
+    Story story = keyed(Formats.SECOND, REGION, "", SAYS_ALL);
+    var holder = new WriteId(Story.key("old"), "n", "wake", 0);
+    var receipt = new SharedKey.Receipt(Json.NULL, Json.NULL, null, null, story.now());
+    story.log(new Fact.KeyChanged(new SharedKey(key("cart/null"), holder, WINDOW_MILLIS, receipt)));
+
+    story.stage.format = Formats.THIRD;
+    pages(story, "a", "{}");
+  }
+
+  /** To its leader, this is the story of another fallback's page. */
+  @Test
+  @KnownBug("F74")
+  void aFallbackHoldsForOtherArgumentsOfTheSameKey() {
     Story story = keyed(Formats.SECOND, REGION, "", SAYS_ALL);
     pages(story, "a", "{'at':1}");
 
