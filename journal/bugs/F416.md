@@ -2,7 +2,7 @@
 
 Found by `forkline faults`. A tester of the clients had met it once, and could not repeat it. It came with the second fix of [F62](F62.md).
 
-- **Showed.** On a busy machine, three writes on a coordinator that had just restarted stayed `running` for 200 s, until the run ended. In a run of `ContractTest`, two writes never left, and nothing was guessed at their server for three minutes.
+- **Showed.** On a busy machine, three writes on a coordinator that had just restarted stayed `running` for 200 s, until the run ended. A second run left one such write. In a run of `ContractTest`, two writes never left, and nothing was guessed at their server for three minutes.
 - **Cause.** Writes that have waited for over half a second leave at the pace at which they came, by a clock of their own. That clock was set only when the first in the queue was seen to be blocked. If the node stalled past the write's short wait for a view, it never was, so the write waited for a clock that stood at zero, or at the last such wait. A waiting write also stops all guesses at its server.
 - **Fix.** The clock starts when a write enters an empty queue.
 - **Test.** `WaitingWritesTest`, whose two cases failed before.
