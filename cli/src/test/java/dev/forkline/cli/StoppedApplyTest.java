@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.runbook.Json;
+import dev.forkline.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +46,16 @@ class StoppedApplyTest {
     assertThat(apply(Exit.REFUSED))
         .contains("Applied: tool a, runbook first.", "Not applied: runbook stopped.");
     assertThat(putBack).containsExactly("c", "b");
+  }
+
+  @Test
+  @KnownBug("F517")
+  void aRefusedRunbookIsNotLeftOnANewTool() throws IOException {
+    runbook("first", "a");
+    runbook("stopped", "a");
+
+    apply(Exit.REFUSED);
+    assertThat(changed.contains("a")).isEqualTo(changed.contains("stopped"));
   }
 
   @Test

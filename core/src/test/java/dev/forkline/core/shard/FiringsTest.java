@@ -297,6 +297,30 @@ class FiringsTest {
     assertThat(chooses(null, "late").earlierChoices()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-MINUTE, 3 * MINUTE})
+  void aResolvedNoticeLeavesWhatTheSendersClockHasProved(long otherStart) {
+    seenForFiveMinutesAndResolved(0);
+
+    assertThat(fires(START + otherStart, START + 5 * MINUTE).response()).isEqualTo(PAGED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, MINUTE / 2})
+  void aRelapseRightAfterThatPagesThoughThatClockWasAhead(long ahead) {
+    seenForFiveMinutesAndResolved(ahead);
+
+    assertThat(fires(START + 5 * MINUTE, START + 5 * MINUTE).response()).isNull();
+  }
+
+  private void seenForFiveMinutesAndResolved(long ahead) {
+    page(START);
+    story.pass(5 * MINUTE);
+    fires(START, START + 5 * MINUTE + ahead);
+    story.ask(new Request.AlertResolved(ALERT, START));
+    story.failOver();
+  }
+
   @Test
   @KnownBug("F78")
   void thePeerOfAPairOfServersMayHaveSeenItLater() {
