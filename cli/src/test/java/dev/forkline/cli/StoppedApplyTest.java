@@ -88,6 +88,17 @@ class StoppedApplyTest {
   }
 
   @Test
+  void butNotAtThePriceOfARefusedRunbookThatCouldBeWhollyAsItWas() throws IOException {
+    runbook("first", "a");
+    runbook("stopped", "b");
+    runbook("bystander", "a", "b");
+    notInFiles.add("bystander");
+
+    apply(Exit.REFUSED);
+    assertThat(putBack).containsExactly("c", "b");
+  }
+
+  @Test
   void theOtherCallersOfAToolThatStaysAreApplied() throws IOException {
     runbook("first", "a");
     runbook("stopped");

@@ -96,6 +96,7 @@ final class Rollout {
   }
 
   private void retreat(Document stoppedAt) throws InterruptedException {
+    undo.addRefused(stoppedAt);
     try {
       // A runbook can be sent only once all the tools are in.
       if (stoppedAt.kind() == Document.Kind.TOOL || applyCallersOfWhatStays()) {
@@ -116,6 +117,7 @@ final class Rollout {
           noteDoubt(next.get());
           return false;
         }
+        undo.addRefused(next.get());
         terminal.note(StoredDefinitions.label(next.get()) + " is stopped too: " + e.getMessage());
       }
     }

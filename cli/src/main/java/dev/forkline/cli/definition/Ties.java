@@ -21,6 +21,7 @@ final class Ties {
   private final Set<String> changedTools = new HashSet<>();
   private final Set<String> replacedTools = new HashSet<>();
   private final Set<String> changedRunbooks = new HashSet<>();
+  private final Set<String> refused = new HashSet<>();
 
   /** {@code replaced} is false if the tool is new. */
   void addChangedTool(String name, boolean replaced) {
@@ -44,13 +45,21 @@ final class Ties {
     }
   }
 
+  void addRefused(Collection<String> labels) {
+    refused.addAll(labels);
+  }
+
   /** This document, and all that a chain of calls of changed tools joins to it. */
   Set<String> group(String label) {
+    return group(label, changedTools);
+  }
+
+  private Set<String> group(String label, Set<String> joining) {
     var group = new HashSet<>(List.of(label));
     for (var open = new ArrayDeque<>(group); !open.isEmpty(); ) {
       String one = open.remove();
-      for (String other : neighbours.getOrDefault(one, Set.of())) {
-        if ((changedTools.contains(one) || changedTools.contains(other)) && group.add(other)) {
+      for (String other : neighboursOf(one)) {
+        if ((joining.contains(one) || joining.contains(other)) && group.add(other)) {
           open.add(other);
         }
       }
@@ -60,8 +69,21 @@ final class Ties {
 
   /** Whether this document's group is past going back. */
   boolean bind(String label) {
-    Set<String> group = group(label);
+    var joining = new HashSet<>(changedTools);
+    refused.stream().map(this::neighboursOf).filter(this::canGoBack).forEach(joining::removeAll);
+    Set<String> group = group(label, joining);
     return !Collections.disjoint(group, replacedTools)
         && !Collections.disjoint(group, changedRunbooks);
+  }
+
+  /** A refused runbook was to change with its tools, so its tie outweighs an unchanged one's. */
+  private boolean canGoBack(Set<String> tools) {
+    return tools.stream()
+        .filter(changedTools::contains)
+        .allMatch(tool -> Collections.disjoint(neighboursOf(tool), changedRunbooks));
+  }
+
+  private Set<String> neighboursOf(String label) {
+    return neighbours.getOrDefault(label, Set.of());
   }
 }

@@ -22,6 +22,7 @@ final class Undo {
   private final StoredDefinitions stored;
   private final Terminal terminal;
   private final List<Change> changes = new ArrayList<>();
+  private final List<String> refusedRunbooks = new ArrayList<>();
 
   Undo(Cluster cluster, StoredDefinitions stored, Terminal terminal) {
     this.cluster = cluster;
@@ -31,6 +32,12 @@ final class Undo {
 
   void add(Document applied, @Nullable JsonNode before) {
     changes.add(new Change(applied, before));
+  }
+
+  void addRefused(Document document) {
+    if (document.kind() == Document.Kind.RUNBOOK) {
+      refusedRunbooks.add(StoredDefinitions.label(document));
+    }
   }
 
   boolean isEmpty() {
@@ -44,6 +51,7 @@ final class Undo {
 
   Ties ties() throws InterruptedException {
     Ties ties = stored.ties();
+    ties.addRefused(refusedRunbooks);
     for (Change change : changes) {
       Document document = change.document();
       JsonNode before = change.before();
