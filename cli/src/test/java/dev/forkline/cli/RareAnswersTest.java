@@ -101,16 +101,18 @@ class RareAnswersTest {
           'removed': []                        | 'cluster_id': 'x', 'removed': ['c3']
           'cluster_id': 'x', 'removed': ['c2'] | 'cluster_id': 'x', 'removed': ['c2', 'c3']
           'cluster_id': null                   | 'cluster_id': 'x'
+          'removed': ['c3'], 'metadata': {}    | 'removed': ['c3']
           """)
   void aRemovalIsNotOverOnTheWordOfANodeThatHasNotHeardOfIt(String unaware, String aware)
       throws IOException {
     String status = "{%s, 'shards': [{'group': 0}], 'coordinators': [{'id': '%s'}]}";
+    String led = ", 'metadata': {'leader': 'c0'}";
     var answers =
         new ConcurrentLinkedQueue<>(
             List.of(
-                status.formatted(aware, "c3"),
-                status.formatted(unaware, "c0"),
-                status.formatted(aware, "c0")));
+                status.formatted(aware + led, "c3"),
+                status.formatted(unaware.contains("metadata") ? unaware : unaware + led, "c0"),
+                status.formatted(aware + led, "c0")));
     try (var node = new StandInNode(_ -> answers.remove())) {
       assertThat(
               forkline("members", "remove", "c3", "--address", node.address(), "--token", "t")

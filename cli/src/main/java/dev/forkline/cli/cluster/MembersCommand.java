@@ -62,7 +62,9 @@ public final class MembersCommand {
     }
 
     private boolean mayHoldReplicas(JsonNode status) {
-      return !knowsOfRemoval(status)
+      // A node that has no leader to learn from may be telling of an earlier removal.
+      return !status.path("metadata").hasNonNull("leader")
+          || !knowsOfRemoval(status)
           || status.path("coordinators").findValuesAsText("id").contains(node);
     }
 
