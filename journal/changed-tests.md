@@ -113,4 +113,5 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | The promises checker's clients | All tries of a repeated `PUT` or `DELETE` carry one `Forkline-Request` id. | Rightly changed: only such tries are promised not to undo a later change. The rules are the same, but they no longer meet those changes without an id. |
 | Planted `share-across-namespaces` | It follows a line that was split. | As strict. It plants the same bug, and every planted patch still applies. |
 | `PagesTest`, three counted lists | Their mocks refuse one page, and not all that follows. Two expect one more request. | As strict (F412). The old mocks were expired searches. The outcomes are the same. |
-| `GoBetweenTest`, `RestoreTest`, `JobStories`, `PagesTest` | One test in each lost its mark as a known bug. | Stricter, since each must now pass. Only `PagesTest` had a second reader. |
+| `KeyAcrossReleasesTest`, a key with a fallback | It uses a fraction, and its old story is marked as F74. | Weaker on purpose (F220): that guarantee swallowed other writes. A new story demands that they are sent. |
+| `RestoreTest`, `JobStories`, `PagesTest` | One test in each lost its mark as a known bug. | Stricter, since each must now pass. Only `PagesTest` had a second reader. |

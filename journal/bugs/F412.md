@@ -8,3 +8,4 @@ Found by a tester of the fixes. It is what remained of [F515](F515.md).
 - **Test.** `PagesTest.soMayOneThatEqualsANumberInNext`, `aSearchThatExpiresFailsTheReadWhereverItsIdCameFrom` and the two after it: 12 cases, which all failed before. Three older tests had a tool that answered 404 to everything after its nth request, which is an expired search. It now refuses only that page, so their cursors must still be found without the new request. On real processes, both forms gave `[1,2]` before and fail now, and a plain count gives its four pages either way, 1 run each.
 - **Cost.** One more request for a counted list that ends with a 404. A tool that gives each page only once now fails such a read. `forkline test` does not ask again.
 - **Not taken.** To remember that an earlier turn brought a cursor. That misses an id among the step's arguments, and a job's.
+- **A lead.** A tester's mock answered 404 for page 2, and 200 when page 1 was asked for again, as a tool would that restarts an expired search. One page then passed for the list. No answer tells that from a list of one page.

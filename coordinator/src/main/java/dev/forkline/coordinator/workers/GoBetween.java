@@ -19,8 +19,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reaches a worker through another coordinator, when this one does not hear it. A worker tells
- * whoever asks what became of an attempt, so it knows nothing of the way round.
+ * Asks a write's sender through another coordinator, when this one does not hear that worker. A
+ * worker tells whoever asks what became of an attempt, so it knows nothing of the way round.
  */
 public final class GoBetween {
   public static final long EVERY_MILLIS = 200;
@@ -74,14 +74,9 @@ public final class GoBetween {
     }
   }
 
-  /**
-   * Takes an order for a worker that this node does not hear. Only the outcome of a write and the
-   * stopping of a job are worth the way, since no other worker can help with those.
-   */
+  /** Takes an order for a worker that this node does not hear. Only writes are worth the way. */
   void send(WorkerId worker, ToWorker message) {
-    if (message instanceof ToWorker.Inquire
-        || message instanceof ToWorker.Acknowledge
-        || message instanceof ToWorker.Forget) {
+    if (message instanceof ToWorker.Inquire || message instanceof ToWorker.Acknowledge) {
       sought.add(worker);
       String hearer = hearer(worker);
       if (hearer != null) {

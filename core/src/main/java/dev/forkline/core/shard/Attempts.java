@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's reads that are open at workers, and the way to each for a worker's reports. */
@@ -150,7 +148,6 @@ final class Attempts {
   }
 
   void onLost(WorkerId worker) {
-    repeatForgets(worker::equals);
     for (Open each : open.values()) {
       if (each.attempt().worker.equals(worker)) {
         tellSharers(each.attempt(), new Outcome.NotSent());
@@ -160,16 +157,12 @@ final class Attempts {
     }
   }
 
+  /** An order is lost while its worker has no link, and a job would then run to its time-out. */
   void onJoined(WorkerId worker) {
-    repeatForgets(worker::equals);
-  }
-
-  /** An order can be lost with a link, and a job would then run to its time-out. */
-  private void repeatForgets(Predicate<WorkerId> mayNotHaveHeard) {
     unwanted.forEach(
         (id, holder) -> {
-          if (mayNotHaveHeard.test(holder)) {
-            forget(holder, id);
+          if (holder.equals(worker)) {
+            forget(worker, id);
           }
         });
   }
@@ -187,11 +180,6 @@ final class Attempts {
           context.send(worker, new ToWorker.Forget(calls));
         });
     toForget.clear();
-    if (!unwanted.isEmpty()) {
-      // Another coordinator may pass it on, but no answer comes back that way.
-      Set<WorkerId> heard = Set.copyOf(context.node.workers().all());
-      repeatForgets(worker -> !heard.contains(worker));
-    }
   }
 
   /** Whether it holds a place at its tool, whichever leader made it. */

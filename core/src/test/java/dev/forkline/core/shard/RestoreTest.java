@@ -12,6 +12,7 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -237,6 +238,24 @@ class RestoreTest {
     releaseAfter(story, 20_000);
 
     assertThat(story.get("held").steps().getFirst().sharedFrom()).isEqualTo("other");
+  }
+
+  @Test
+  @KnownBug("F321")
+  void evenIfANewWriteHasTakenTheKeySince() {
+    Story story = heldAtAKey();
+    submitUnheld(story);
+    story.restore(story.batches.size());
+    story.pass(1000);
+    story.resolve("other", "act", 1, "{}", false);
+    story.pass(20_000);
+    Json input = Story.json("{}");
+    story.ask(new Request.Submit(Story.key("new"), "story-2", input, Mode.SERIAL, false, "", null));
+    story.endWrite(DONE);
+
+    releaseAfter(story, 20_000);
+
+    assertThat(story.status("held")).isEqualTo(Status.COMPLETED);
   }
 
   @Test

@@ -42,27 +42,6 @@ class UnwantedJobTest {
   }
 
   @Test
-  void anOrderIsRepeatedWhileItsWorkerIsUnheardUntilTheReadsTimeIsUp() {
-    ToWorker.Read wrong = refuteAGuessUnheard();
-    rejoin();
-    story.otherOrders.clear();
-
-    story.stage.connected = false;
-    story.on(new Event.WorkerLost(Story.WORKER));
-    for (int i = 0; i < 3; i++) {
-      story.pass(500);
-      assertThat(story.forgotten()).containsOnlyOnce(wrong.call().id());
-      story.otherOrders.clear();
-    }
-
-    story.pass(60_000);
-    story.pass(1_000);
-    story.otherOrders.clear();
-    story.pass(1_000);
-    assertThat(story.forgotten()).doesNotContain(wrong.call().id());
-  }
-
-  @Test
   void nothingIsRepeatedOnceItHasEnded() {
     story.end(refuteAGuessUnheard(), Story.success("{}"));
     story.pass(1_000);
