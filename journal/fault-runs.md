@@ -216,3 +216,17 @@ This is about `forkline faults`. The [second check](#a-second-check-of-what-the-
 - A tool cannot see which worker calls it. So a doubt whose reason names no worker is excused by the loss of any.
 - `Retry-After` is judged for writes and for serial reads. A job is called abandoned 5 s after its time-out, so a worker's pause excuses that.
 - A restored cluster's hold is never released, so its open workflows are not seen to finish.
+
+## A failure that was not found again
+
+`ShortRunTest`'s upgrade from the first release failed once in CI, at 661c5247. Its log was cut before the rule and the evidence. The rules of promises 1 to 4 held, every workflow ended, and every node recovered.
+That leaves the limits, jobs, notices, `Retry-After`, statuses, logs and stalls. The test now puts its evidence first.
+
+We then made 37 runs on a busy machine, 31 of them that upgrade. None broke one of those rules, so the cause is unknown. Three failed otherwise:
+
+| Runs | Failure |
+| --- | --- |
+| Two with no upgrade | Writes never left: [F416](bugs/F416.md). |
+| One upgrade, on cores that a second run shared | A write arrived 1.6 s after its hold was answered, where 1 s is allowed. A restarted worker had linked 2 s before, and the rig no longer counted its fault. That it was this worker's write is a guess. The rule is unchanged. |
+
+A whole CI run of that commit, at a load average near 300, failed in `ContractTest` (F416), `OnCallTest` and `ShippedAlertmanagerTest`. Its VM was paused three times meanwhile, which probably explains the last two ([F415](bugs/F415.md)).

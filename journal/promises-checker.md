@@ -67,3 +67,14 @@ Of the rules, 132 passed, 3 had no case and 4 failed. None that failed is about 
 
 Seed 4002 had no faults. V54 and V73 failed once each in its first seconds, for P1's reason, and 117 rules passed.
 One lead is not followed: in seed 4001, a node that was a minute old refused submissions for about 5 s as if its 1,200 MB of heap were full. V133 excused that, since the refusals made the cluster look unwell.
+
+## Five coordinators
+
+A tester made four runs at 661c5247, on a busy machine whose clock jumped twice. None showed a lost workflow, a wrong commit or a repeated write. R110 had no case.
+
+| Seed | Run | Result |
+| --- | --- | --- |
+| 5001 | Five coordinators, on starved cores | Stopped at episode 9, not balanced in two minutes. V46, V54, V73, V77, V78, V89 and V132 failed. |
+| 5002 | The same with less load: 27 episodes and every epilogue | V46 and V125 failed before a jump of the clock, since the rig reads its epoch once. V73 and V132 failed in a stall of the machine, as did one case of V89. Its other four had 12 to 18 s of retries around an outage, against 15. |
+| 5003 | Clean restarts | No violation |
+| 5004 | An upgrade from the first release | No violation |

@@ -1,10 +1,8 @@
-# F519. A resolved notice erased what `forkline_seen_at` had proved
+# F519. A resolved notice erases what `forkline_seen_at` has proved
 
-Found by a tester of the clients and connectors.
+Found by a tester of the clients and connectors. **It is open.**
 
 - **Showed.** A firing was seen from 10 s to 300 s, and resolved. A delayed delivery then named it by an overlapping start time, and paged again.
-- **Cause.** A resolved notice clears `lastedUntil`, since an estimate may be overstated ([L3](L3.md)). That also cleared the annotation's times, which are no estimates.
-- **Fix.** `Firing.seenUntil` keeps the latest such time through the notice. It takes none that is ahead of the cluster's clock, which could swallow a relapse.
-- **Test.** `FiringsTest.aResolvedNoticeLeavesWhatTheSendersClockHasProved`, which failed before. Another there guards the relapse.
-- **Case.** Six alerts of six paged twice before, and none after, 1 run each.
-- **Cost.** One field of format 3. A relapse that its sender dates before the last `forkline_seen_at`, because its clock went back, now counts as the same firing after a resolved notice too.
+- **Cause.** A resolved notice clears `lastedUntil`, since an estimate may be overstated ([L3](L3.md)). That also clears the annotation's times.
+- **Tried, and undone.** 20a91c84 kept the latest such time through the notice, and the finder's six alerts then paged once each. But another tester showed two relapses that it swallowed, and that page without it: one first seen by a server whose clock is 90 s slow, and one named by a server that was paused through the recovery. A lost page is worse than a second one.
+- **Test.** `FiringsTest.aResolvedNoticeLeavesWhatTheSendersClockHasProved` is expected to fail. Another there guards the relapse.

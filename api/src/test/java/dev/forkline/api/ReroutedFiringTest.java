@@ -315,7 +315,7 @@ class ReroutedFiringTest {
           Firing real =
               requireNonNull(((Reply.Heard) RIG.coordinator().ask(request).join()).firing());
           return new Reply.Heard(
-              real.withSpan(real.lastedUntil(), real.firstHeardAt() + time.toMillis(), null, null));
+              real.withSpan(real.lastedUntil(), real.firstHeardAt() + time.toMillis(), null));
         };
   }
 

@@ -51,16 +51,7 @@ final class Firings {
       known = known.withStarts(startsAt, otherStarts(known, startsAt), known.earlierStarts());
     }
     long until = Math.max(known.lastedUntil(), lastedUntil(known, notice, now));
-    Long revivedAt = until == RESOLVED ? revivedAt(known, now) : null;
-    return keep(known.withSpan(until, now, revivedAt, seenUntil(known, notice.seenAt(), now)));
-  }
-
-  /** A time that is ahead of ours could cover a relapse that follows the resolved notice. */
-  private @Nullable Long seenUntil(Firing known, @Nullable Long seenAt, long now) {
-    if (seenAt == null || seenAt > now || !context.hasFormat(Formats.THIRD)) {
-      return known.seenUntil();
-    }
-    return Math.max(seenAt, requireNonNullElse(known.seenUntil(), seenAt));
+    return keep(known.withSpan(until, now, until == RESOLVED ? revivedAt(known, now) : null));
   }
 
   /** The new firing takes over what keeps a late delivery of the others from running again. */
@@ -138,11 +129,10 @@ final class Firings {
   }
 
   private static boolean continues(Firing known, long startsAt, long now) {
-    long until = Math.max(known.lastedUntil(), requireNonNullElse(known.seenUntil(), RESOLVED));
     // What began earlier and still fires covers the known firing, unless that lies in the future.
     return isAStartOf(known, startsAt)
         || known.answeredEarlier(startsAt)
-        || (startsAt < until && known.startsAt() <= now);
+        || (startsAt < known.lastedUntil() && known.startsAt() <= now);
   }
 
   private static boolean isAStartOf(Firing known, long startsAt) {
@@ -160,7 +150,7 @@ final class Firings {
             && (!isAStartOf(known, startsAt) || known.chosenEarlier(startsAt) != null))) {
       return new Reply.Heard(known);
     }
-    return keep(known.withSpan(RESOLVED, known.lastHeardAt(), null, known.seenUntil()));
+    return keep(known.withSpan(RESOLVED, known.lastHeardAt(), null));
   }
 
   Reply on(Request.AlertChooses proposal) {

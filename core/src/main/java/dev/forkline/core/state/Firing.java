@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param chosen the id of its next workflow, from before that starts until it is the response
  * @param revivedAt when it was first heard firing after its resolved notice, on the cluster's clock
  * @param earlierChoices of the alert's other firings, whose workflows may or may not have started
- * @param seenUntil the part of {@code lastedUntil} that is no estimate, and so outlives a resolved
- *     notice
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -38,8 +36,7 @@ public record Firing(
     @Since(Formats.THIRD) @Nullable List<Long> earlierStarts,
     @Since(Formats.THIRD) @Nullable String chosen,
     @Since(Formats.THIRD) @Nullable Long revivedAt,
-    @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices,
-    @Since(Formats.THIRD) @Nullable Long seenUntil) {
+    @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices) {
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
   private static final int KEPT_DAYS = 30;
@@ -60,7 +57,6 @@ public record Firing(
         firstHeardAt,
         lastHeardAt,
         response,
-        null,
         null,
         null,
         null,
@@ -109,8 +105,7 @@ public record Firing(
         earlierStarts,
         next,
         revivedAt,
-        earlierChoices,
-        seenUntil);
+        earlierChoices);
   }
 
   public Firing withStarts(long latest, @Nullable List<Long> others, @Nullable List<Long> earlier) {
@@ -126,11 +121,10 @@ public record Firing(
         earlier,
         chosen,
         revivedAt,
-        earlierChoices,
-        seenUntil);
+        earlierChoices);
   }
 
-  public Firing withSpan(long until, long heardAt, @Nullable Long revived, @Nullable Long seen) {
+  public Firing withSpan(long until, long heardAt, @Nullable Long revived) {
     return new Firing(
         alert,
         startsAt,
@@ -143,8 +137,7 @@ public record Firing(
         earlierStarts,
         chosen,
         revived,
-        earlierChoices,
-        seen);
+        earlierChoices);
   }
 
   public Firing withEarlierChoices(@Nullable List<Choice> choices) {
@@ -160,7 +153,6 @@ public record Firing(
         earlierStarts,
         chosen,
         revivedAt,
-        choices,
-        seenUntil);
+        choices);
   }
 }

@@ -297,12 +297,12 @@ class FiringsTest {
     assertThat(chooses(null, "late").earlierChoices()).isNull();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {-MINUTE, 3 * MINUTE})
-  void aResolvedNoticeLeavesWhatTheSendersClockHasProved(long otherStart) {
+  @Test
+  @KnownBug("F519")
+  void aResolvedNoticeLeavesWhatTheSendersClockHasProved() {
     seenForFiveMinutesAndResolved(0);
 
-    assertThat(fires(START + otherStart, START + 5 * MINUTE).response()).isEqualTo(PAGED);
+    assertThat(fires(START + 3 * MINUTE, START + 5 * MINUTE).response()).isEqualTo(PAGED);
   }
 
   @ParameterizedTest
@@ -311,6 +311,15 @@ class FiringsTest {
     seenForFiveMinutesAndResolved(ahead);
 
     assertThat(fires(START + 5 * MINUTE, START + 5 * MINUTE).response()).isNull();
+  }
+
+  @Test
+  @KnownBug("F520")
+  void aRelapseUnderTheOldStartTimePages() {
+    seenForFiveMinutesAndResolved(0);
+    story.pass(10 * MINUTE);
+
+    assertThat(fires(START, START + 15 * MINUTE).response()).isNull();
   }
 
   private void seenForFiveMinutesAndResolved(long ahead) {
