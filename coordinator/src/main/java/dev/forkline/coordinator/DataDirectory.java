@@ -12,6 +12,7 @@ import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.process.Sealed;
 import dev.forkline.coordinator.process.Trees;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.replication.host.Hosts;
 import dev.forkline.transport.config.NodeConfig;
 import java.io.IOException;
@@ -61,6 +62,11 @@ final class DataDirectory implements AutoCloseable {
 
   DataFormat format() {
     return format;
+  }
+
+  /** Whether it holds data that a release which cannot run beside this one has left. */
+  boolean isOfAnOlderRelease() {
+    return format.get() < Formats.OLDEST_LINKED && Files.exists(replication());
   }
 
   /** Logs and snapshots: all that a restart needs. */

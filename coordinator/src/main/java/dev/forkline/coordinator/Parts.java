@@ -17,6 +17,7 @@ import dev.forkline.coordinator.clock.WorkerClocks;
 import dev.forkline.coordinator.deletion.Erasure;
 import dev.forkline.coordinator.deletion.NamespaceDeletion;
 import dev.forkline.coordinator.format.ClusterFormat;
+import dev.forkline.coordinator.format.OlderSeeds;
 import dev.forkline.coordinator.format.Upgrade;
 import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.learning.LessonHomes;
@@ -43,6 +44,7 @@ import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.coordinator.preload.Preloader;
+import dev.forkline.coordinator.process.Halt;
 import dev.forkline.coordinator.process.Threads;
 import dev.forkline.coordinator.routing.Listing;
 import dev.forkline.coordinator.routing.PieceFinder;
@@ -57,7 +59,6 @@ import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
 import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.coordinator.workers.WorkerPool;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -155,9 +156,13 @@ final class Parts {
     dataSize = new DataSize(data.root());
     Metadata founding = data.founding();
 
+    network = own(network(config));
+    if (data.isOfAnOlderRelease()) {
+      OlderSeeds.requireNone(network, config.coordinators());
+    }
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
     var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
-    network = own(network(config));
+
     format = new ClusterFormat(data.format(), network);
     own(new TimeFile(clock, data.time()));
     preloader = own(new Preloader());
@@ -284,7 +289,7 @@ final class Parts {
   private void schedule(Pulse pulse) {
     var gauges = new Gauges(data.root());
     pulse.every(Pulse.MILLIS, mesh::findSilent);
-    pulse.every(Pulse.MILLIS, new Succession(host, mesh, this::hasSecondFormat)::check);
+    pulse.every(Pulse.MILLIS, new Succession(host, mesh)::check);
     pulse.every(Pulse.MILLIS, shards.workers()::check);
 
     pulse.every(Hearing.EVERY_MILLIS, hearing::check);
@@ -297,27 +302,10 @@ final class Parts {
     pulse.every(Gauges.EVERY_MILLIS, shards::survey);
     pulse.every(Gauges.EVERY_MILLIS, () -> judge(gauges));
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
-    pulse.every(Mesh.BEAT_MILLIS, inSecondFormat(mesh::findDetours));
-    pulse.every(GoBetween.EVERY_MILLIS, inSecondFormat(shards.workers().goBetween()::search));
-    pulse.every(
-        GoBetween.EVERY_MILLIS, inFormat(Formats.THIRD, shards.workers()::copyFingerprints));
-    pulse.every(Health.TELL_EVERY_MILLIS, inSecondFormat(health::tell));
-  }
-
-  private boolean hasSecondFormat() {
-    return format.get() >= Formats.SECOND;
-  }
-
-  private Runnable inSecondFormat(Runnable job) {
-    return inFormat(Formats.SECOND, job);
-  }
-
-  private Runnable inFormat(int needed, Runnable job) {
-    return () -> {
-      if (format.get() >= needed) {
-        job.run();
-      }
-    };
+    pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
+    pulse.every(GoBetween.EVERY_MILLIS, shards.workers().goBetween()::search);
+    pulse.every(GoBetween.EVERY_MILLIS, shards.workers()::copyFingerprints);
+    pulse.every(Health.TELL_EVERY_MILLIS, health::tell);
   }
 
   /** Giving shards away comes first, and refusing work only where that does not help. */
@@ -346,10 +334,9 @@ final class Parts {
     workers.intake().advance(Pulse.MILLIS, delayMillis);
   }
 
-  /** A node of an older format does not count its live workflows by shard. */
   private int shardsThatCount() {
     Topology topology = metadata.topology();
-    return topology == null || metadata.catalog().format() < Formats.THIRD ? 0 : topology.shards();
+    return topology == null ? 0 : topology.shards();
   }
 
   private @Nullable NamespaceQuota quotaOf(String namespace) {
@@ -401,6 +388,7 @@ final class Parts {
   }
 
   private void take(Metadata copy) {
+    Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
     quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
     door.closeFor(
@@ -470,8 +458,8 @@ final class Parts {
         metadataLog == null ? null : metadataLog.status(),
         shards.status(),
         shards.workers().status(),
-        hasSecondFormat() ? health.finding() : null,
-        format.get() >= Formats.THIRD ? dataSize.bytes() : null);
+        health.finding(),
+        dataSize.bytes());
   }
 
   CompletableFuture<Map<String, NodeStatus>> askAllForStatus() {

@@ -25,12 +25,12 @@ class ShortRunTest {
   }
 
   @Test
-  void anUpgradeFromTheFirstReleaseUnderLoadBreaksNoPromise(
+  void anUpgradeFromTheLastReleaseUnderLoadBreaksNoPromise(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     passes(
         directory,
         "--seconds=180",
-        "--upgrade-from=../target/servers/forkline-c462a9c/bin/forkline");
+        "--upgrade-from=../target/servers/forkline-467f7b0b/bin/forkline");
   }
 
   static void passes(Path directory, String... options) throws Exception {

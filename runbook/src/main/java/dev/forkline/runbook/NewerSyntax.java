@@ -1,42 +1,28 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.runbook.expression.Placeholders;
-import dev.forkline.runbook.expression.Vocabulary;
-import java.net.URI;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds what release 0.1 could not load in a valid definition. Every node parses the source for
- * itself, so such a definition must wait for the end of an upgrade. In doubt, it counts as newer.
+ * Finds what release 0.2 could not load in a valid definition. Every node parses the source for
+ * itself, so such a definition must wait for the end of an upgrade. The lists are that release's,
+ * so a new field counts as newer by itself.
  */
 public final class NewerSyntax {
-  private static final Set<String> TOOL =
-      words(
-          """
-          kind name description effect url fresh_for timeout retry_for max_concurrency max_rate
-          max_burst max_rate_per deduplicates not_applied affects never_guess method path query
-          headers body form output outcome tls mcp""");
-  private static final Set<String> RUNBOOK =
-      words("kind name description inputs deadline steps output on_failure on_doubt");
-  private static final Set<String> STEP =
-      words(
-          """
-          id description if tool args for_each until every for idempotency_key idempotency_window
-          wait approval on_error on_doubt""");
-  private static final Set<String> DURATIONS =
-      words("fresh_for timeout retry_for deduplicates deadline every for idempotency_window wait");
-  private static final Set<String> BARE_EXPRESSIONS = words("if for_each until output outcome");
-
-  private static final Pattern ONE_PART = Pattern.compile("[\\d.]+[a-z]+");
-  private static final Predicate<Vocabulary> OF_AN_ITEM = reading("index");
-  private static final Predicate<Vocabulary> OF_A_REPLY = reading("args").or(reading("headers"));
-  private static final Predicate<Vocabulary> SECRETS = reading("secrets");
+  private static final String TOOL =
+      """
+      kind name description effect url fresh_for share_for timeout retry_for max_concurrency
+      max_rate max_burst max_rate_per deduplicates not_applied affects never_guess method path query
+      headers body form output outcome replies encode_slashes pages job oauth aws tls mcp""";
+  private static final String JOB_REQUEST = "method path query headers body form";
+  private static final String RUNBOOK =
+      "kind name description inputs prepare deadline steps output on_failure on_doubt";
+  private static final String STEP =
+      """
+      id description if tool args timeout retry_for for_each until every for idempotency_key
+      idempotency_window wait approval end output reason on_item_error on_error on_doubt""";
 
   private NewerSyntax() {}
 
@@ -46,82 +32,46 @@ public final class NewerSyntax {
     return (document.has("steps") ? inRunbook(document) : inTool(document)).findFirst();
   }
 
-  /**
-   * Whether a leader of a release before format 3 would throw as it plans this runbook's early
-   * reads. It looks at no step after the last of them.
-   */
-  public static boolean stopsOlderPlanners(Function<Step, Tool> tools, Runbook runbook) {
-    return runbook.steps().reversed().stream()
-        .dropWhile(step -> !Ordering.mayStartEarly(tools, step))
-        .anyMatch(Step::stopsOlderPlanners);
-  }
-
   private static Stream<String> inTool(JsonNode tool) {
-    boolean read = !tool.path("effect").asText().equals(ToolEffect.WRITE.word());
-    return Stream.of(
-            inFields(tool, TOOL),
-            when(read && tool.has("outcome"), "outcome"),
-            when(URI.create(tool.path("url").asText()).getHost() == null, "url"),
-            when(uses("path", tool.path("path"), SECRETS), "path"),
-            Stream.of("output", "outcome").filter(key -> uses(key, tool.path(key), OF_A_REPLY)))
-        .flatMap(found -> found);
+    return all(
+        beyond(TOOL, tool),
+        beyond("args output", tool.path("never_guess")),
+        beyond("max next", tool.path("pages")),
+        beyond("tool", tool.path("mcp")),
+        beyond("ca cert key", tool.path("tls")),
+        beyond("token_url client_id client_secret client_auth params tls", tool.path("oauth")),
+        beyond("region service access_key_id secret_access_key session_token", tool.path("aws")),
+        beyond("id poll every done failed fetch cancel", tool.path("job")),
+        tool.path("job").valueStream().flatMap(request -> beyond(JOB_REQUEST, request)),
+        Stream.of("replies").filter(key -> !tool.path(key).asText("text").equals("text")));
   }
 
   private static Stream<String> inRunbook(JsonNode runbook) {
-    return Stream.concat(
+    return all(
+        beyond(RUNBOOK, runbook),
+        Stream.of("prepare").filter(key -> runbook.has(key) && !runbook.get(key).isBoolean()),
+        runbook.path("inputs").valueStream().flatMap(NewerSyntax::inInput),
         runbook.path("steps").valueStream().flatMap(NewerSyntax::inStep),
-        inFields(runbook, RUNBOOK));
+        beyond("tool args", runbook.path("on_failure")),
+        beyond("tool args", runbook.path("on_doubt")));
+  }
+
+  private static Stream<String> inInput(JsonNode input) {
+    return beyond("type default enum description", input);
   }
 
   private static Stream<String> inStep(JsonNode step) {
-    return Stream.of(
-            inFields(step, STEP),
-            inFields(step.path("approval"), Set.of("message", "timeout")),
-            when(step.has("for_each") && uses("", step, OF_AN_ITEM), "index"))
-        .flatMap(found -> found);
+    return all(beyond(STEP, step), beyond("message timeout", step.path("approval")));
   }
 
-  private static Stream<String> inFields(JsonNode object, Set<String> known) {
-    return object
-        .propertyStream()
-        .filter(
-            field -> !known.contains(field.getKey()) || isNewer(field.getKey(), field.getValue()))
-        .map(field -> field.getKey());
+  /** The object's fields that are not among these words. */
+  private static Stream<String> beyond(String words, JsonNode object) {
+    Set<String> known = Set.of(words.split("\\s+"));
+    return object.propertyStream().map(field -> field.getKey()).filter(key -> !known.contains(key));
   }
 
-  private static boolean isNewer(String key, JsonNode value) {
-    return DURATIONS.contains(key)
-        ? !ONE_PART.matcher(value.asText()).matches()
-        : uses(key, value, NewerSyntax::callsNewer);
-  }
-
-  private static boolean callsNewer(Vocabulary names) {
-    return names.roots().contains("json")
-        || names.callsAny("dyn", "ceil", "floor", "round", "trunc", "isNaN", "isInf", "isFinite");
-  }
-
-  private static boolean uses(String key, JsonNode value, Predicate<Vocabulary> syntax) {
-    if (value.isTextual()) {
-      String text = value.textValue();
-      Stream<String> bare = when(BARE_EXPRESSIONS.contains(key), text);
-      return Stream.concat(bare, Placeholders.sourcesIn(text).stream())
-          .map(Vocabulary::of)
-          .anyMatch(syntax);
-    }
-    return value.isArray()
-        ? value.valueStream().anyMatch(item -> uses("", item, syntax))
-        : value.propertyStream().anyMatch(field -> uses(field.getKey(), field.getValue(), syntax));
-  }
-
-  private static Stream<String> when(boolean newer, String name) {
-    return newer ? Stream.of(name) : Stream.of();
-  }
-
-  private static Predicate<Vocabulary> reading(String variable) {
-    return names -> names.roots().contains(variable);
-  }
-
-  private static Set<String> words(String text) {
-    return Set.of(text.split("\\s+"));
+  @SafeVarargs
+  private static Stream<String> all(Stream<String>... parts) {
+    return Stream.of(parts).flatMap(part -> part);
   }
 }

@@ -4,11 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.expression.Questions;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a runbook. */
@@ -32,8 +30,6 @@ public final class Step {
 
   /** Only a predictor wants these, so they are found on first use. */
   private volatile @Nullable List<Use> uses;
-
-  private volatile @Nullable Boolean stopsOlderPlanners;
 
   Step(
       int index,
@@ -200,20 +196,6 @@ public final class Step {
   /** Null for a wait, an approval or an end. */
   Action.@Nullable Call call() {
     return action instanceof Action.Call call ? call : null;
-  }
-
-  /** Whether the releases before format 3 throw when they look for its {@link #uses}. */
-  boolean stopsOlderPlanners() {
-    Boolean known = stopsOlderPlanners;
-    if (known == null) {
-      known =
-          !Stream.concat(
-                  Stream.ofNullable(condition),
-                  Stream.ofNullable(call()).flatMap(Action.Call::expressions))
-              .allMatch(Questions::surviveAsText);
-      stopsOlderPlanners = known;
-    }
-    return known;
   }
 
   @Override

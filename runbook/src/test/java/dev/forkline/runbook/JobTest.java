@@ -30,10 +30,9 @@ class JobTest {
   }
 
   @Test
-  void aJobWaitsForTheEndOfAnUpgradeAndItsRequestsUseArguments() {
+  void aJobsRequestsUseArguments() {
     Json source = read(TOOL).documents().getFirst().source();
 
-    assertThat(NewerSyntax.in(source)).contains("job");
     assertThat(Tool.of(source).argsUsed().part("index")).isNotNull();
   }
 

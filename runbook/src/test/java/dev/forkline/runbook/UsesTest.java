@@ -2,7 +2,6 @@ package dev.forkline.runbook;
 
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
-import static dev.forkline.runbook.Fixtures.tool;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a planner is told that each step asks of the earlier ones. */
 class UsesTest {
-  private static final Tool READ = tool("effect: read\nurl: http://a.example");
 
   private static Runbook guardedBy(String condition) {
     return runbook(
@@ -44,19 +42,6 @@ class UsesTest {
         .singleElement()
         .extracting(use -> use.answer(scope))
         .isEqualTo(BooleanNode.TRUE);
-  }
-
-  @Test
-  void aTestThatOlderPlannersCannotReadIsKnownAsSuch() {
-    assertThat(NewerSyntax.stopsOlderPlanners(_ -> READ, guardedBy("steps.a.line.contains('\"')")))
-        .isTrue();
-    assertThat(NewerSyntax.stopsOlderPlanners(_ -> READ, guardedBy("steps.a.line.contains('x')")))
-        .isFalse();
-    Tool write = tool("effect: write\nurl: http://a.example");
-    assertThat(
-            NewerSyntax.stopsOlderPlanners(
-                step -> step.index() == 0 ? READ : write, guardedBy("steps.a.line.contains('\"')")))
-        .isFalse();
   }
 
   @Test

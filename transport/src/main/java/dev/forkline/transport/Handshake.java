@@ -32,6 +32,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private static final int MAX_FRAME_BYTES = 2_048;
   private static final long TIMEOUT_MILLIS = 10_000;
 
+  private static final String OLDER =
+      "it runs a release that is too old to run beside this node, so upgrade it";
+
   enum Side {
     DIALER,
     LISTENER
@@ -90,7 +93,11 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     if (claimed == null) {
       claimed = Hello.read(frame);
       peerHello = frame;
-      context.channel().attr(TROUBLE).set("it did not accept this node's token or certificate");
+      String trouble =
+          claimed.format() < neededFormat.getAsInt()
+              ? OLDER
+              : "it did not accept this node's token or certificate";
+      context.channel().attr(TROUBLE).set(trouble);
       if (side == Side.DIALER) {
         send(context, proof(Side.DIALER, tokens.presented()));
       }
@@ -110,7 +117,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     // Before the check, so that a rise of the format either is seen here or finds this link.
     context.channel().attr(PEER).set(peer);
     if (peer.format() < neededFormat.getAsInt()) {
-      refuse(context, "it runs a release older than the cluster's format, so upgrade it");
+      refuse(context, OLDER);
       return;
     }
     if (side == Side.LISTENER) {

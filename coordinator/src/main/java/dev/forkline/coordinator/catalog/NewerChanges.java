@@ -17,32 +17,12 @@ public final class NewerChanges {
         .map(part -> new Verdict.Refused(Verdict.Cause.UNAVAILABLE, Formats.needsUpgrade(part)));
   }
 
-  /** Refuses a catalog that is larger than a node of the first format would let it become. */
-  public static Optional<Verdict> refusal(CatalogState after) {
-    boolean fits =
-        after.namespaces().size() <= 1_000
-            && after.tokens().size() <= 10_000
-            && after.volumes().bytes() <= 128L << 20;
-    return fits
-        ? Optional.empty()
-        : Optional.of(
-            new Verdict.Refused(
-                Verdict.Cause.UNAVAILABLE,
-                Formats.needsUpgrade(
-                    "A catalog of over 1,000 namespaces, 10,000 tokens or 128 MiB")));
-  }
-
   private static Optional<String> newerPart(Command command, int format) {
     if (format == Formats.NEWEST) {
       return Optional.empty();
     }
-    byte[] encoded = Codec.encode(command);
-    if (Codec.formatOf(encoded) > format) {
+    if (Codec.formatOf(Codec.encode(command)) > format) {
       return Optional.of("This change");
-    } else if (!Codec.suitsOlderParsers(encoded)) {
-      return Optional.of("A change with so many names that are alike");
-    } else if (format >= Formats.SECOND) {
-      return Optional.empty(); // No syntax is newer than that.
     }
     return switch (command.change()) {
       case Change.PutTool put -> newerPart(put.source());

@@ -1,6 +1,7 @@
 package dev.forkline.coordinator.format;
 
 import dev.forkline.coordinator.process.Halt;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +15,7 @@ public final class ClusterFormat {
   public ClusterFormat(DataFormat label, Network network) {
     this.label = label;
     this.network = network;
-    reached(label.get());
+    useLabel();
   }
 
   public int get() {
@@ -23,7 +24,7 @@ public final class ClusterFormat {
 
   /** Shuts older releases out of this node's disk and links, and only then uses the format. */
   public void reached(int next) {
-    if (next > format) {
+    if (next > label.get()) {
       Halt.onFailure("labelling the data directory", () -> raise(next)).run();
     }
   }
@@ -34,7 +35,12 @@ public final class ClusterFormat {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    network.refuseOlderThan(label.get());
-    format = label.get();
+    useLabel();
+  }
+
+  private void useLabel() {
+    int needed = Math.max(Formats.OLDEST_LINKED, label.get());
+    network.refuseOlderThan(needed);
+    format = needed;
   }
 }

@@ -39,7 +39,8 @@ public final class DataFormat {
           "%s says format %d, and this version of Forkline reads up to %d. Upgrade this node."
               .formatted(file, format, Formats.NEWEST));
     }
-    if (labelled != format || sealed != format) {
+    // An older label stays as it is until the format rises, since this start may yet be refused.
+    if (format >= Formats.OLDEST_LINKED && (labelled != format || sealed != format)) {
       write(format);
     }
   }
@@ -59,7 +60,7 @@ public final class DataFormat {
     }
   }
 
-  int get() {
+  public int get() {
     return format;
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 
 /** Has this node's replicas stand for election as soon as their leader's whole node is quiet. */
 public final class Succession {
@@ -34,15 +33,13 @@ public final class Succession {
 
   private final Host host;
   private final Mesh mesh;
-  private final BooleanSupplier hasDetours;
+
   private final Map<String, Long> unheardSince = new HashMap<>();
   private long pulse;
 
-  /** Without detours, a quiet leader may be well, and only this node's link to it is not. */
-  public Succession(Host host, Mesh mesh, BooleanSupplier hasDetours) {
+  public Succession(Host host, Mesh mesh) {
     this.host = host;
     this.mesh = mesh;
-    this.hasDetours = hasDetours;
   }
 
   /** Called at every pulse. */
@@ -60,7 +57,7 @@ public final class Succession {
       }
       if (pulses < OVERTHROW_PULSE) {
         log.standAgainst(leader);
-      } else if (hasDetours.getAsBoolean() && hearsMajority(status, mesh.live(), quiet.keySet())) {
+      } else if (hearsMajority(status, mesh.live(), quiet.keySet())) {
         log.overthrow(leader);
       }
     }

@@ -10,7 +10,6 @@ import dev.forkline.coordinator.peers.Seeds;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Placement;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.core.codec.Formats;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +59,8 @@ record Decision(@Nullable Update update, Verdict verdict) {
         next = next.with(contact);
       }
     }
-    // An older replica can leave a shard with no leader while a dead member is replaced.
-    List<String> replaced = now.format() >= Formats.THIRD ? dead : List.of();
-    return reshape(
-        now, Placement.next(next, live.stream().map(Contact::id).toList(), replaced, now.format()));
+
+    return reshape(now, Placement.next(next, live.stream().map(Contact::id).toList(), dead));
   }
 
   /** The wall clock of the one machine that ran the restore may have been wrong. */
@@ -76,11 +73,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
 
   private static Decision edit(Command asked, Metadata now, ClusterClock clock) {
     var authority = new Authority(now.catalog());
-    boolean upgraded = now.format() >= Formats.SECOND;
+
     String objection = authority.objection(asked);
     if (objection != null) {
-      var cause = upgraded ? Verdict.Cause.FORBIDDEN : Verdict.Cause.CONFLICT;
-      return new Decision(null, new Verdict.Refused(cause, objection));
+      return new Decision(null, new Verdict.Refused(Verdict.Cause.FORBIDDEN, objection));
     }
     if (now.catalog().mayHaveForgotten(asked, clock.now())) {
       var message = "So much has changed meanwhile that this may have taken effect already.";
@@ -88,12 +84,10 @@ record Decision(@Nullable Update update, Verdict verdict) {
     }
     // A node that has just started has only its own wall clock to date a command by.
     Command dated = clock.isAgreed() ? asked.dated(clock.now()) : asked;
-    Command command = upgraded ? authority.marked(dated) : dated;
+    Command command = authority.marked(dated);
     CatalogState.Applied applied = now.catalog().apply(command);
     // The node that was asked may be an older one, which has not looked.
-    Optional<Verdict> early =
-        NewerChanges.refusal(command, now.format())
-            .or(() -> upgraded ? Optional.empty() : NewerChanges.refusal(applied.state()));
+    Optional<Verdict> early = NewerChanges.refusal(command, now.format());
     if (early.isPresent()) {
       return new Decision(null, early.get());
     }

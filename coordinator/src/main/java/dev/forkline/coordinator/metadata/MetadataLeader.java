@@ -125,7 +125,7 @@ final class MetadataLeader {
     }
     var question = new Parked(sync, knows(sync), rounds, ClusterClock.monotonicMillis(), answer);
     leases.acknowledged(sync.coordinator(), question.known() ? sync.version() : 0);
-    if (sync.version() < Metadata.versionOf(state)) {
+    if (sync.version() < Metadata.versionOf(state) && !isTooOld(state)) {
       answer(question);
     } else {
       parked.put(sync.coordinator(), question);
@@ -155,7 +155,11 @@ final class MetadataLeader {
     if (appending || over || state == null || queue.isEmpty()) {
       return;
     }
-    int most = state.format() >= Formats.SECOND ? MAX_IN_ROUND : 1;
+    if (isTooOld(state)) {
+      var raise = new Proposal.RaiseFormat(Formats.OLDEST_LINKED);
+      queue.addFirst(
+          new Queued(now -> Decision.on(raise, now, seeds, clock), new CompletableFuture<>()));
+    }
     var decided = new ArrayList<Spreading>();
     var updates = new ArrayList<Update>();
     var bases = new ArrayList<Metadata>();
@@ -173,7 +177,7 @@ final class MetadataLeader {
         bytes += encoded.getLast().length;
       }
       decided.add(new Spreading(after.version(), decision.verdict(), next.answer()));
-      if (decided.size() == most || bytes >= MAX_BYTES_IN_ROUND) {
+      if (decided.size() == MAX_IN_ROUND || bytes >= MAX_BYTES_IN_ROUND) {
         break;
       }
     }
@@ -186,6 +190,11 @@ final class MetadataLeader {
             recent.add(bases.get(i).lineage(), updates.get(i), encoded.get(i).length);
           }
         });
+  }
+
+  /** No node gets a copy of such metadata, so none serves or leads until its format has risen. */
+  private static boolean isTooOld(@Nullable Metadata metadata) {
+    return metadata != null && metadata.format() < Formats.OLDEST_LINKED;
   }
 
   private static byte[] entryOf(List<byte[]> updates) {
@@ -240,7 +249,9 @@ final class MetadataLeader {
     // A copy that seems to be of lost entries may instead be a later leader's. Only a round that
     // began after its question shows that there was none, and so that it may be set back.
     List<Parked> due =
-        parked.values().stream().filter(asked -> asked.known() || asked.round() < rounds).toList();
+        parked.values().stream()
+            .filter(asked -> !isTooOld(state) && (asked.known() || asked.round() < rounds))
+            .toList();
     due.forEach(question -> parked.remove(question.sync().coordinator()));
     due.forEach(this::answer);
     answerSpread();
@@ -253,9 +264,7 @@ final class MetadataLeader {
     long behind = now.version() - question.sync().version();
     List<Update> updates = question.known() ? recent.last(behind) : null;
     VolumeIndex outline = null;
-    if (updates == null && now.format() < Formats.SECOND) {
-      updates = List.of(new Update.Whole(now));
-    } else if (updates == null) {
+    if (updates == null) {
       updates = List.of(new Update.Whole(now.withNamespaces(Map.of())));
       outline = now.catalog().volumes().outline(shelf);
     }

@@ -128,17 +128,6 @@ class VolumeStoreTest {
     assertThat(state.namespaces().keySet()).containsExactly("busy", "default");
   }
 
-  @Test
-  void theFirstFormatTakesNoMoreNamespacesThanAnOlderNodeWould() {
-    while (state.namespaces().size() < 1_000) {
-      apply(new Change.PutNamespace("team" + state.revision()));
-    }
-    assertThat(NewerChanges.refusal(state)).isEmpty();
-
-    assertThat(apply(new Change.PutNamespace("more"))).isInstanceOf(Verdict.Accepted.class);
-    assertThat(NewerChanges.refusal(state)).isPresent();
-  }
-
   private void putTool(String namespace, String name) {
     Json source = Json.parse("{\"url\": \"http://" + namespace + "/" + name + "\"}");
     apply(new Change.PutTool(namespace, name, source, ToolEffect.READ, List.of()));

@@ -52,7 +52,7 @@ class SuccessionTest {
       var host = new NotingHost();
       host.hold(status(0, "x", List.of("b", "c", "x")));
       host.hold(status(1, "a", MEMBERS));
-      var succession = new Succession(host, trio.mesh("b"), () -> true);
+      var succession = new Succession(host, trio.mesh("b"));
 
       for (int pulse = 0; pulse < Pulse.count(4_500); pulse++) {
         trio.pulse(1);

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
-import dev.forkline.coordinator.catalog.NewerChanges;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Mode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,13 +26,6 @@ class AlikeNamesTest {
     var update = new Update.Edited(routeBy(labels));
 
     assertThat(Codec.decode(Codec.encode(update), Update.class)).isEqualTo(update);
-  }
-
-  @Test
-  void itWaitsWhileOlderReplicasMayRemain() {
-    assertThat(NewerChanges.refusal(routeBy(labels), Formats.SECOND)).isPresent();
-    assertThat(NewerChanges.refusal(routeBy(labels), Formats.THIRD)).isEmpty();
-    assertThat(NewerChanges.refusal(routeBy(List.of("team")), Formats.FIRST)).isEmpty();
   }
 
   private static Command routeBy(List<String> labels) {

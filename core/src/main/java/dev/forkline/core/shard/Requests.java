@@ -163,13 +163,7 @@ final class Requests {
     if (program == null || unfit != null) {
       return unfit;
     }
-    Reply early =
-        inherit == null
-            ? Vetting.beforeUpgrade(context, program, submit.mode())
-            : Resumption.beforeUpgrade(context, program);
-    if (early != null) {
-      return early;
-    }
+
     Priority priority = Priority.of(submit.priority());
     String refusal =
         context

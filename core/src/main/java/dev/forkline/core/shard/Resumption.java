@@ -12,7 +12,6 @@ import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.runbook.Runbook;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +58,7 @@ final class Resumption {
     if (program == null || context.now() - ended.at() > WITHIN_MILLIS) {
       return Requests.conflict("It failed more than 23 hours ago. Start a new workflow.");
     }
-    Reply early = beforeUpgrade(context, program);
-    if (early != null) {
-      return early;
-    }
+
     List<StepRecord> steps = committed.stream().takeWhile(step -> !step.endsWorkflow()).toList();
     if (progress.stop() != null && !steps.isEmpty() && wasCutShort(steps.getLast())) {
       return Requests.conflict(
@@ -123,15 +119,6 @@ final class Resumption {
     return it.resumedFrom() != null
         && it.rules() == null
         && ConfirmedValues.originOf(it).id().matches(".+" + MARK + "\\d+");
-  }
-
-  /** Refuses a resume that would see another {@code workflow} than its inherited steps saw. */
-  static @Nullable Reply beforeUpgrade(Context context, Program program) {
-    return !context.hasFormat(Formats.THIRD) && Runbook.of(program.runbook()).readsWorkflow()
-        ? Requests.conflict(
-            "Its runbook reads workflow.id or workflow.started_at, which a resume can keep only"
-                + " once every node runs this release. Finish the upgrade first.")
-        : null;
   }
 
   /** Release 0.1 carried on from a stopped {@code for_each}, and dropped its list of items. */

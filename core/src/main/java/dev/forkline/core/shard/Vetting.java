@@ -2,15 +2,12 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
-import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.InvalidInputException;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
-import dev.forkline.runbook.NewerSyntax;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
@@ -78,19 +75,6 @@ final class Vetting {
     } finally {
       letGo.run();
     }
-  }
-
-  /** Refuses a workflow that would stop a leader of an older release, while there can be one. */
-  static @Nullable Reply beforeUpgrade(Context context, Program program, Mode mode) {
-    boolean harmful =
-        !context.hasFormat(Formats.THIRD)
-            && mode != Mode.SERIAL
-            && NewerSyntax.stopsOlderPlanners(toolsOf(program), Runbook.of(program.runbook()));
-    return harmful
-        ? new Reply.Refused(
-            Reply.Cause.OVERLOADED,
-            "An older node could not run this runbook. Finish the upgrade, or use serial mode.")
-        : null;
   }
 
   /** The definitions with which a workflow would begin. */

@@ -63,12 +63,11 @@ class ResumeTest {
   }
 
   @Test
-  void itWaitsForTheUpgradeAndKeepsItsOldRules() {
+  void itKeepsTheRulesOfAnOlderRelease() {
     var story = new Story(LOOP);
     story.stage.format = Formats.SECOND;
     story.submit("a");
     story.endWrite(REFUSED);
-    assertThat(resume(story, "a")).isInstanceOf(Reply.Refused.class);
 
     story.stage.format = Formats.THIRD;
     resume(story, "a");

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -19,26 +18,6 @@ class VettingTest {
     story.send(Story.submission("a", "{}"));
 
     assertThat(story.answers).isEmpty();
-  }
-
-  @Test
-  void aRunbookThatWouldStopAnOlderLeaderWaitsForTheUpgrade() {
-    var story =
-        new Story(
-            """
-            steps:
-              - {id: look, tool: logs}
-              - id: more
-                tool: owners
-                if: steps.look.line.matches(r'error \\d+')
-            """);
-    story.stage.format = Formats.SECOND;
-    assertThat(story.ask(Story.submission("a", "{}")))
-        .isInstanceOfSatisfying(
-            Reply.Refused.class, it -> assertThat(it.cause()).isEqualTo(Reply.Cause.OVERLOADED));
-
-    story.stage.format = Formats.THIRD;
-    assertThat(story.ask(Story.submission("a", "{}"))).isInstanceOf(Reply.Found.class);
   }
 
   @Test

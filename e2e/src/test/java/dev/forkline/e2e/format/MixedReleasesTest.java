@@ -5,7 +5,6 @@ import static dev.forkline.e2e.rig.Terse.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Formats;
-import dev.forkline.e2e.rig.Answer;
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.LocalCluster;
@@ -14,7 +13,6 @@ import dev.forkline.e2e.rig.Workflow;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.NewerSyntax;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -29,45 +27,46 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("long")
 class MixedReleasesTest {
-  private static final Path FIRST_RELEASE = release("c462a9c");
-  private static final Path SECOND_RELEASE = release("db653faf");
-  private static final String NEWER = json("{steps: [{id: 'a', wait: '1s1ms'}]}").toString();
+  private static final Path LAST_RELEASE = release("467f7b0b");
 
   @TempDir Path directory;
 
-  @Test
-  void whatIsNewWaitsForTheLastWorkerAndThenOlderNodesStayOut() {
-    try (var cluster = new LocalCluster(directory, 1, 1)) {
-      cluster.up(FIRST_RELEASE);
+  @ParameterizedTest
+  @ValueSource(strings = {"c462a9c", "db653faf"})
+  void aReleaseBeforeTheLastIsUpgradedOnlyWithAllNodesStopped(String commit) throws IOException {
+    try (var cluster = new LocalCluster(directory, 3, 1, "--shards", 2)) {
+      cluster.up(release(commit));
+      cluster
+          .api()
+          .put("/runbooks/r", json("{steps: [{id: 'a', approval: {message: 'Go?'}}]}"))
+          .isCreated();
+      cluster.api().put("/workflows/one", json("{runbook: 'r'}")).isCreated();
       Node coordinator = cluster.coordinators().getFirst();
       Node worker = cluster.workers().getFirst();
-      Api api = cluster.api();
 
       coordinator.kill();
-      coordinator.launch(Map.of());
-      await("status names the older worker")
-          .until(() -> cluster.forkline("status").printed().contains("older release: w0"));
-      api.put("/runbooks/plain", json("{steps: [{id: 'a', wait: '1ms'}]}")).isCreated();
-      Answer early =
-          api.once(Api.DEFAULT + "/runbooks/newer", put -> put.PUT(BodyPublishers.ofString(NEWER)));
-      early.isProblem(503);
-      assertThat(early.text()).contains("wait", "needs every node to run this release");
+      String before = StoredFormatTest.fingerprint(coordinator.data());
+      assertThat(Command.forkline("node", coordinator.config()).exits(1))
+          .contains("older release", "Stop every node");
+      assertThat(StoredFormatTest.fingerprint(coordinator.data())).isEqualTo(before);
 
       worker.kill();
       worker.launch(Map.of());
-      api.put("/runbooks/newer", NEWER).isCreated();
-      var workflow = new Workflow(api, "one");
-      api.put(workflow.path(), json("{runbook: 'newer'}")).isCreated();
-      workflow.ends("completed");
+      await("the newer worker says why it has no link")
+          .until(() -> Files.readString(worker.log()).contains("too old to run beside"));
 
-      assertStaysOut(FIRST_RELEASE, coordinator, worker);
+      cluster.down();
+      cluster.up();
+      cluster.api().post("/workflows/one/approve", json("{step: 'a'}")).is(200);
+      new Workflow(cluster.api(), "one").ends("completed");
+      await("the format rises").until(() -> format(cluster.api()) == Formats.NEWEST);
     }
   }
 
   @Test
-  void aClusterOfTheSecondFormatKeepsAllItHadWhileItWaitsForTheThird() {
+  void theFormatRisesAfterTheLastWorkerAndThenOlderNodesStayOut() {
     try (var cluster = new LocalCluster(directory, 1, 1, "--replicas", 1)) {
-      cluster.up(SECOND_RELEASE);
+      cluster.up(LAST_RELEASE);
       Node coordinator = cluster.coordinators().getFirst();
       Node worker = cluster.workers().getFirst();
       Api api = cluster.api();
@@ -76,20 +75,20 @@ class MixedReleasesTest {
       await("status names the older worker")
           .until(() -> cluster.forkline("status").printed().contains("older release: w0"));
 
-      api.put("/runbooks/newer", NEWER).isCreated();
+      api.put("/runbooks/r", json("{steps: [{id: 'a', wait: '1s1ms'}]}")).isCreated();
       var workflow = new Workflow(api, "one");
-      api.put(workflow.path(), json("{runbook: 'newer', priority: 'high'}")).isCreated();
+      api.put(workflow.path(), json("{runbook: 'r', priority: 'high'}")).isCreated();
       workflow.ends("completed");
-      assertThat(format(api)).isEqualTo(Formats.SECOND);
+      assertThat(format(api)).isEqualTo(Formats.THIRD);
 
       worker.kill();
       worker.launch(Map.of());
       await("the format rises").until(() -> format(api) == Formats.NEWEST);
       Path backup = directory.resolve("backup.zip");
       cluster.forkline("backup", backup).exits(0);
-      assertStaysOut(SECOND_RELEASE, coordinator, worker);
+      assertStaysOut(LAST_RELEASE, coordinator, worker);
       Command.run("rm", "-rf", coordinator.data()).exits(0);
-      Command restore = Command.run(SECOND_RELEASE, "restore", backup, coordinator.config());
+      Command restore = Command.run(LAST_RELEASE, "restore", backup, coordinator.config());
       assertThat(restore.exit()).isNotZero();
       assertThat(restore.printed()).contains("format " + Formats.NEWEST);
     }
@@ -118,36 +117,26 @@ class MixedReleasesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "wait: '90m'",
-        "wait: '1h30m'",
         "approval: {message: 'Go?', timeout: '1h30m'}",
-        "tool: 't', timeout: '1s'",
-        "tool: 't', args: {query: 'index=main json.level', at: '${{ input.index }}'}",
-        "tool: 't', args: {a: '${{ json.decode(input.text) }}'}",
-        "tool: 't', if: 'math.ceil(size(input.list)) > 1'",
-        "tool: 't', args: {at: '${{ workflow.started_at.floor(duration(input.d)) }}'}",
-        "tool: 't', for_each: 'input.list', args: {n: '${{ item }}'}",
-        "tool: 't', for_each: 'input.list', args: {n: '${{ index }}'}",
+        "tool: 't', timeout: '1s', args: {undo: 1}",
+        "tool: 't', undo: {tool: 't'}",
         "tool: 't', for_each: 'input.list', on_item_error: 'continue'",
+        "tool: 't', for_each: 'input.list', at_once: 2",
         "end: 'completed'"
       })
-  void aStepCountsAsNewerJustIfTheFirstReleaseRefusesIt(String step) throws IOException {
+  void aStepCountsAsNewerJustIfTheLastReleaseRefusesIt(String step) throws IOException {
     assertAgrees("{kind: 'runbook', name: 'r', steps: [{id: 'a', " + step + "}]}");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "url: 'http://tool', output: 'body.headers', path: '/${{ args.a }}'",
-        "url: 'http://a_tool'",
-        "url: 'http://tool', replies: 'text'",
-        "url: 'http://tool', path: '/${{ secrets.HOOK }}'",
-        "url: 'http://tool', output: 'args.a'",
-        "url: 'http://tool', output: {link: '${{ headers.link }}'}",
-        "url: 'http://tool', outcome: 'body.outcome'",
-        "url: 'http://tool', fresh_for: '1m30s'"
+        "url: 'http://tool', replies: 'text', share_for: '1s'",
+        "url: 'http://tool', pool: 'site'",
+        "url: 'http://tool', mcp: {tool: 'search'}",
+        "url: 'http://tool', mcp: {tool: 'search', novel: true}"
       })
-  void aToolCountsAsNewerJustIfTheFirstReleaseRefusesIt(String fields) throws IOException {
+  void aToolCountsAsNewerJustIfTheLastReleaseRefusesIt(String fields) throws IOException {
     assertAgrees("{kind: 'tool', name: 'other', effect: 'read', " + fields + "}");
   }
 
@@ -158,10 +147,10 @@ class MixedReleasesTest {
         Files.writeString(
             directory.resolve("t.yaml"), "kind: tool\nname: t\neffect: read\nurl: http://tool\n");
 
-    Command first = Command.run(FIRST_RELEASE, "validate", tool, file);
+    Command last = Command.run(LAST_RELEASE, "validate", tool, file);
 
     assertThat(NewerSyntax.in(Json.parse(source)).isPresent())
-        .as(first.printed())
-        .isEqualTo(first.exit() != 0);
+        .as(last.printed())
+        .isEqualTo(last.exit() != 0);
   }
 }

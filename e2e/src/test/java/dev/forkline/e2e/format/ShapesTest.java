@@ -43,7 +43,7 @@ class ShapesTest {
     all.addAll(Shapes.stored());
 
     assertThat(new Shapes(fixture.format(), all).added())
-        .matches(added -> !added.isEmpty() || fixture.format() == Formats.NEWEST)
+        .matches(added -> !added.isEmpty() || fixture.format() >= Formats.THIRD)
         .allMatch(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class));
   }
 

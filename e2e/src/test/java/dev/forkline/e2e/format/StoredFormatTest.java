@@ -138,7 +138,7 @@ class StoredFormatTest {
     return crc.getValue();
   }
 
-  private static String fingerprint(Path data) {
+  static String fingerprint(Path data) {
     return Command.run("find", data, "-type", "f", "-exec", "cksum", "{}", "+").exits(0);
   }
 

@@ -44,20 +44,6 @@ public final class Questions {
             Variable.STEPS, List.of(new Access.Hop(step, false, false)), Access.Purpose.VALUE));
   }
 
-  /** Whether each test's text is valid CEL, as the releases before format 3 take for granted. */
-  public static boolean surviveAsText(Expression expression) {
-    try {
-      for (Expression question : in(expression)) {
-        if (!question.isPath()) {
-          var _ = Expression.compile(question.source());
-        }
-      }
-      return true;
-    } catch (ExpressionException e) {
-      return false;
-    }
-  }
-
   private void visit(CelNavigableExpr node, boolean inLoop) {
     Access path = hoisting.at(node.id());
     if (!inLoop && isTestOfOneStep(node)) {
