@@ -31,7 +31,7 @@ final class KeySpeller {
 
   /** The call of the item that is bound. Only a failure in the workflow's own dialect is thrown. */
   Invocation keyed(Json args, ScopeBindings item) {
-    String own = text(key, item);
+    String own = Rendering.sharedKey(key, item);
     var respelt = new EnumMap<Dialect, String>(Dialect.class);
     for (Dialect dialect : Dialect.values()) {
       String text = dialect == item.dialect() ? own : spell(key, in(dialect, item));

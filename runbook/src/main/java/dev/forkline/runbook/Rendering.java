@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import dev.forkline.runbook.expression.KeyBindings;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
@@ -53,6 +54,11 @@ final class Rendering {
     } catch (IllegalArgumentException e) {
       throw new ExpressionException("\"" + field + "\" is " + e.getMessage());
     }
+  }
+
+  static String sharedKey(Template key, Bindings bindings) {
+    Bindings values = bindings.dialect() == Dialect.REVISED ? new KeyBindings(bindings) : bindings;
+    return text("idempotency_key", key.render(values), Limits.MAX_SHARED_KEY_CHARS);
   }
 
   /** A string, or a number or boolean as text. */

@@ -76,7 +76,6 @@ class FormerKeysTest {
       textBlock =
           """
           `` -> true -> steps.a -> k/false?
-          `` -> null -> steps.a -> ``
           , for_each: [x, y] -> [false,true] -> steps.a[1] -> k/false?
           , for_each: [x], on_item_error: continue -> [{'output':true}] -> steps.a[0].output -> k/false?
           """)

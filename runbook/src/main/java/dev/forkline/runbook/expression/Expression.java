@@ -1,5 +1,6 @@
 package dev.forkline.runbook.expression;
 
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
@@ -36,6 +37,7 @@ public final class Expression {
       CelExpr tree,
       Tariff tariff,
       MaskWatch masks,
+      Supplier<Set<Long>> written,
       CelRuntime.Program revised,
       Supplier<CelRuntime.Program> original,
       Supplier<CelRuntime.Program> first) {
@@ -44,6 +46,7 @@ public final class Expression {
           hoisting.rewritten().getExpr(),
           new Tariff(hoisting.rewritten()),
           new MaskWatch(hoisting.rewritten()),
+          Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           plan(hoisting, Dialect.REVISED),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)),
           Suppliers.memoize(() -> plan(hoisting, Dialect.FIRST)));
@@ -177,7 +180,12 @@ public final class Expression {
 
   private Object run(Program program, Bindings bindings) {
     Budget budget = bindings.budget();
-    var evaluation = new Evaluation(bindings, program.tariff().new Meter(budget), program.masks());
+    var evaluation =
+        new Evaluation(
+            bindings,
+            program.tariff().new Meter(budget),
+            program.masks(),
+            bindings instanceof KeyBindings ? program.written().get() : Set.of());
     try {
       Object value =
           ScopedValue.where(Budget.CURRENT, budget)
@@ -201,13 +209,15 @@ public final class Expression {
     private final Bindings bindings;
     private final Tariff.Meter meter;
     private final MaskWatch masks;
+    private final Set<Long> notNull;
     private boolean hasMasks;
     private boolean quotesMasks;
 
-    Evaluation(Bindings bindings, Tariff.Meter meter, MaskWatch masks) {
+    Evaluation(Bindings bindings, Tariff.Meter meter, MaskWatch masks, Set<Long> notNull) {
       this.bindings = bindings;
       this.meter = meter;
       this.masks = masks;
+      this.notNull = notNull;
     }
 
     Optional<Object> resolve(String name) {
@@ -243,6 +253,9 @@ public final class Expression {
     @Override
     public void callback(CelExpr node, Object value) {
       meter.callback(node, value);
+      if (!notNull.isEmpty() && notNull.contains(node.id()) && KeyBindings.holdsNull(value)) {
+        throw new ExpressionException(KeyBindings.WHY);
+      }
       if (hasMasks) {
         masks.check(node, value);
       }

@@ -68,8 +68,11 @@ public sealed interface Template {
       var text = new StringBuilder(pieces.getFirst());
       for (int i = 0; i < expressions.size(); i++) {
         Expression expression = expressions.get(i);
-        text.append(plain(expression, expression.evaluateForText(bindings)))
-            .append(pieces.get(i + 1));
+        JsonNode value = expression.evaluateForText(bindings);
+        if (bindings instanceof KeyBindings && KeyBindings.holdsNull(value)) {
+          throw expression.failure(KeyBindings.WHY);
+        }
+        text.append(plain(expression, value)).append(pieces.get(i + 1));
         if (text.length() > Limits.MAX_ARGS_BYTES) {
           throw expression.failure("the text grows past " + Limits.MAX_ARGS_BYTES + " characters");
         }
