@@ -109,10 +109,9 @@ class DialectsTest {
     assertThatThrownBy(
             () -> Requests.build(tool(request + "write"), Dialect.REVISED, none, "k", _ -> null))
         .hasMessageContaining("is empty");
-    assertThat(
-            Requests.build(tool(request + "write"), Dialect.ORIGINAL, none, "k", _ -> null)
-                .target())
-        .isEqualTo("/");
+    assertThatThrownBy(
+            () -> Requests.build(tool(request + "write"), Dialect.ORIGINAL, none, "k", _ -> null))
+        .hasMessageContaining("is empty");
     assertThat(
             Requests.build(tool(request + "read"), Dialect.REVISED, none, null, _ -> null).target())
         .isEqualTo("/");

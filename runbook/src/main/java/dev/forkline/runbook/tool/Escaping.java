@@ -92,22 +92,14 @@ final class Escaping {
     return !expression.accesses().isEmpty() && expression.accesses().stream().allMatch(allowed);
   }
 
-  /** A null is left out, and a list repeats its name, which with {@code needsItems} it must. */
-  static String parameters(String field, JsonNode parameters, Dialect dialect, boolean needsItems) {
+  /** A null is left out, and a list repeats its name. */
+  static String parameters(String field, JsonNode parameters, Dialect dialect) {
     if (!parameters.isObject()) {
       throw new IllegalArgumentException(
           "\"" + field + "\" must be an object, but is " + Expression.kindOf(parameters));
     }
     var pairs = new StringJoiner("&");
     for (var parameter : parameters.properties()) {
-      if (needsItems
-          && parameter.getValue().isArray()
-          && parameter.getValue().valueStream().allMatch(JsonNode::isNull)) {
-        throw new IllegalArgumentException(
-            "a list in \""
-                + field
-                + "\" is empty, and would be left out. Skip the step then, or give null if that is meant");
-      }
       Iterable<JsonNode> values =
           parameter.getValue().isArray() ? parameter.getValue() : List.of(parameter.getValue());
       for (JsonNode value : values) {

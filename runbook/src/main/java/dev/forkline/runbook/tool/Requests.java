@@ -1,5 +1,6 @@
 package dev.forkline.runbook.tool;
 
+import dev.forkline.runbook.expression.Template;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,15 +81,13 @@ public final class Requests {
       throws RequestException {
     Endpoint endpoint = tool.endpoint();
     Dialect dialect = bindings.dialect();
-    // A filter that is left out makes "delete none of these" into "delete all".
-    boolean needsItems = dialect == Dialect.REVISED && keepsFilters;
     try {
       if (dialect == Dialect.REVISED && tool.flaw() != null) {
         throw new IllegalArgumentException(tool.flaw());
       }
-      Map<String, String> headers = headers(endpoint, bindings);
-      byte[] body = body(endpoint.body(), args, bindings, headers, needsItems);
-      return new Request(endpoint.method(), target(endpoint, bindings, needsItems), headers, body);
+      Map<String, String> headers = headers(endpoint, bindings, keepsFilters);
+      byte[] body = body(endpoint.body(), args, bindings, headers, keepsFilters);
+      return new Request(endpoint.method(), target(endpoint, bindings, keepsFilters), headers, body);
     } catch (ExpressionException | IllegalArgumentException e) {
       throw new RequestException(
           "cannot make the request for " + tool + ": " + e.getMessage(), false);
@@ -122,7 +121,7 @@ public final class Requests {
         };
   }
 
-  private static String target(Endpoint endpoint, Bindings bindings, boolean needsItems) {
+  private static String target(Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
     String path = endpoint.url().getRawPath();
     if (endpoint.path() != null) {
       path =
@@ -132,23 +131,32 @@ public final class Requests {
     String query =
         Stream.of(
                 Objects.toString(endpoint.url().getRawQuery(), ""),
-                endpoint.query() == null
-                    ? ""
-                    : Escaping.parameters(
-                        "query", endpoint.query().render(bindings), bindings.dialect(), needsItems))
+endpoint.query() == null ? "" : parameters("query", endpoint.query(), bindings, keepsFilters))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
         "the path and query", (path.isEmpty() ? "/" : path) + (query.isEmpty() ? "" : "?" + query));
   }
 
-  private static Map<String, String> headers(Endpoint endpoint, Bindings bindings) {
+  private static String parameters(
+      String field, Template template, Bindings bindings, boolean keepsFilters) {
+    JsonNode parameters = template.render(bindings);
+    if (keepsFilters) {
+      Omissions.checkParameters(field, template, parameters, bindings);
+    }
+    return Escaping.parameters(field, parameters, bindings.dialect());
+  }
+
+  private static Map<String, String> headers(Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
     var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     endpoint
         .headers()
         .forEach(
             (name, template) -> {
               JsonNode value = template.render(bindings);
+              if (value.isNull() && keepsFilters) {
+                Omissions.checkNullHeader(name, template, bindings);
+              }
               if (!value.isNull() && !value.isMissingNode()) {
                 headers.put(name, Escaping.header(name, value));
               }
@@ -157,7 +165,7 @@ public final class Requests {
   }
 
   private static byte[] body(
-      Body body, Json args, Bindings bindings, Map<String, String> headers, boolean needsItems) {
+      Body body, Json args, Bindings bindings, Map<String, String> headers, boolean keepsFilters) {
     return switch (body) {
       case Body.None() -> new byte[0];
       case Body.Args() -> {
@@ -173,7 +181,7 @@ public final class Requests {
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield Escaping.parameters("form", fields.render(bindings), bindings.dialect(), needsItems)
+        yield parameters("form", fields, bindings, keepsFilters)
             .getBytes(UTF_8);
       }
     };

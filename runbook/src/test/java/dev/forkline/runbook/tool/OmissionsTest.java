@@ -1,0 +1,72 @@
+package dev.forkline.runbook.tool;
+
+import static dev.forkline.runbook.Fixtures.json;
+import static dev.forkline.runbook.Fixtures.tool;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.expression.Dialect;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write leaves without a parameter or a header only if its tool says that it may. */
+class OmissionsTest {
+  private static final Json ARGS =
+      json("{'none':null,'all':true,'filter':{'app':null},'names':['a',null]}");
+
+  private static Tool of(String effect, String fields) {
+    return tool("url: http://h\neffect: " + effect + "\n" + fields);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "query: {app: '${{ args.none }}'}",
+        "form: {app: '${{ args.none }}', other: '${{ args.?none }}'}",
+        "query: {app: '${{ args.filter.app }}'}",
+        "query: {app: '${{ args.all ? args.none : null }}'}",
+        "query: {app: '${{ args.?absent.orValue(args.none) }}'}",
+        "query: {name: '${{ args.names }}'}",
+        "query: {name: [a, '${{ args.none }}']}",
+        "query: ${{ args.filter }}",
+        "query: ${{ args.?filter.orValue({}) }}",
+        "query: \"${{ {'app': args.none} }}\"",
+        "headers: {If-Match: '${{ args.none }}'}"
+      })
+  void aNullFromTheArgumentsStopsAWriteButNoReadOrNotice(String fields) throws RequestException {
+    Tool write = of("write", fields);
+
+    for (Dialect dialect : new Dialect[] {Dialect.ORIGINAL, Dialect.REVISED}) {
+      assertThatThrownBy(() -> Requests.build(write, dialect, ARGS, "k", _ -> null))
+          .hasMessageContaining("has a null");
+    }
+    Request read = Requests.build(of("read", fields), Dialect.REVISED, ARGS, null, _ -> null);
+    assertThat(Requests.ofNotice(write, Dialect.REVISED, ARGS, "k", _ -> null).target())
+        .isEqualTo(read.target())
+        .doesNotContain("app");
+    Tool delete = of("write", "method: DELETE\n" + fields);
+    assertThatThrownBy(() -> Requests.ofNotice(delete, Dialect.REVISED, ARGS, "k", _ -> null))
+        .hasMessageContaining("has a null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "query: {app: '${{ args.?none }}'}",
+        "query: {app: '${{ args.filter.?app }}'}",
+        "query: {app: null}",
+        "query: {app: '${{ args.?absent.orValue(null) }}'}",
+        "query: {app: '${{ args.all ? null : args.none }}'}",
+        "query: {app: '${{ args.none != null ? args.none : null }}'}",
+        "query: \"${{ {'app': args.?none} }}\"",
+        "headers: {If-Match: '${{ args.?none }}'}"
+      })
+  void oneThatTheToolAllowsForIsLeftOut(String fields) throws RequestException {
+    Request sent = Requests.build(of("write", fields), Dialect.REVISED, ARGS, "k", _ -> null);
+
+    assertThat(sent.target()).isEqualTo("/");
+    assertThat(sent.headers()).doesNotContainKey("If-Match");
+  }
+}
