@@ -1,11 +1,11 @@
 package dev.forkline.runbook;
 
-import dev.forkline.runbook.expression.KeyBindings;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.KeyBindings;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.json.JsonText;
 import java.util.function.Supplier;

@@ -41,6 +41,7 @@ class McpCallsTest extends Rig {
       "result":{"protocolVersion":"2025-06-18","capabilities":{"tools":{}},\
       "serverInfo":{"name":"s","version":"1"}}""";
 
+  private volatile String hello = HELLO;
   private volatile String sessionHeader = "Mcp-Session-Id: s1";
 
   @Test
@@ -108,6 +109,86 @@ class McpCallsTest extends Rig {
 
     assertThat(leader.write(tool("write", MCP), "{}")).isInstanceOf(Outcome.Unknown.class);
     assertThat(leader.read(tool("read", MCP), "{}").getClass().getSimpleName()).isEqualTo(ofRead);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, Unknown", "401, Rejected", "404, Unknown", "409, Unknown", "429, NotApplied"})
+  void norDoesTheStatusUnderWhichItComes(int status, String ofRead) throws Exception {
+    String error = "\"error\":{\"code\":-32603,\"message\":\"paged, but no session\"}";
+    List<ScriptedTool.Script> ways =
+        List.of(
+            call -> call.reply(status, message(call, error)),
+            call -> call.reply(status, message(call, "\"error\":\"paged\"")),
+            call -> call.reply(status, event(call, error), "Content-Type: text/event-stream"));
+    for (ScriptedTool.Script way : ways) {
+      onCall(way);
+      assertThat(leader.write(tool("write", MCP), "{}")).asString().contains("Unknown", "paged");
+      assertThat(leader.read(tool("read", MCP), "{}")).asString().startsWith(ofRead);
+    }
+    onCall(call -> call.reply(status, message(call, "\"result\":{\"content\":[]}")));
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success("[]"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "No valid session ID, NotApplied",
+    "Server not initialized, NotApplied",
+    "No, Rejected"
+  })
+  void a400MayMeanALostSession(String words, String outcome) throws Exception {
+    onCall(call -> call.reply(400, "{\"id\":null,\"error\":{\"message\":\"" + words + "\"}}"));
+
+    assertThat(leader.read(tool("read", MCP), "{}")).asString().startsWith(outcome);
+  }
+
+  @Test
+  void aHandshakeFollowsARedirectWithinItsOrigin() throws Exception {
+    onCall(call -> answer(call, "\"result\":{\"content\":[]}"));
+    ScriptedTool.Script moved = server.script;
+    server.script =
+        request -> {
+          if (request.line().contains("/tool/ ")) {
+            moved.answer(request);
+          } else {
+            request.reply(307, "", "Location: /tool/");
+          }
+        };
+    assertThat(leader.write(tool("write", MCP), "{}")).isEqualTo(success("[]"));
+    assertThat(calls()).hasSize(1);
+
+    try (var other = new ScriptedTool()) {
+      server.script = request -> request.reply(307, "see there", "Location: " + other.url());
+      assertThat(leader.write(tool("write", MCP), "{}"))
+          .asString()
+          .contains("Rejected", other.url(), "see there");
+      assertThat(other.seen).isEmpty();
+    }
+    server.script = request -> request.reply(308, "", "Location: /tool");
+    assertThat(leader.read(tool("read", MCP), "{}")).isInstanceOf(Outcome.Rejected.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"content":null}                                   | Succeeded[output=[]
+          {}                                                 | Succeeded[output=[]
+          {"task":{"taskId":"1"}}                            | Unknown
+          {"isError":true,"structuredContent":{},"content":[{"type":"text","text":"no quota"}]} | no quota
+          """)
+  void aResultNeedNotBeTidy(String result, String outcome) throws Exception {
+    onCall(call -> answer(call, "\"result\":" + result));
+
+    assertThat(leader.write(tool("write", MCP), "{}")).asString().contains(outcome);
+  }
+
+  @Test
+  void ofAGreetingOnlyTheVersionCounts() throws Exception {
+    hello = "\"result\":{\"protocolVersion\":\"2025-06-18\",\"capabilities\":{\"tools\":[]}}";
+    onCall(call -> answer(call, "\"result\":{\"content\":[]}"));
+
+    assertThat(leader.read(tool("read", MCP), "{}")).isEqualTo(success("[]"));
   }
 
   @Test
@@ -356,7 +437,7 @@ class McpCallsTest extends Rig {
           if (request.body().contains("\"tools/")) {
             script.answer(request);
           } else if (request.body().contains("\"initialize\"")) {
-            answer(request, HELLO);
+            answer(request, hello);
           } else {
             request.reply(202, "");
           }
@@ -365,6 +446,11 @@ class McpCallsTest extends Rig {
 
   private void answer(ScriptedTool.Seen request, String member) throws IOException {
     request.reply(200, event(request, member), "Content-Type: text/event-stream", sessionHeader);
+  }
+
+  private static String message(ScriptedTool.Seen request, String member) {
+    return "{\"jsonrpc\":\"2.0\",\"id\":%s,%s}"
+        .formatted(Json.parse(request.body()).tree().path("id"), member);
   }
 
   private static String event(ScriptedTool.Seen request, String member) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,35 @@ class UnusualRepliesTest extends Rig {
                 .getClass()
                 .getSimpleName())
         .isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          text/html                         | <h1>Sign in</h1>         |                | Unknown
+          text/html                         | <h1>Sign in</h1>         | output: status | Unknown
+          text/html                         | <h1>Sign in</h1>         | outcome: 'null' | Unknown
+          text/html; charset=us-ascii       | <h1>Accès</h1>           |                | Unknown
+          "text/html\\nContent-Encoding: br" | unreadable               |                | Unknown
+          application/json                  | <!-- sso --> <html>      |                | Unknown
+          application/xml                   | <?xml ?><!DOCTYPE html>  |                | Unknown
+          application/octet-stream          | <script>go()</script>    |                | Unknown
+          text/html                         | <h1>Paged</h1>           | replies: text  | Succeeded
+          text/html                         | <h1>Paged</h1>           | outcome: '''applied''' | Succeeded
+          text/html                         | ok                       |                | Succeeded
+          application/xml                   | <?xml ?><header/>        |                | Succeeded
+          """)
+  void aPageDoesNotShowThatAWriteWasApplied(
+      String type, String body, @Nullable String field, String outcome) throws Exception {
+    server.script =
+        request -> request.reply(200, body, "Content-Type: " + type.replace("\\n", "\r\n"));
+
+    assertThat(leader.write(tool("write", Objects.toString(field, "")), "{}"))
+        .asString()
+        .startsWith(outcome);
   }
 
   @ParameterizedTest

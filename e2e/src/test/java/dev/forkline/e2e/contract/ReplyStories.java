@@ -76,7 +76,11 @@ abstract class ReplyStories extends Story {
           server,
           "effect: 'write', outcome: 'has(body.error) ? \"failed\" : \"applied\"'",
           "in_doubt");
-      assertAt(run(server, "effect: 'write'", "completed"), "/steps/0/output", "null");
+      if (cause.equals("HTML page")) {
+        run(server, "effect: 'write'", "in_doubt");
+      } else {
+        assertAt(run(server, "effect: 'write'", "completed"), "/steps/0/output", "null");
+      }
       assertThat(server.heads()).filteredOn(head -> head.contains("Idempotency-Key")).hasSize(2);
     }
   }

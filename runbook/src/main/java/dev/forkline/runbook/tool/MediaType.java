@@ -27,6 +27,10 @@ public record MediaType(String name, String parameters) {
         text.substring(0, end).strip().toLowerCase(Locale.ROOT), text.substring(end));
   }
 
+  boolean isHtml() {
+    return name.contains("html");
+  }
+
   boolean isJson() {
     return JSON.matcher(name).matches();
   }

@@ -1,17 +1,18 @@
 package dev.forkline.runbook.tool;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Suppliers;
 import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import java.util.function.Supplier;
 
 /**
  * Keeps a write from losing a parameter or a header that its tool does not call optional. Without

@@ -27,8 +27,24 @@ public sealed interface Payload {
   /** Neither JSON nor declared text, such as XML. Only an expression may read it, as a string. */
   record Other(Json text) implements Payload {}
 
-  /** Nothing that is read from it can be trusted. */
-  record Unreadable(String why) implements Payload {}
+  /**
+   * Nothing that is read from it can be trusted.
+   *
+   * @param isPage whether it is HTML, and so may come from a proxy that never passed the call on
+   */
+  record Unreadable(String why, boolean isPage) implements Payload {
+    public Unreadable(String why) {
+      this(why, false);
+    }
+  }
+
+  /** For a body that cannot be had whole, or as text. What there is of it may be empty. */
+  static Payload damaged(Tool tool, MediaType type, byte[] body, String why) {
+    return new Unreadable(
+        why,
+        !tool.endpoint().textReplies()
+            && (type.isHtml() || opensPage(new String(body, ISO_8859_1))));
+  }
 
   /** Reads a body from which any content coding has been taken off. */
   static Payload of(Tool tool, Dialect dialect, int status, MediaType type, byte[] body) {
@@ -50,7 +66,7 @@ public sealed interface Payload {
       String text = decode(utf8, UTF_8);
       return plain ? new Value(quoted(text)) : undeclared(dialect, status, type, utf8, text);
     } catch (IllegalArgumentException e) {
-      return new Unreadable("the reply cannot be decoded: " + e.getMessage());
+      return damaged(tool, type, body, "the reply cannot be decoded: " + e.getMessage());
     }
   }
 
@@ -78,7 +94,8 @@ public sealed interface Payload {
     if (status / 100 == 2 && isPage(dialect, type, text)) {
       return new Unreadable(
           "the reply is not JSON but an HTML page, perhaps for signing in."
-              + " If the tool is meant to read pages, give it replies: text");
+              + " If the tool is meant to read pages, give it replies: text",
+          true);
     }
     return new Other(quoted(text));
   }
@@ -90,11 +107,17 @@ public sealed interface Payload {
   private static boolean isPage(Dialect dialect, MediaType type, String text) {
     String inside =
         "|<!(doctype|--)|</[a-z][a-z0-9]*+>|<(html|head|body|meta|script|form|input|div|p|hr|img|h[1-6])[\\s/>]|<br\\s*+/?>\\s*+[^\\s<]|<[a-z]++\\s++[a-z-]++=";
-    String sign =
-        type.name().contains("html")
-            ? "^\\s*+<" + (dialect == Dialect.REVISED ? inside : "")
-            : "^\\s*+<(!doctype\\s+html|html)";
-    return Pattern.compile("(?i)" + sign).matcher(text).find();
+    String sign = "(?i)^\\s*+<" + (dialect == Dialect.REVISED ? inside : "");
+    return type.isHtml() ? Pattern.compile(sign).matcher(text).find() : opensPage(text);
+  }
+
+  /** An XML declaration or comments may come first, and a page that only forwards has no root. */
+  private static boolean opensPage(String text) {
+    return Pattern.compile(
+            "(?i)(?:\\s|<\\?xml[^>]*+>|<!--(?:[^-]|-(?!->))*+-->)*+"
+                + "<(?:!doctype\\s+html|html|(?:head|script|meta)[\\s>])")
+        .matcher(text)
+        .lookingAt();
   }
 
   /** The body in UTF-8 for an error to quote, or as it came if it cannot be decoded. */

@@ -66,7 +66,7 @@ public record Replies(
           Evaluated.failed(
               "the reply is not JSON, or is nested too deeply."
                   + " If the tool answers in text, give it replies: text");
-      case Payload.Unreadable(var why) -> Evaluated.failed(why);
+      case Payload.Unreadable(var why, _) -> Evaluated.failed(why);
     };
   }
 
@@ -232,7 +232,7 @@ public record Replies(
         switch (body) {
           case Payload.Value(var value) -> value;
           case Payload.Other(var text) -> text;
-          case Payload.Unreadable(var why) -> throw new ExpressionException(why);
+          case Payload.Unreadable(var why, _) -> throw new ExpressionException(why);
         };
     if (json.size() > Limits.MAX_OUTPUT_BYTES
         && JsonScan.valuesRead(usage, json.bytes()) > maxValues) {

@@ -1,6 +1,5 @@
 package dev.forkline.runbook.tool;
 
-import dev.forkline.runbook.expression.Template;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.ExpressionException;
+import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.nio.charset.Charset;
@@ -87,7 +87,8 @@ public final class Requests {
       }
       Map<String, String> headers = headers(endpoint, bindings, keepsFilters);
       byte[] body = body(endpoint.body(), args, bindings, headers, keepsFilters);
-      return new Request(endpoint.method(), target(endpoint, bindings, keepsFilters), headers, body);
+      return new Request(
+          endpoint.method(), target(endpoint, bindings, keepsFilters), headers, body);
     } catch (ExpressionException | IllegalArgumentException e) {
       throw new RequestException(
           "cannot make the request for " + tool + ": " + e.getMessage(), false);
@@ -131,7 +132,9 @@ public final class Requests {
     String query =
         Stream.of(
                 Objects.toString(endpoint.url().getRawQuery(), ""),
-endpoint.query() == null ? "" : parameters("query", endpoint.query(), bindings, keepsFilters))
+                endpoint.query() == null
+                    ? ""
+                    : parameters("query", endpoint.query(), bindings, keepsFilters))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining("&"));
     return Escaping.bounded(
@@ -147,7 +150,8 @@ endpoint.query() == null ? "" : parameters("query", endpoint.query(), bindings, 
     return Escaping.parameters(field, parameters, bindings.dialect());
   }
 
-  private static Map<String, String> headers(Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
+  private static Map<String, String> headers(
+      Endpoint endpoint, Bindings bindings, boolean keepsFilters) {
     var headers = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     endpoint
         .headers()
@@ -181,8 +185,7 @@ endpoint.query() == null ? "" : parameters("query", endpoint.query(), bindings, 
       }
       case Body.AsForm(var fields) -> {
         headers.putIfAbsent(CONTENT_TYPE, "application/x-www-form-urlencoded");
-        yield parameters("form", fields, bindings, keepsFilters)
-            .getBytes(UTF_8);
+        yield parameters("form", fields, bindings, keepsFilters).getBytes(UTF_8);
       }
     };
   }

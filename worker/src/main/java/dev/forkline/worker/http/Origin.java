@@ -25,6 +25,10 @@ public record Origin(
         null);
   }
 
+  public Destination destination() {
+    return new Destination(tls != null, address.host(), address.port());
+  }
+
   /** What is looked up and dialled. */
   Address firstHop() {
     return proxy == null ? address : proxy.address();

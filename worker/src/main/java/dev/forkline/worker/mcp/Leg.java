@@ -1,5 +1,6 @@
 package dev.forkline.worker.mcp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.worker.Desk;
@@ -72,18 +73,23 @@ final class Leg implements Tap, AutoCloseable {
         case Bytes(var bytes) -> messages.addAll(events.read(bytes));
         case End(Ending.TimedOut _) when order.write() && !order.sending().isWatched() ->
             onWriteTimedOut.run();
-        case End(Ending.Replied reply) when reply.isSuccess() && !reply.tooLarge() -> read(reply);
+        case End(Ending.Replied reply) when !reply.tooLarge() -> read(reply);
         case End(var other) -> ending = other;
       }
     }
     return messages.poll();
   }
 
+  /** Servers also send a tool's own error under a status such as 400 or 404. */
   private void read(Ending.Replied reply) {
     ending = reply;
     try {
       byte[] body = Codings.decoded(reply, Limits.MAX_OUTPUT_BYTES);
-      if (isStream()) {
+      if (!reply.isSuccess()) {
+        // A stray byte in an error's text must not hide whose error it is.
+        body = new String(body, UTF_8).getBytes(UTF_8);
+      }
+      if (isStream(reply.headers())) {
         messages.addAll(events.read(body));
       } else {
         messages.add(body);
@@ -104,7 +110,16 @@ final class Leg implements Tap, AutoCloseable {
   }
 
   boolean isStream() {
+    return isStream(headers);
+  }
+
+  private static boolean isStream(HttpHeaders headers) {
     return MediaType.of(headers.get("Content-Type")).name().equals("text/event-stream");
+  }
+
+  /** The reply, if it has ended and is no 2xx. */
+  Ending.@Nullable Replied refusal() {
+    return ending instanceof Ending.Replied reply && !reply.isSuccess() ? reply : null;
   }
 
   /** Known once {@link #next} has given null. */

@@ -1,7 +1,6 @@
 package dev.forkline.worker.mcp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One call to an MCP tool, in a session of its own, so that no call meets an expired one. */
@@ -38,6 +38,11 @@ final class McpCall {
           ErrorCodes.INVALID_REQUEST,
           ErrorCodes.METHOD_NOT_FOUND,
           ErrorCodes.INVALID_PARAMS);
+
+  /** Whatever a read's error says, these ask for other credentials, or for fewer calls. */
+  private static final Set<Integer> FOR_THE_CALLER = Set.of(401, 403, 429);
+
+  private static final Pattern LOST = Pattern.compile("(?i)session|not initiali[sz]ed");
 
   /** No leader gives a write longer to leave, so it would be reported as not sent for ever. */
   private static final long LONGEST_HANDSHAKE_MILLIS = 60_000;
@@ -104,19 +109,19 @@ final class McpCall {
   }
 
   private Outcome ofResult(Map<?, ?> result) {
-    byte[] body = output(result);
-    boolean failed = Boolean.TRUE.equals(result.get("isError"));
-    var reply = new ToolReply(failed ? 500 : 200, _ -> null, payload(body), body);
-    return failed ? verdicts.ofMcpError(reply) : verdicts.of(reply);
+    List<?> content = result.get("content") instanceof List<?> blocks ? blocks : List.of();
+    Object structured = result.get("structuredContent");
+    byte[] body = structured == null ? unwrapped(content) : McpJson.encode(structured);
+    if (!Boolean.TRUE.equals(result.get("isError"))) {
+      return verdicts.of(new ToolReply(200, _ -> null, payload(body), body));
+    }
+    // Servers give an empty structure beside the words that say what went wrong.
+    byte[] said = content.isEmpty() ? body : unwrapped(content);
+    return verdicts.ofMcpError(new ToolReply(500, _ -> null, payload(body), said));
   }
 
-  /** The structured content, or else a lone text (as JSON, if it is an object or list), or all. */
-  private byte[] output(Map<?, ?> result) {
-    Object structured = result.get("structuredContent");
-    if (structured != null) {
-      return McpJson.encode(structured);
-    }
-    List<?> content = (List<?>) requireNonNull(result.get("content"));
+  /** A lone text (as JSON, if it is an object or list), or else all the blocks. */
+  private byte[] unwrapped(List<?> content) {
     if (content.size() == 1
         && content.getFirst() instanceof Map<?, ?> block
         && "text".equals(block.get("type"))
@@ -147,21 +152,14 @@ final class McpCall {
 
   private Outcome ofFailedCall(Exception cause) {
     return switch (session.failure()) {
-      // Servers pass on an error of any code from inside a tool, so none proves that it did
-      // nothing.
-      case null ->
-          !verdicts.write()
-                  && cause instanceof McpError error
-                  && REFUSALS.contains(error.getJsonRpcError().code())
-              ? new Outcome.Rejected(describe(cause), false)
-              : new Outcome.Unknown(describe(cause), 0);
-      case Ending.Replied reply when isLost(reply) ->
-          new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
-      // Unlike a plain tool's 2xx, this one may carry an error.
-      case Ending.Replied reply when reply.isSuccess() ->
+      case null -> ofError(cause);
+      // Unlike a plain tool's reply, this one may carry an error, whatever its status.
+      case Ending.Replied reply when reply.tooLarge() && (verdicts.write() || reply.isSuccess()) ->
           verdicts.write()
               ? new Outcome.Unknown("the reply is too large to read", 0)
               : new Outcome.Rejected(Replies.tooLarge(Limits.MAX_OUTPUT_BYTES), false);
+      case Ending.Replied reply when isLost(reply) ->
+          new Outcome.NotApplied("the MCP server lost the session before the call", 0, false);
       case Ending.Replied reply -> verdicts.ofCarrier(reply);
       case Ending.TooLate _ when elapsedMillis.getAsLong() > LONGEST_HANDSHAKE_MILLIS ->
           new Outcome.NotApplied("the MCP handshake took over a minute", 0, false);
@@ -169,9 +167,35 @@ final class McpCall {
     };
   }
 
-  /** MCP gives a 404 this meaning only for a request that names a session. */
+  /**
+   * Servers pass on an error from inside a tool with any code, and under any status. So none proves
+   * that a write did nothing.
+   */
+  private Outcome ofError(Exception cause) {
+    Ending.Replied under = session.answeredUnder();
+    if (!verdicts.write() && under != null && FOR_THE_CALLER.contains(under.status())) {
+      return verdicts.ofCarrier(under);
+    }
+    if (!verdicts.write()
+        && cause instanceof McpError error
+        && REFUSALS.contains(error.getJsonRpcError().code())) {
+      return new Outcome.Rejected(describe(cause), false);
+    }
+    return new Outcome.Unknown(
+        describe(cause), under == null ? 0 : RetryAfter.millis(under::header));
+  }
+
+  /**
+   * MCP gives a 404 this meaning, but only for a request that names a session. Many servers say it
+   * in words, with a 400.
+   */
   private boolean isLost(Ending.Replied reply) {
-    return reply.status() == 404 && session.hasId();
+    return session.hasId()
+        && (reply.status() == 404 || (reply.status() == 400 && LOST.matcher(said(reply)).find()));
+  }
+
+  private String said(Ending.Replied reply) {
+    return verdicts.said(verdicts.read(reply));
   }
 
   /** The tool has not been called, so the outcome is never unknown. */
@@ -180,7 +204,13 @@ final class McpCall {
       case null -> new Outcome.NotApplied(describe(cause), 0, false);
       case Ending.Replied reply -> {
         int status = reply.status();
-        String why = "the MCP server answers its handshake with HTTP " + status;
+        String location = reply.header("Location");
+        String said = said(reply);
+        String why =
+            "the MCP server answers its handshake with HTTP "
+                + status
+                + (location == null ? "" : ", to " + verdicts.quote(location))
+                + (said.isEmpty() ? "" : ": " + said);
         yield reply.isPassingTrouble() || isLost(reply) || verdicts.tool().notApplied(status)
             ? new Outcome.NotApplied(why, RetryAfter.millis(reply::header), status == 429)
             : new Outcome.Rejected(why, false);

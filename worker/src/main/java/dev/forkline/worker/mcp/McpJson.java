@@ -14,13 +14,17 @@ import dev.forkline.runbook.Limits;
 import io.modelcontextprotocol.json.McpJsonMapper;
 import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
 import io.modelcontextprotocol.spec.McpSchema;
+import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
 import io.modelcontextprotocol.spec.McpSchema.JSONRPCMessage;
+import io.modelcontextprotocol.spec.McpSchema.JSONRPCRequest;
+import io.modelcontextprotocol.spec.McpSchema.JSONRPCResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** MCP's messages as bytes, with every number as its sender meant it. */
 final class McpJson {
@@ -39,22 +43,44 @@ final class McpJson {
 
   private McpJson() {}
 
-  /** There are several in a batch, and none in the empty event that opens a stream. */
+  /**
+   * The requests and responses. There are several in a batch, and none in the empty event that
+   * opens a stream.
+   */
   static List<JSONRPCMessage> decode(byte[] bytes) {
     try {
       String text =
           UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
-      if (!text.stripLeading().startsWith("[")) {
-        return List.of(McpSchema.deserializeJsonRpcMessage(MAPPER, text));
-      }
+      Object value = MAPPER.readValue(text, Object.class);
       var batch = new ArrayList<JSONRPCMessage>();
-      for (Object item : MAPPER.readValue(text, List.class)) {
-        batch.add(McpSchema.deserializeJsonRpcMessage(MAPPER, MAPPER.writeValueAsString(item)));
+      for (Object item : value instanceof List<?> items ? items : List.of(value)) {
+        if (item instanceof Map<?, ?> message && message.get("id") != null) {
+          batch.add(
+              message.containsKey("method")
+                  ? MAPPER.convertValue(message, JSONRPCRequest.class)
+                  : response(message));
+        }
       }
       return batch;
     } catch (IOException | RuntimeException notAMessage) {
       return List.of();
     }
+  }
+
+  /** However it is misshapen, an answer with a call's id shows that the server took the call. */
+  private static JSONRPCResponse response(Map<?, ?> message) {
+    Object id = message.get("id");
+    Object result = message.get("result");
+    Object error = message.get("error");
+    if (error == null && result != null) {
+      return new JSONRPCResponse(McpSchema.JSONRPC_VERSION, id, result, null);
+    }
+    Map<?, ?> parts = error instanceof Map<?, ?> given ? given : Map.of();
+    int code = parts.get("code") instanceof Integer given ? given : ErrorCodes.INTERNAL_ERROR;
+    String why =
+        parts.get("message") instanceof String given ? given : new String(encode(message), UTF_8);
+    return new JSONRPCResponse(
+        McpSchema.JSONRPC_VERSION, id, null, new JSONRPCResponse.JSONRPCError(code, why, null));
   }
 
   static byte[] encode(Object value) {

@@ -3,6 +3,7 @@ package dev.forkline.worker.mcp;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.worker.Desk;
+import dev.forkline.runbook.tool.Links;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.worker.auth.Signer;
 import dev.forkline.worker.http.Ending;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
@@ -42,6 +44,9 @@ final class Session implements McpClientTransport {
   private static final long LISTEN_START_MILLIS = 250;
   private static final long MIN_RETRY_MILLIS = 50;
   private static final int MAX_FAILED_RESUMES = 3;
+  private static final int MAX_REDIRECTS = 5;
+  private static final Set<String> RESULT_MEMBERS =
+      Set.of("content", "structuredContent", "isError", "_meta");
 
   private final Http http;
   private final Order order;
@@ -50,11 +55,14 @@ final class Session implements McpClientTransport {
   private final Map<String, String> sessionHeaders = new ConcurrentHashMap<>();
   private volatile Function<Mono<JSONRPCMessage>, Mono<JSONRPCMessage>> client =
       Function.identity();
+  private volatile Request base;
+  private int redirects;
   private volatile boolean greeted;
   private volatile boolean called;
   private volatile boolean abandoned;
   private volatile @Nullable Leg listening;
   private volatile @Nullable Ending failure;
+  private volatile Ending.@Nullable Replied answeredUnder;
   private volatile @Nullable Map<?, ?> result;
 
   /** {@code order} gives the target, headers and times. Only {@code tools/call} is its write. */
@@ -62,6 +70,7 @@ final class Session implements McpClientTransport {
     this.signer = signer;
     this.http = http;
     this.order = order;
+    this.base = order.request();
     this.onWriteTimedOut = onWriteTimedOut;
   }
 
@@ -93,9 +102,14 @@ final class Session implements McpClientTransport {
     abandoned = true;
   }
 
-  /** The result of {@code tools/call} as the server gave it, if one has come that has content. */
+  /** The result of {@code tools/call} as the server gave it, if one has come. */
   @Nullable Map<?, ?> result() {
     return result;
+  }
+
+  /** The reply that brought the answer to {@code tools/call}, if it was no 2xx. */
+  Ending.@Nullable Replied answeredUnder() {
+    return answeredUnder;
   }
 
   /** How the request ended that brought no answer, if one did. */
@@ -197,6 +211,17 @@ final class Session implements McpClientTransport {
     var events = new EventStream();
     try (Leg leg = post(request, isCall, events)) {
       JSONRPCResponse answer = awaitAnswer(leg, request);
+      Ending.Replied refusal = leg.refusal();
+      if (refusal != null && (answer == null || !isCall)) {
+        if (request.method().equals(McpSchema.METHOD_INITIALIZE) && follows(refusal)) {
+          return ask(request);
+        }
+        throw failed(refusal);
+      }
+      if (refusal != null) {
+        answeredUnder = refusal;
+        signer.heard(refusal);
+      }
       if (answer == null && leg.ending() instanceof Ending.Replied reply && reply.tooLarge()) {
         throw failed(reply);
       }
@@ -206,19 +231,43 @@ final class Session implements McpClientTransport {
       if (answer == null) {
         // Always by how the request itself ended: a refused resume does not undo it.
         throw failed(
-            leg.ending() instanceof Ending.Replied reply && reply.isSuccess()
+            leg.ending() instanceof Ending.Replied
                 ? new Ending.Broken("the server's reply holds no answer to " + request.method())
                 : leg.ending());
       }
       if (request.method().equals(McpSchema.METHOD_INITIALIZE)) {
-        begin(answer);
-      } else if (isCall
-          && answer.error() == null
-          && answer.result() instanceof Map<?, ?> given
-          && (given.get("content") instanceof List || given.get("structuredContent") != null)) {
+        return begin(answer);
+      }
+      if (isCall && answer.result() instanceof Map<?, ?> given && isFinal(given)) {
         result = given;
       }
       return answer;
+    }
+  }
+
+  /** Go writes an empty list as null, or not at all. Other members may say that more is to come. */
+  private static boolean isFinal(Map<?, ?> result) {
+    return result.get("content") instanceof List
+        || result.get("structuredContent") != null
+        || (result.get("content") == null && RESULT_MEMBERS.containsAll(result.keySet()));
+  }
+
+  /**
+   * Moves the session to where a redirect points, as one does to mend a trailing slash. No tool has
+   * been called yet, so this is safe for a write too.
+   */
+  private boolean follows(Ending.Replied reply) {
+    String location = reply.header("Location");
+    if ((reply.status() != 307 && reply.status() != 308)
+        || location == null
+        || ++redirects > MAX_REDIRECTS) {
+      return false;
+    }
+    try {
+      base = Links.follow(base, Links.inHeader(location), order.origin().destination());
+      return true;
+    } catch (IllegalArgumentException elsewhere) {
+      return false;
     }
   }
 
@@ -275,11 +324,13 @@ final class Session implements McpClientTransport {
     }
   }
 
-  private void begin(JSONRPCResponse hello) {
-    if (hello.result() instanceof Map<?, ?> result
-        && result.get("protocolVersion") instanceof String version) {
-      sessionHeaders.put("MCP-Protocol-Version", version);
+  /** Gives the greeting less all but its version, since the SDK would refuse any odd part. */
+  private JSONRPCResponse begin(JSONRPCResponse hello) {
+    if (!(hello.result() instanceof Map<?, ?> result
+        && result.get("protocolVersion") instanceof String version)) {
+      return hello;
     }
+    sessionHeaders.put("MCP-Protocol-Version", version);
     if (hasId()) {
       // For a ping that the server ties to no request. A server without such a stream refuses it.
       Leg leg = get(new EventStream(), order.timeoutAt() + Desk.LATE_REPLY_MILLIS);
@@ -287,6 +338,12 @@ final class Session implements McpClientTransport {
       Thread.startVirtualThread(
           new FutureTask<@Nullable JSONRPCResponse>(() -> awaitAnswer(leg, null)));
     }
+    var needed =
+        Map.of(
+            "protocolVersion", version,
+            "capabilities", Map.of("tools", Map.of()),
+            "serverInfo", Map.of("name", "server", "version", "1"));
+    return new JSONRPCResponse(hello.jsonrpc(), hello.id(), needed, null);
   }
 
   private IOException failed(Ending ending) {
@@ -334,6 +391,6 @@ final class Session implements McpClientTransport {
       // A server that deduplicates would replay this request's reply in place of the call's.
       headers.remove("Idempotency-Key");
     }
-    return signer.sign(new Request(method, order.request().target(), headers, body));
+    return signer.sign(new Request(method, base.target(), headers, body));
   }
 }
