@@ -952,6 +952,28 @@ paths:
       responses:
         "204": {description: Revoked.}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/restored-tokens/keep:
+    post:
+      operationId: keepRestoredTokens
+      summary: After a restore, let the backup's tokens work again
+      tags: [access]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: How many tokens awaited this.
+          content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Refused"}
+  /v1/restored-tokens/drop:
+    post:
+      operationId: dropRestoredTokens
+      summary: After a restore, revoke the backup's tokens
+      tags: [access]
+      x-role: cluster admin
+      responses:
+        "200":
+          description: How many tokens awaited this.
+          content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/audit:
     get:
       operationId: getClusterAudit
@@ -1774,6 +1796,7 @@ components:
         namespace: {type: string, description: Absent for a token of the whole cluster.}
         created_by: {type: string}
         created_at: {$ref: "#/components/schemas/Time"}
+        restored: {type: boolean, description: "Set on a backup's token, which gets 503 until it is kept."}
         token: {type: string, description: The secret. Only the answer that makes the token has it.}
     Tokens:
       type: object

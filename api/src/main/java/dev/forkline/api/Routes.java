@@ -151,6 +151,8 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
   private static List<Route> ofCluster() {
     return List.of(
         Route.of(GET, "/v1/whoami", ANY, blocking(Tokens::whoAmI)),
+        Route.of(POST, "/v1/restored-tokens/keep", CLUSTER_ADMIN, blocking(Tokens::keepRestored)),
+        Route.of(POST, "/v1/restored-tokens/drop", CLUSTER_ADMIN, blocking(Tokens::dropRestored)),
         Route.of(GET, CLUSTER, CLUSTER_READ, blocking(Cluster::status)).takingTurns(),
         Route.of(GET, CLUSTER + "/servers", CLUSTER_READ, blocking(ServerLimits::list))
             .takingTurns(),

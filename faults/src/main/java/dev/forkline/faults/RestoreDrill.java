@@ -1,6 +1,7 @@
 package dev.forkline.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.faults.clients.Admin;
@@ -54,6 +55,7 @@ final class RestoreDrill {
   }
 
   void run(Api api) {
+    api.insist("POST", "/v1/restored-tokens/keep", JsonNodeFactory.instance.objectNode());
     api.insist("DELETE", "/v1/cluster/hold", NullNode.instance);
     new Admin(api, namespace, recorder).releaseAll();
     for (JsonNode failed : list(api, "failed&limit=20")) {

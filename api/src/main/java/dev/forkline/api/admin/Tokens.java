@@ -28,19 +28,23 @@ public final class Tokens {
       @Nullable String namespace,
       @Nullable String createdBy,
       @Nullable Instant createdAt,
+      @Nullable Boolean restored,
       @Nullable String token) {
     static View of(Token token, @Nullable String secret) {
       return token.name().equals(Token.ROOT)
-          ? new View(token.name(), token.role(), null, null, null, null)
+          ? new View(token.name(), token.role(), null, null, null, null, null)
           : new View(
               token.name(),
               token.role(),
               token.namespace(),
               token.by(),
               Instant.ofEpochMilli(token.at()),
+              token.restored(),
               secret);
     }
   }
+
+  private record Count(int tokens) {}
 
   public static Answer whoAmI(Exchange exchange) {
     return Answer.ok(View.of(exchange.token(), null));
@@ -80,5 +84,20 @@ public final class Tokens {
   public static Answer revoke(Exchange exchange) {
     exchange.change(new Change.RevokeToken(exchange.path("name"), exchange.scope()));
     return Answer.NO_CONTENT;
+  }
+
+  public static Answer keepRestored(Exchange exchange) {
+    return decideOnRestored(exchange, new Change.KeepRestoredTokens());
+  }
+
+  public static Answer dropRestored(Exchange exchange) {
+    return decideOnRestored(exchange, new Change.DropRestoredTokens());
+  }
+
+  private static Answer decideOnRestored(Exchange exchange, Change decision) {
+    exchange.body().only();
+    int count = exchange.catalog().tokenTable().awaitingKeeping().size();
+    exchange.change(decision);
+    return Answer.ok(new Count(count));
   }
 }

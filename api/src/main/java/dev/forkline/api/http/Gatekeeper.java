@@ -72,6 +72,11 @@ public final class Gatekeeper {
     if (token == null) {
       throw new ProblemException(401, "This token is unknown or revoked.");
     }
+    if (token.awaitsKeeping()) {
+      throw new ProblemException(
+          503,
+          "This token is from a backup, and may have been revoked since. It works once an operator has run `forkline token keep`.");
+    }
     return token;
   }
 }

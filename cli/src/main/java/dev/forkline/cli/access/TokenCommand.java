@@ -1,18 +1,22 @@
 package dev.forkline.cli.access;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "token",
-    description = "List, create or revoke tokens.",
+    description = "List, create or revoke tokens, and decide on a backup's.",
     subcommands = {
       TokenCommand.ListAll.class,
       TokenCommand.Create.class,
-      TokenCommand.Revoke.class
+      TokenCommand.Revoke.class,
+      TokenCommand.Keep.class,
+      TokenCommand.Drop.class
     })
 public final class TokenCommand {
   private TokenCommand() {}
@@ -62,6 +66,46 @@ public final class TokenCommand {
       return show(
           cluster.send(scoped("tokens", name).delete()),
           () -> terminal.line("Revoked " + name + "."));
+    }
+  }
+
+  /** A decision on all the tokens that a restore has brought back. */
+  private abstract static class OnRestored extends ClientCommand {
+    @SuppressWarnings("UnusedVariable") // Taken, since the other token commands need it.
+    @Option(names = "--cluster", description = "Implied: it covers every namespace.")
+    boolean wholeCluster;
+
+    final int decide(Cluster cluster, String decision, String done) throws InterruptedException {
+      JsonNode answer = cluster.send(Request.to("restored-tokens", decision).post(object()));
+      int count = answer.path("tokens").asInt();
+      return show(
+          answer,
+          () ->
+              terminal.line(
+                  count == 0
+                      ? "No token of a backup awaits a decision."
+                      : "%s the backup's tokens, %d in all.".formatted(done, count)));
+    }
+  }
+
+  @Command(
+      name = "keep",
+      description = {
+        "After a restore, let the backup's tokens work again.",
+        "First revoke those that were revoked after the backup."
+      })
+  static final class Keep extends OnRestored {
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      return decide(cluster, "keep", "Kept");
+    }
+  }
+
+  @Command(name = "drop", description = "After a restore, revoke all the backup's tokens.")
+  static final class Drop extends OnRestored {
+    @Override
+    protected int run(Cluster cluster) throws InterruptedException {
+      return decide(cluster, "drop", "Revoked");
     }
   }
 }

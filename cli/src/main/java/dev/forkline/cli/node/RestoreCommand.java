@@ -20,6 +20,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Like init, but the new cluster starts with what a backup holds.",
       "It needs a new token, and empty data directories. It holds every write until `forkline release cluster`.",
+      "The backup's tokens get 503, and that release is refused, until `forkline token keep` or `forkline token drop`.",
       "A write that the old cluster may have made then waits, in doubt, for `forkline resolve` or `forkline cancel`.",
       "For a cluster on this machine, use `up --restore`."
     })
@@ -74,6 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
       terminal.line("  forkline restore " + backup.getFileName() + " CONFIG --plan " + plan.text());
     }
     terminal.line(Founder.NEXT);
+    terminal.line(
+        "Revoke any token that was revoked after the backup, and run `forkline token keep`. Or run `forkline token drop`.");
     terminal.line("Then `forkline release cluster` lets new work through, and repeats no write.");
     terminal.line("`forkline list --status in_doubt` then shows what you must decide.");
     return Exit.OK;

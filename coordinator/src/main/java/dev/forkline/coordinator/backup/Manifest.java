@@ -53,7 +53,8 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
         new Command(
             topology.clusterId(), "restore", takenAt, new Change.HoldWrites(Level.CLUSTER, reason));
     var restore = Restore.undated(Token.hash(topology.clusterId()).substring(0, ID_CHARS), takenAt);
-    CatalogState catalog = metadata.catalog().apply(hold).state().restoredBy(restore);
+    CatalogState catalog =
+        metadata.catalog().apply(hold).state().restoredBy(restore).withTokensSuspended();
     invariant(
         catalog.holds().stream().anyMatch(held -> held.level().equals(Level.CLUSTER)),
         "a restored cluster holds every write",

@@ -89,6 +89,22 @@ public record CatalogState(
         revision, namespaces, tokens, holds, guessing, alerts, audit, latest, servers, removals);
   }
 
+  /** A backup cannot know which of its tokens were revoked after it. */
+  public CatalogState withTokensSuspended() {
+    var suspended = tokenTable().withEach(token -> token.awaitingKeeping(true));
+    return new CatalogState(
+        revision,
+        namespaces,
+        suspended,
+        holds,
+        guessing,
+        alerts,
+        audit,
+        restore,
+        servers,
+        removals);
+  }
+
   public boolean awaitsRestoreDate() {
     return restore != null && restore.notBefore() != null;
   }

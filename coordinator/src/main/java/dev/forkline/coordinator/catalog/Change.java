@@ -65,6 +65,14 @@ public sealed interface Change {
   /** With a namespace, only a token of that namespace is revoked. */
   record RevokeToken(String name, @Nullable String namespace) implements Change {}
 
+  /** Lets a backup's tokens work again. */
+  @Since(Formats.FOURTH)
+  record KeepRestoredTokens() implements Change {}
+
+  /** Revokes those of a backup's tokens that have not been kept. */
+  @Since(Formats.FOURTH)
+  record DropRestoredTokens() implements Change {}
+
   record HoldWrites(Level level, String reason) implements Change {}
 
   record ReleaseWrites(Level level) implements Change {}

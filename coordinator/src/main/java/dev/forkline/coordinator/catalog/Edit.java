@@ -102,6 +102,8 @@ final class Edit {
       case Change.RememberAlerts(var workflows) -> rememberAlerts(workflows);
       case Change.CreateToken create -> createToken(create);
       case Change.RevokeToken(var name, var in) -> revokeToken(name, in);
+      case Change.KeepRestoredTokens() -> keepRestoredTokens();
+      case Change.DropRestoredTokens() -> dropRestoredTokens();
       case Change.HoldWrites(var level, var reason) -> hold(level, reason);
       case Change.ReleaseWrites(var level) -> release(level);
       case Change.SetGuessing(var level, var setting) -> setGuessing(level, setting);
@@ -245,6 +247,22 @@ final class Edit {
     log(token.namespace(), "revoked token " + name);
   }
 
+  private void keepRestoredTokens() {
+    int count = tokens.awaitingKeeping().size();
+    if (count > 0) {
+      tokens = tokens.withEach(token -> token.awaitingKeeping(false));
+      log(null, "kept the backup's tokens, %d in all".formatted(count));
+    }
+  }
+
+  private void dropRestoredTokens() {
+    List<Token> dropped = tokens.awaitingKeeping();
+    if (!dropped.isEmpty()) {
+      dropped.forEach(token -> tokens = tokens.without(token));
+      log(null, "revoked the backup's tokens, %d in all".formatted(dropped.size()));
+    }
+  }
+
   private void hold(Level level, String reason) {
     requireHoldable(level);
     requireExpected(level);
@@ -257,6 +275,10 @@ final class Edit {
   private void release(Level level) {
     requireHoldable(level);
     requireExpected(level);
+    if (level.equals(Level.CLUSTER) && !tokens.awaitingKeeping().isEmpty()) {
+      throw Refusal.conflict(
+          "Some of the backup's tokens may have been revoked since. See them with `forkline token list --cluster`, and first run `forkline token keep` or `forkline token drop`.");
+    }
     holds = Copies.replaced(holds, old -> old.level().equals(level), null);
     // Logged even if nothing was held, so that a late retry cannot lift a later hold.
     logAt(level, "released the writes of " + level);

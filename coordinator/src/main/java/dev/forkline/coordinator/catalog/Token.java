@@ -2,6 +2,8 @@ package dev.forkline.coordinator.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -12,10 +14,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name unique in the cluster; workflows and the audit trail record it
  * @param namespace null if it is good for the whole cluster
+ * @param restored set while nobody has said that this token of a backup was not revoked since
  */
-public record Token(String name, @Nullable String namespace, Role role, String by, long at) {
+public record Token(
+    String name,
+    @Nullable String namespace,
+    Role role,
+    String by,
+    long at,
+    @Since(Formats.FOURTH) @Nullable Boolean restored) {
   /** The name under which the cluster's own token acts. */
   public static final String ROOT = "root";
+
+  public Token(String name, @Nullable String namespace, Role role, String by, long at) {
+    this(name, namespace, role, by, at, null);
+  }
+
+  /** Whether it opens nothing until an operator keeps it. */
+  public boolean awaitsKeeping() {
+    return restored != null;
+  }
+
+  Token awaitingKeeping(boolean awaits) {
+    return new Token(name, namespace, role, by, at, awaits ? true : null);
+  }
 
   /** Secrets are long and random, so a fast hash is enough to make a stolen catalog useless. */
   public static String hash(String secret) {

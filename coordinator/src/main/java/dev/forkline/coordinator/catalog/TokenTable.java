@@ -4,6 +4,7 @@ import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -38,6 +39,20 @@ public final class TokenTable extends AbstractMap<String, Token> {
   TokenTable without(Token token) {
     return new TokenTable(
         byHash.minus(hashByName.get(token.name())), hashByName.minus(token.name()));
+  }
+
+  /** The same names and secrets, with each token as {@code change} makes it. */
+  TokenTable withEach(UnaryOperator<Token> change) {
+    TreePMap<String, Token> changed = byHash;
+    for (var entry : byHash.entrySet()) {
+      changed = changed.plus(entry.getKey(), change.apply(entry.getValue()));
+    }
+    return new TokenTable(changed, hashByName);
+  }
+
+  /** A backup's tokens that have been neither kept nor dropped. */
+  public List<Token> awaitingKeeping() {
+    return byHash.values().stream().filter(Token::awaitsKeeping).toList();
   }
 
   List<Token> in(String namespace) {

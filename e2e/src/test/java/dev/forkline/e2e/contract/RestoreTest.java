@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.e2e.rig.Api;
 import dev.forkline.e2e.rig.Call;
+import dev.forkline.e2e.rig.Command;
 import dev.forkline.e2e.rig.LocalCluster;
 import dev.forkline.e2e.rig.Patience;
 import dev.forkline.e2e.rig.Reply;
@@ -17,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,7 @@ class RestoreTest {
   private final Tool culprit = tools.tool("culprit");
   private final Tool act = tools.tool("act");
   private final List<LocalCluster> clusters = new ArrayList<>();
+  private final Map<String, String> secrets = new HashMap<>();
   @TempDir Path directory;
 
   @AfterEach
@@ -53,6 +57,7 @@ class RestoreTest {
         .until(
             () -> restored.forkline("list", "--status", "waiting").exits(0),
             table -> table.contains("open") && table.contains("theirs"));
+    assertTokensWaitForAPerson(restored);
     restored.forkline("release", "cluster").exits(0);
     String oldAlert = fire(api, "old", LONG_AGO);
     api.post("/workflows/broken/resume", "").isCreated();
@@ -91,12 +96,35 @@ class RestoreTest {
     restored.down();
 
     LocalCluster again = start("--restore", second);
+    assertThat(whoAmI(again, "kept")).as("once kept, but from a backup again").isEqualTo(503);
+    token(again, "drop");
+    assertThat(whoAmI(again, "kept")).isEqualTo(401);
     again.forkline("release", "cluster").exits(0);
     new Workflow(again.api(), "open").entersDoubt();
     assertThat(act.calls()).hasSize(made);
     again.forkline("resolve", "open", "--step", "tell", "--not-applied").exits(0);
     new Workflow(again.api(), "open").ends("completed");
     assertOneBodyForEachKey();
+  }
+
+  private void assertTokensWaitForAPerson(LocalCluster restored) {
+    assertThat(List.of(whoAmI(restored, "kept"), whoAmI(restored, "leaked"))).containsOnly(503);
+    assertThat(restored.forkline("release", "cluster").exits(1)).contains("token keep");
+    token(restored, "revoke", "leaked");
+    token(restored, "keep");
+    assertThat(whoAmI(restored, "kept")).isEqualTo(200);
+    assertThat(whoAmI(restored, "leaked")).isEqualTo(401);
+  }
+
+  private int whoAmI(LocalCluster cluster, String token) {
+    return cluster.api().withToken(secrets.get(token)).once("/v1/whoami", _ -> {}).status();
+  }
+
+  private static void token(LocalCluster cluster, Object... words) {
+    var all = new ArrayList<Object>(List.of(words));
+    all.addFirst("token");
+    all.addAll(List.of("--dir", cluster.directory()));
+    Command.forkline(all.toArray()).exits(0);
   }
 
   private Path backUpAndGoOn() throws IOException {
@@ -116,7 +144,12 @@ class RestoreTest {
     api.put("/workflows/open", json("{runbook: 'scale'}")).isCreated();
     api.ask("PUT", TEAM + "/workflows/theirs", json("{runbook: 'scale'}")).isCreated();
     Path backup = directory.resolve("backup.zip");
+    for (String name : List.of("kept", "leaked")) {
+      var made = api.post("/tokens", json("{name: '%s', role: 'run'}", name)).isCreated();
+      secrets.put(name, made.json().path("token").asText());
+    }
     old.forkline("backup", backup).exits(0);
+    api.ask("DELETE", Api.DEFAULT + "/tokens/leaked", "").is(204);
 
     culprit.release();
     old.forkline("release", "cluster").exits(0);

@@ -79,6 +79,7 @@ class StoredFormatTest {
     Command.forkline("restore", fixture.backup(), cluster.directory().resolve("config/c0.yaml"))
         .exits(0);
     cluster.up();
+    Command.forkline("token", "keep", "--dir", cluster.directory()).exits(0);
     cluster.forkline("release", "cluster").exits(0);
     var unsure = new ArrayList<>(List.of("retrying", "resending"));
     unsure.addAll(HALF_DONE_LISTS);
