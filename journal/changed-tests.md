@@ -115,3 +115,16 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `PagesTest`, three counted lists | Their mocks refuse one page, and not all that follows. Two expect one more request. | As strict (F412). The old mocks were expired searches. The outcomes are the same. |
 | `KeyAcrossReleasesTest`, a key with a fallback | It uses a fraction, and its old story is marked as F74. | Weaker on purpose (F220): that guarantee swallowed other writes. A new story demands that they are sent. |
 | `RestoreTest`, `JobStories`, `PagesTest` | One test in each lost its mark as a known bug. | Stricter, since each must now pass. Only `PagesTest` had a second reader. |
+
+## Alerts: a firing is a span
+
+[The new rule](alerts.md#the-second-design-a-span-and-a-503-for-what-cannot-be-told) overturns these. `FiringRuleTest` adds a check that none of them had: against what really broke, no promised page is lost.
+
+| Test or case | What it demanded | What is demanded now |
+| --- | --- | --- |
+| `FiringsTest`, the stories without the sender's clock; the case `silenced-alert-runs-again` (N5) | A later start time is a repeat if the firing had been heard of for long enough. | It pages. That estimate was Z6. |
+| `FiringsTest`, the pair's later start (F78) | Marked as a known bug | It pages, as the promise says. |
+| `FiringsTest`, deliveries after a resolved notice (F37); the cases `repeat-pages-at-the-end` and `late-repeat-swallows-relapse`; R125 | A known start time is a repeat, with 200, for ever. | 503, with no workflow, for a minute. Then it pages. The cases take a 503 for a broken probe, and must give it up as Alertmanager does. |
+| `ReroutedFiringTest`, an earlier firing that was refused | It runs under an id of its own, beside the later one. | The later one's workflow covers it. It still never takes that one's place while that is being delivered. |
+| `ReroutedFiringTest`, a mended route and an earlier start time | Only a delivery that is seen to fire still runs the mended runbook. | Any delivery of the span does, once, since the firing has paged nobody. |
+| `WebhookTest`, a delivery's age | The API tells the shard 305 s. | Removed with the estimate. |

@@ -7,7 +7,7 @@ route:
   group_interval: 2s # An alert that resolves and fires again is passed on within this time.
   # A repeat starts nothing. It proves that the alert still fires, which lets Forkline recognise
   # the firing under the new start time that it gets when Prometheus restarts. A delivery does not
-  # say how old it is, so the proof lags by five minutes unless each rule has this annotation:
+  # say how old it is, so it proves that only if its rule has this annotation:
   #   forkline_seen_at: '{{ with query "time()" }}{{ . | first | value | printf "%.3f" }}{{ end }}'
   repeat_interval: 30s
   routes:

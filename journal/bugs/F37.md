@@ -1,6 +1,6 @@
 # F37. A firing that was once resolved paged again
 
-Found by a tester of the fixes.
+Found by a tester of the fixes. **[F520](F520.md) has reversed it:** an alert that expires and returns pages again.
 
 - **Showed.** An alert expired while Prometheus was cut off, and came back with the same start time. A later restart, in the safe order, started a second workflow.
 - **Cause.** After a resolved notice every repeat counted as late, so none could show that the alert still fired.

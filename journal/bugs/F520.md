@@ -1,8 +1,9 @@
-# F520. A relapse does not page if one Prometheus of a pair was paused through the recovery
+# F520. A relapse did not page if a Prometheus was paused through the recovery
 
-Found by a tester of the fixes, with Prometheus and Alertmanager themselves. **It is open.**
+Found by a tester of the fixes, with Prometheus and Alertmanager themselves.
 
-- **Showed.** An alert paged. Server B was paused, the service recovered, and Forkline got the resolved notice. The service broke again, and B went on and sent its old start time. Alertmanager merged the other server's new start time into that one, and no second page came.
-- **Cause.** A known start time is a repeat for ever, even after a resolved notice. [F37](F37.md) chose that, since an alert that only expired at Alertmanager is also resolved, and then comes back under its start time.
-- **Why it is open.** No fix was tried, since it was found too shortly before the release. A rule would have to tell a recovery from an expiry, perhaps by the notice's `endsAt`, which is not read today, and allow for a peer that lags.
-- **Test.** `FiringsTest.aRelapseUnderTheOldStartTimePages` is expected to fail.
+- **Showed.** An alert paged, and its resolved notice came. The service broke again, and the server that had slept sent its old start time. No second page came. One server is enough.
+- **Cause.** A known start time was a repeat for ever, even after a resolved notice. [F37](F37.md) had chosen that.
+- **Fix.** A resolved notice ends the firing. The old start time gets 503 for a minute, and then a workflow. See [the design](../alerts.md#the-second-design-a-span-and-a-503-for-what-cannot-be-told).
+- **Test.** `FiringsTest.aRelapseUnderTheOldStartTimePagesOnceAfterAMinute`, `FiringRuleTest` and `ShippedAlertmanagerTest`.
+- **Cost.** An alert that only expired, and returns, pages again. That reverses F37.

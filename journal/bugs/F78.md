@@ -19,4 +19,4 @@ Found by a tester of [F67](F67.md)'s fix, a model.
 
 ## What has no fix
 
-**A pair still pages twice if its later start time arrives before the earlier is seen to outlast it**, or if the first to arrive is refused for over 5 s. That takes servers that do not share their Alertmanagers. The deliveries are start time A, seen at A, and start time B, seen at B. One server whose alert fires, recovers and fires again sends the same, since its resolved notice may come later or never. Any rule repeats the page of the pair, or loses or delays that of the relapse. We repeat it. Its test in `FiringsTest` is marked as failing.
+**A pair still pages twice if its later start time arrives before the earlier is seen to outlast it**, or if the first to arrive is refused for over 5 s. That takes servers that do not share their Alertmanagers. The deliveries are start time A, seen at A, and start time B, seen at B. One server whose alert fires, recovers and fires again sends the same, since its resolved notice may come later or never. Any rule repeats the page of the pair, or loses or delays that of the relapse. We repeat it, and the promises say so. The lists of start times and ids above [are gone](../alerts.md#the-second-design-a-span-and-a-503-for-what-cannot-be-told).

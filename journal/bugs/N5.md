@@ -1,11 +1,11 @@
 # N5. An alert first heard of late ran again after safe restarts
 
-Found by the tester of clients, a model. **Without the annotation, it is open for an alert that is first delivered late.**
+Found by the tester of clients, a model. **Without the annotation it pages again, which is now a stated limit.** The estimate below [is gone](Z6.md).
 
 - **How it showed.** A firing whose silence ended after ten minutes paged again when the monitoring restarted. So did one that had expired once, and then gone on.
 - **Cause.** The proof ran from the first delivery, and stayed behind by its delay. A resolved notice ended it for good.
 - **Fix.** As in [L3](L3.md), the sender's clock says how long it has lasted. Without that clock, the proof returns once repeats have kept coming for 305 s after the resolved notice. Held deliveries that arrive together cannot do that.
-- **Test.** `FiringsTest`. The story of the expired alert fails without the fix, and that of the late one is marked as failing.
+- **Test.** `FiringsTest`. Its stories now demand the page.
 - **Case.** `silenced-alert-with-a-clock` holds. The original case sends no clock, and so was not run: it would still show a second workflow.
 - **Cost.** It needs format 3.
 

@@ -577,6 +577,9 @@ paths:
         "200":
           description: The routes.
           content: {application/json: {schema: {$ref: "#/components/schemas/AlertRoutes"}}}
+        "400":
+          description: A route is malformed, or no alert could fill its runbook's inputs by it.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
           description: A route names a runbook that does not exist.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -590,7 +593,7 @@ paths:
       tags: [alerts]
       x-role: run
       description: |
-        Overload is 503 and never 429, which Alertmanager would not retry.
+        Overload is 503 and never 429, which Alertmanager would not retry. So is what may be a late copy of a firing that is over.
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Alerts"}}}
       responses:
@@ -1609,6 +1612,7 @@ components:
       required: [routes]
       additionalProperties: false
       properties:
+        warnings: {type: array, readOnly: true, items: {type: string}, description: "Only in the answer to a PUT, if a routed runbook has no on_failure."}
         routes:
           description: The first that fits an alert is used.
           type: array
@@ -1655,6 +1659,7 @@ components:
       type: object
       required: [alerts]
       properties:
+        warnings: {type: array, items: {type: string}, description: Says if Alertmanager left alerts out of the delivery.}
         unlisted: {type: integer, description: "How many alerts were taken beyond the 10,000 that are listed."}
         alerts:
           type: array

@@ -1,17 +1,14 @@
 package dev.forkline.api;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReroutedFiringTest {
@@ -108,17 +105,40 @@ class ReroutedFiringTest {
     deliverTo("usual", PAGES);
     refuse(RELAPSE);
 
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    team.post("/alertmanager", DELIVERY).expect(503);
     assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
   }
 
   @Test
-  void norDoesOneWhoseWorkflowWasNeverNoted() {
-    deliverUnnoted("usual", PAGES);
-    refuse(RELAPSE);
+  void norDoesItIfALeaderOfTheLastReleaseLetsItThrough() {
+    routeTo("usual", PAGES);
+    RIG.leader =
+        request -> {
+          if (!(request instanceof Request.AlertFires late)) {
+            return null;
+          }
+          long next = late.startsAt() + 10_000;
+          List<Long> earlier = List.of(late.startsAt());
+          return new Reply.Heard(
+              new Firing(
+                  late.key(),
+                  next,
+                  next,
+                  next,
+                  next,
+                  next,
+                  null,
+                  null,
+                  earlier,
+                  null,
+                  null,
+                  null,
+                  null));
+        };
 
     assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    assertThat(runbooksRun()).isEmpty();
   }
 
   @Test
@@ -130,67 +150,18 @@ class ReroutedFiringTest {
   }
 
   @Test
-  void norDoesItOnceTheRouteHasChangedToo() {
-    deliverUnnoted("usual", PAGES);
-    refuse(RELAPSE);
+  void anEarlierFiringThatWasRefusedIsCoveredByTheLaterOnesWorkflow() {
+    routeTo("usual", PAGES);
+    refuse(DELIVERY);
+    String later = settle(RELAPSE);
     routeTo("new", PAGES);
 
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
+    assertThat(settle(DELIVERY)).isEqualTo(later);
+    assertThat(runbooksRun()).containsExactly("usual");
   }
 
   @Test
-  void anEarlierFiringThatGotNoWorkflowRunsBesideTheOneThatIsOwedOne() {
-    routeTo("usual", PAGES);
-    refuse(DELIVERY);
-    refuse(RELAPSE);
-
-    assertThat(resultOf(DELIVERY)).isEqualTo("started");
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-    assertThat(resultOf(RELAPSE)).isEqualTo("started");
-    assertThat(runbooksRun()).hasSize(2);
-  }
-
-  @Test
-  void itRunsOnceThoughItsRouteChangesAfterwards() {
-    routeTo("usual", PAGES);
-    refuse(DELIVERY);
-    refuse(RELAPSE);
-    assertThat(resultOf(DELIVERY)).isEqualTo("started");
-
-    routeTo("new", PAGES);
-
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-    assertThat(resultOf(RELAPSE)).isEqualTo("started");
-    assertThat(runbooksRun()).containsExactlyInAnyOrder("usual", "new");
-  }
-
-  @Test
-  void itRunsAlsoIfTheLaterOneHasHadItsWorkflowFirst() {
-    routeTo("usual", PAGES);
-    refuse(DELIVERY);
-    assertThat(resultOf(RELAPSE)).isEqualTo("started");
-
-    assertThat(resultOf(DELIVERY)).isEqualTo("started");
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-    assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
-  }
-
-  @Test
-  void aLateRepeatOfTheLaterOneDoesNotTakeItsPlace() {
-    String relapse = STILL_FIRING.replace("T09:", "T10:");
-    routeTo("usual", PAGES);
-    refuse(DELIVERY);
-    settle(relapse);
-    resultOf(relapse.replace("'firing'", "'resolved'"));
-    refuse(DELIVERY);
-    routeTo("new", PAGES);
-
-    assertThat(resultOf(relapse)).isEqualTo("repeat");
-    assertThat(resultOf(DELIVERY)).isEqualTo("started");
-  }
-
-  @Test
-  void aFiringThatIsReplacedBeforeItChoosesAnIdRunsOnceThoughItsRouteChanges() {
+  void aFiringThatIsReplacedBeforeItChoosesAnIdIsAskedForAgain() {
     routeTo("usual", PAGES);
     RIG.leader =
         request -> {
@@ -199,18 +170,6 @@ class ReroutedFiringTest {
           }
           return null;
         };
-    assertThat(resultOf(DELIVERY)).isEqualTo("started");
-
-    routeTo("new", PAGES);
-
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-  }
-
-  @Test
-  void thePeerOfAPairWaitsForAWorkflowThatIsAboutToStart() {
-    routeTo("usual", PAGES);
-    refuse(RELAPSE);
-    heardAfter(Duration.ofSeconds(1));
 
     team.post("/alertmanager", DELIVERY).expect(503);
 
@@ -219,15 +178,22 @@ class ReroutedFiringTest {
   }
 
   @Test
-  void itWaitsNoLongerThanThatTakes() {
+  void aFiringThatResolvedWhileItWasRefusedStillRunsOnce() {
     routeTo("usual", PAGES);
-    refuse(RELAPSE);
-    heardAfter(Duration.ofSeconds(6));
+    refuse(DELIVERY);
+    resultOf(DELIVERY.replace("'firing'", "'resolved'"));
 
     assertThat(resultOf(DELIVERY)).isEqualTo("started");
-    routeTo("new", PAGES);
-    assertThat(resultOf(DELIVERY)).isEqualTo("repeat");
-    assertThat(resultOf(RELAPSE)).isEqualTo("started");
+    team.post("/alertmanager", DELIVERY).expect(503);
+  }
+
+  @Test
+  void aWorkflowThatWasNeverNotedDoesNotPassForThatOfARelapse() {
+    deliverUnnoted("usual", PAGES);
+    resultOf(DELIVERY.replace("'firing'", "'resolved'"));
+
+    team.post("/alertmanager", DELIVERY).expect(503);
+    assertThat(runbooksRun()).hasSize(1);
   }
 
   @Test
@@ -247,7 +213,6 @@ class ReroutedFiringTest {
     settle(RELAPSE);
     routeTo(runbook, PAGES);
 
-    assertThat(resultOf(DELIVERY)).as("it may only be late").isEqualTo("repeat");
     assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
     assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
     assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
@@ -264,59 +229,6 @@ class ReroutedFiringTest {
     assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
     assertThat(resultOf(RELAPSE)).isEqualTo("repeat");
     assertThat(runbooksRun()).containsExactlyInAnyOrder("usual", "mended");
-  }
-
-  @Test
-  void anEarlierFiringThatRanLastDoesNotRunAgainOnceItIsSeenToFireStill() {
-    routeTo("usual", FAILS);
-    refuse(DELIVERY);
-    settle(RELAPSE);
-    deliverTo("mended", FAILS);
-
-    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
-  }
-
-  @Test
-  void alsoIfItsFailureWasNeverNoted() {
-    deliverUnnoted("usual", FAILS);
-    refuse(RELAPSE);
-    assertThat(resultOf(STILL_FIRING)).isEqualTo("repeat");
-
-    routeTo("mended", PAGES);
-
-    assertThat(resultOf(STILL_FIRING)).isEqualTo("started");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"4, repeat", "6, started"})
-  void withoutTheSendersClockItFiresStillIfNoDeliveryIsThatLate(long minutes, String result) {
-    routeTo("usual", PAGES);
-    RIG.leader =
-        request -> {
-          if (!(request instanceof Request.AlertFires late)) {
-            return null;
-          }
-          long next = late.startsAt() + 10_000;
-          return new Reply.Heard(
-              new Firing(late.key(), next, next, next, next, next + minutes * 60_000, null)
-                  .withStarts(next, null, List.of(late.startsAt())));
-        };
-
-    assertThat(resultOf(DELIVERY)).isEqualTo(result);
-  }
-
-  /** Deliveries seem to come this long after the present firing's first. */
-  private static void heardAfter(Duration time) {
-    RIG.leader =
-        request -> {
-          if (!(request instanceof Request.AlertFires)) {
-            return null;
-          }
-          Firing real =
-              requireNonNull(((Reply.Heard) RIG.coordinator().ask(request).join()).firing());
-          return new Reply.Heard(
-              real.withSpan(real.lastedUntil(), real.firstHeardAt() + time.toMillis(), null));
-        };
   }
 
   private void refuse(String delivery) {

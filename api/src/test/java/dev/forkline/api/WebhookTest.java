@@ -15,13 +15,13 @@ import dev.forkline.core.state.WorkflowKey;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class WebhookTest {
@@ -163,7 +163,7 @@ class WebhookTest {
     var key = new WorkflowKey(namespace, "c6eadffa33fcdf37");
     long startsAt = 1704099600123L;
     var missing = new Firing.Response("triage", "triage." + key.id() + "." + startsAt, remembered);
-    RIG.coordinator().ask(new Request.AlertFires(key, startsAt, 0)).join();
+    RIG.coordinator().ask(new Request.AlertFires(key, startsAt, null)).join();
     RIG.coordinator().ask(new Request.AlertAnswered(key, startsAt, missing)).join();
     RIG.restore = new Restore("restore", RIG.coordinator().now());
     var possibleRepeat = new AtomicBoolean();
@@ -309,6 +309,91 @@ class WebhookTest {
         .contains("routes[0].input.a");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "number, 5, 5",
+    "number, -0.25, -0.25",
+    "integer, 9007199254740993, 9007199254740993",
+    "integer, 1e+06, 1000000",
+    "boolean, false, false",
+    "string, 5, '\"5\"'",
+    "any, true, '\"true\"'"
+  })
+  void textThatSpellsAnInputsNumberOrBooleanIsConverted(String type, String text, String value) {
+    routeToSummaryOf(type);
+
+    String id = deliver(errors(MONDAY, text)).expect(200).at("/alerts/0/workflow").asText();
+
+    assertThat(team.settled(id).at("/input/summary")).hasToString(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "number, 5%",
+    "number, 007",
+    "number, NaN",
+    "number, ' 5'",
+    "number, ''",
+    "number, 1e999",
+    "integer, 5.5",
+    "integer, 9223372036854775808",
+    "boolean, yes"
+  })
+  void otherTextIsRefusedAndNotReplacedByTheDefault(String type, String text) {
+    routeToSummaryOf(type);
+
+    assertThat(deliver(errors(MONDAY, text)).detail(400)).contains("summary", type);
+  }
+
+  private void routeToSummaryOf(String type) {
+    team.put(
+            "/runbooks/typed",
+            "inputs: {summary: {type: %s, default: null}}\nsteps: [{id: wake, tool: page}]"
+                .formatted(type))
+        .expect(201);
+    routeAllTo("typed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {service: string} | {"servce": "labels.job"} | Change it to "service"
+          {service: string} | {}                       | requires the input "service"
+          {service: string} | {"service": "labels"}    | labels cannot fill
+          {pods: list}      | {"pods": "labels.pod"}   | labels.pod cannot fill
+          {pods: list}      | null                     | of type list
+          {startsAt: {type: number, default: 0}} | null | startsAt cannot fill
+          """)
+  void aRouteThatNoAlertCouldSatisfyIsRefused(String inputs, String mapping, String reason) {
+    team.put("/runbooks/typed", "inputs: %s\nsteps: [{id: wake, tool: page}]".formatted(inputs))
+        .expect(201);
+    String routes = "{'routes': [{'runbook': 'typed', 'input': %s}]}".formatted(mapping);
+
+    assertThat(team.put("/alert-routes", routes).detail(400)).contains("routes[0].input", reason);
+  }
+
+  @Test
+  void aRoutedRunbookWhoseFailureNobodyWouldHearOfIsNamed() {
+    team.put("/runbooks/told", "steps: [{id: look, tool: echo}]\non_failure: {tool: page}")
+        .expect(201);
+    String routes = "{'routes': [{'runbook': 'told'}, {'runbook': 'other'}, {'runbook': 'other'}]}";
+
+    assertThat(team.put("/alert-routes", routes).expect(200).get("warnings"))
+        .singleElement()
+        .asString()
+        .contains("other has no on_failure");
+  }
+
+  @Test
+  void alertsThatAlertmanagerLeftOutAreReported() {
+    String delivery = "{'alerts': [%s], 'truncatedAlerts': 7}".formatted(errors(MONDAY, ""));
+
+    assertThat(team.post("/alertmanager", delivery).expect(200).at("/warnings/0").asText())
+        .contains("7 alerts", "max_alerts");
+  }
+
   @Test
   void aRulesClockTellsARestartFromARelapseAndReachesNoRunbook() {
     String seen =
@@ -322,23 +407,35 @@ class WebhookTest {
   }
 
   @Test
-  void withoutThatClockEvenAGroupOfOneMayBeFiveMinutesOld() {
-    var ages = new CopyOnWriteArrayList<Long>();
+  void aResolvedNoticeSaysUntilWhenADeliveryMayBeALateCopy() {
+    String resolved =
+        errors(MONDAY, "").replace("'firing'", "'resolved', 'endsAt': '2024-01-01T09:10:00Z'");
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
+    assertThat(result(resolved)).isEqualTo("resolved");
+
+    assertThat(deliver(errors(MONDAY, "")).detail(503)).contains("late copy");
+    deliver(errors("2024-01-01T09:09:59Z", "")).expect(503);
+    assertThat(result(errors("2024-01-01T09:10:01Z", ""))).isEqualTo("started");
+  }
+
+  @Test
+  void aRelapseUnderTheOldStartTimeGetsANumberedId() {
+    String first = workflowOfDelivery("completed");
+    String namespace = team.base().substring(team.base().lastIndexOf('/') + 1);
+    var key = new WorkflowKey(namespace, "c6eadffa33fcdf37");
+    // The firing that the shard opens a minute after a resolved notice.
+    long afterTheEnd = 1704099900000L;
     RIG.leader =
-        request -> {
-          if (request instanceof Request.AlertFires notice) {
-            ages.add(notice.maxAgeMillis());
-          }
-          return null;
-        };
-    String group = "{'alertname': 'Errors', 'service': 'cart'}";
+        request ->
+            request instanceof Request.AlertFires
+                ? RIG.coordinator().ask(new Request.AlertFires(key, afterTheEnd, null)).join()
+                : null;
 
-    team.post(
-            "/alertmanager",
-            "{'alerts': [%s], 'groupLabels': %s}".formatted(errors(MONDAY, ""), group))
-        .expect(200);
+    List<String> results =
+        IntStream.range(0, 8).parallel().mapToObj(_ -> result(errors(MONDAY, ""))).toList();
 
-    assertThat(ages).containsExactly(305_000L);
+    assertThat(results).containsOnlyOnce("started");
+    assertThat(workflowOfDelivery("completed")).isEqualTo(first + ".2");
   }
 
   private String workflowOfDelivery(String end) {

@@ -101,6 +101,16 @@ final class Inputs {
     return Collections.unmodifiableSet(inputs.keySet());
   }
 
+  SortedMap<String, DeclaredInput> declared() {
+    var declared = new TreeMap<String, DeclaredInput>();
+    inputs.forEach(
+        (name, input) -> {
+          boolean required = input.fallback().isMissingNode() || input.flaw() != null;
+          declared.put(name, new DeclaredInput(input.type(), required));
+        });
+    return declared;
+  }
+
   /** A checked input, with a null for each optional one that was not given. */
   JsonNode withNullsForAbsent(JsonNode input, Dialect dialect) {
     if (input.size() >= inputs.size()) {

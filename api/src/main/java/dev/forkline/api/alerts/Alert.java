@@ -1,18 +1,7 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNullElseGet;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.api.http.Fields;
-import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Limits;
-import java.time.Instant;
-import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -20,30 +9,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * One alert of a webhook's group.
  *
+ * @param endsAt when it resolved, if its notice says so
  * @param seenAt when its rule was last found to hold, if the rule says so in {@link #SEEN_AT}
  */
 record Alert(
     boolean firing,
     String fingerprint,
     long startsAt,
+    @Nullable Long endsAt,
     Map<String, String> labels,
     Map<String, String> annotations,
     String generatorUrl,
     @Nullable Long seenAt) {
 
-  /** What a route may put into an input. */
-  static final Pattern PART =
-      Pattern.compile("(labels|annotations)(\\..+)?|startsAt|fingerprint|generatorURL");
-
   private static final Pattern FINGERPRINT = Pattern.compile("[A-Za-z0-9]{1,64}");
-  private static final Set<String> WHOLE =
-      Set.of("labels", "annotations", "startsAt", "fingerprint", "generatorURL");
-
-  /**
-   * Alertmanager retries a delivery unchanged for its {@code group_interval}, by default five
-   * minutes, and does not say how old one is. A coordinator may add five seconds.
-   */
-  static final long MAX_AGE_MILLIS = 305_000;
 
   /**
    * The annotation that holds its rule's evaluation time. No runbook sees it, as it keeps changing.
@@ -66,10 +45,14 @@ record Alert(
   static Alert read(Fields alert) {
     Map<String, String> annotations = alert.texts("annotations");
     String seenAt = annotations.getOrDefault(SEEN_AT, "").strip();
+    boolean firing = alert.choice("status", State.class) == State.FIRING;
+    String fingerprint = alert.text("fingerprint", FINGERPRINT);
+    long startsAt = alert.epochMillis("startsAt");
     return new Alert(
-        alert.choice("status", State.class) == State.FIRING,
-        alert.text("fingerprint", FINGERPRINT),
-        alert.epochMillis("startsAt"),
+        firing,
+        fingerprint,
+        startsAt,
+        firing ? null : endOf(alert, startsAt),
         alert.texts("labels"),
         annotations,
         alert.has("generatorURL") ? alert.text("generatorURL") : "",
@@ -78,67 +61,18 @@ record Alert(
             : null);
   }
 
+  /** Go writes a time that is not set as the year 1. */
+  private static @Nullable Long endOf(Fields alert, long startsAt) {
+    long endsAt = alert.has("endsAt") ? alert.epochMillis("endsAt") : Long.MIN_VALUE;
+    return endsAt < startsAt ? null : endsAt;
+  }
+
   /** One that has not fired. It has only its labels and annotations. */
   static Alert pending(Map<String, String> labels, Map<String, String> annotations) {
-    return new Alert(false, "", 0, labels, annotations, "", null);
+    return new Alert(false, "", 0, null, labels, annotations, "", null);
   }
 
-  /** Whether the input needs nothing that an alert gets only when it fires. */
-  static boolean isKnownWhilePending(AlertRoute route, Set<String> declared) {
-    return requireNonNullElseGet(route.input(), () -> pending(Map.of(), Map.of()).byName(declared))
-        .values()
-        .stream()
-        .allMatch(part -> part.startsWith("labels") || part.startsWith("annotations"));
-  }
-
-  /** Made only of what every delivery of this firing has in common. */
-  String workflowId(String runbook, long firstStartsAt) {
-    return runbook + "." + fingerprint + "." + firstStartsAt;
-  }
-
-  /** A label that the alert lacks is left out, so that the runbook's default applies. */
-  Json input(AlertRoute route, Set<String> declared) {
-    ObjectNode input = JsonNodeFactory.instance.objectNode();
-    requireNonNullElseGet(route.input(), () -> byName(declared))
-        .forEach(
-            (field, part) -> {
-              JsonNode value = part(part);
-              if (value != null) {
-                input.set(field, value);
-              }
-            });
-    return Json.of(input, Limits.MAX_INPUT_BYTES);
-  }
-
-  /**
-   * Fills the inputs that a runbook declares by their names. One that declares none gets it all.
-   */
-  private Map<String, String> byName(Set<String> declared) {
-    var parts = new HashMap<String, String>();
-    for (String name : declared.isEmpty() ? WHOLE : declared) {
-      String source = labels.containsKey(name) ? "labels." : "annotations.";
-      parts.put(name, WHOLE.contains(name) ? name : source + name);
-    }
-    return parts;
-  }
-
-  private @Nullable JsonNode part(String part) {
-    String[] path = part.split("\\.", 2);
-    JsonNodeFactory nodes = JsonNodeFactory.instance;
-    JsonNode value =
-        switch (path[0]) {
-          case "labels" -> object(labels);
-          case "annotations" -> object(annotations);
-          case "startsAt" -> nodes.textNode(Instant.ofEpochMilli(startsAt).toString());
-          case "fingerprint" -> nodes.textNode(fingerprint);
-          default -> nodes.textNode(generatorUrl);
-        };
-    return path.length == 1 ? value : value.get(path[1]);
-  }
-
-  private static JsonNode object(Map<String, String> texts) {
-    ObjectNode object = JsonNodeFactory.instance.objectNode();
-    texts.forEach(object::put);
-    return object;
+  String workflowId(String runbook) {
+    return runbook + "." + fingerprint + "." + startsAt;
   }
 }

@@ -28,6 +28,7 @@ final class AlertResults {
   }
 
   private final List<Taken> listed = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
   private long all;
   private long unfit;
   private String whyUnfit = "";
@@ -46,6 +47,10 @@ final class AlertResults {
     }
   }
 
+  void warn(String warning) {
+    warnings.add(warning);
+  }
+
   /** About what it holds in memory. */
   long bytes() {
     return listed.size() * 256L;
@@ -62,6 +67,7 @@ final class AlertResults {
           "%d of %d alerts could not start their runbook. Fix the route's input, or the runbook's. %s"
               .formatted(unfit, all, whyUnfit));
     }
-    return Answer.ok(Map.of("alerts", listed, "unlisted", all - listed.size()));
+    return Answer.ok(
+        Map.of("alerts", listed, "unlisted", all - listed.size(), "warnings", warnings));
   }
 }

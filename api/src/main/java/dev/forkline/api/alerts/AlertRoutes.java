@@ -15,6 +15,7 @@ import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Shows and replaces a namespace's alert routes. */
 public final class AlertRoutes {
@@ -37,7 +38,28 @@ public final class AlertRoutes {
             .map(route -> checked(route, read(route), exchange.definitions()))
             .toList();
     exchange.change(new Change.PutAlertRoutes(exchange.namespace(), routes));
-    return Answer.ok(Map.of("routes", routes));
+    List<String> warnings = warnings(routes, exchange.definitions());
+    return Answer.ok(
+        warnings.isEmpty()
+            ? Map.of("routes", routes)
+            : Map.of("routes", routes, "warnings", warnings));
+  }
+
+  /** No person waits for an alert's workflow, and a firing is not run again when that fails. */
+  private static List<String> warnings(List<AlertRoute> routes, Namespace definitions) {
+    return routes.stream()
+        .map(AlertRoute::runbook)
+        .distinct()
+        .filter(name -> runbook(name, definitions).filter(it -> it.onFailure() == null).isPresent())
+        .map(
+            "Runbook %s has no on_failure. If an alert's workflow fails, nobody is told, and the firing is not run again."
+                ::formatted)
+        .toList();
+  }
+
+  private static Optional<Runbook> runbook(String name, Namespace definitions) {
+    return Optional.ofNullable(definitions.runbooks().get(name))
+        .map(entry -> Runbook.of(entry.current().source()));
   }
 
   private static AlertRoute read(Fields route) {
@@ -45,7 +67,7 @@ public final class AlertRoutes {
     Map<String, String> input = route.texts("input");
     input.forEach(
         (field, part) -> {
-          if (!Alert.PART.matcher(part).matches()) {
+          if (!RouteInput.PART.matcher(part).matches()) {
             throw route.wrong(
                 "input." + field,
                 "must name a part of the alert, such as labels.service, annotations or startsAt");
@@ -72,13 +94,20 @@ public final class AlertRoutes {
         prepare.texts("labels"));
   }
 
-  /** Refuses to prepare what no firing could ever adopt. The catalog judges the rest. */
+  /** Refuses what no alert could start, or no firing adopt. The catalog judges the rest. */
   private static AlertRoute checked(Fields text, AlertRoute route, Namespace definitions) {
-    Namespace.RunbookEntry entry = definitions.runbooks().get(route.runbook());
-    if (route.prepare() == null || entry == null) {
+    Runbook runbook = runbook(route.runbook(), definitions).orElse(null);
+    if (runbook == null) {
       return route;
     }
-    Runbook runbook = Runbook.of(entry.current().source());
+    var filling = new RouteInput(route, runbook);
+    String misfit = filling.misfit();
+    if (misfit != null) {
+      throw text.wrong("input", "does not fit: " + misfit);
+    }
+    if (route.prepare() == null) {
+      return route;
+    }
     Tool tool = definitions.tool(route.prepare().tool());
     if (tool == null || tool.effect() == ToolEffect.WRITE) {
       throw text.wrong("prepare.tool", "must name a read tool that lists Prometheus's rules");
@@ -89,7 +118,7 @@ public final class AlertRoutes {
     if (route.mode() == Mode.SERIAL) {
       throw text.wrong("prepare", "has no effect in serial mode");
     }
-    if (!Alert.isKnownWhilePending(route, runbook.inputNames())) {
+    if (!filling.isKnownWhilePending()) {
       throw text.wrong(
           "input", "must take only labels and annotations, since a pending alert has nothing else");
     }

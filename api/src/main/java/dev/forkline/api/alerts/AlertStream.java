@@ -45,7 +45,7 @@ final class AlertStream {
   private static final int ALERT_BYTES = 1 << 10;
 
   private static final Set<String> TEXTS =
-      Set.of("status", "fingerprint", "startsAt", "generatorURL");
+      Set.of("status", "fingerprint", "startsAt", "endsAt", "generatorURL");
   private static final Set<String> MAPS = Set.of("labels", "annotations");
   private static final JsonFactory JSON =
       JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
@@ -63,9 +63,10 @@ final class AlertStream {
     this.taker = taker;
   }
 
-  static void read(Upload body, Consumer<List<JsonNode>> taker) {
+  /** Returns how many alerts the sender says that it has left out. */
+  static long read(Upload body, Consumer<List<JsonNode>> taker) {
     try (JsonParser parser = JSON.createParser(new ClippedStrings(body, MAX_STRING_BYTES))) {
-      new AlertStream(body, parser, taker).readDelivery();
+      return new AlertStream(body, parser, taker).readDelivery();
     } catch (JsonProcessingException e) {
       throw ProblemException.invalid("The body cannot be read: " + e.getOriginalMessage());
     } catch (CharConversionException e) {
@@ -75,14 +76,16 @@ final class AlertStream {
     }
   }
 
-  private void readDelivery() throws IOException {
+  private long readDelivery() throws IOException {
     boolean listed = false;
+    long truncated = 0;
     if (parser.nextToken() == JsonToken.START_OBJECT) {
       for (String field; (field = parser.nextFieldName()) != null; ) {
         if (parser.nextToken() == JsonToken.START_ARRAY && field.equals("alerts")) {
           listed = true;
           readAlerts();
-
+        } else if (parser.hasToken(JsonToken.VALUE_NUMBER_INT) && field.equals("truncatedAlerts")) {
+          truncated = parser.getLongValue();
         } else {
           skip();
         }
@@ -92,6 +95,7 @@ final class AlertStream {
       throw ProblemException.invalid("The body must be one JSON object with a list \"alerts\".");
     }
     handOver();
+    return truncated;
   }
 
   private void readAlerts() throws IOException {

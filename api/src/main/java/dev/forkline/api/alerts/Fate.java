@@ -17,10 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param runbook null if its history has gone
  * @param status that of its last resume, if it has any
  */
-record Fate(@Nullable String runbook, Status status, long startedAt) {
-  /** Stands for the start of a workflow whose history has gone. */
-  static final long LONG_AGO = Long.MIN_VALUE;
-
+record Fate(@Nullable String runbook, Status status) {
   /** Null if there is no such workflow. It blocks. */
   static @Nullable Fate of(Coordinator coordinator, WorkflowKey workflow) {
     Fate fate = alone(coordinator, workflow);
@@ -30,7 +27,7 @@ record Fate(@Nullable String runbook, Status status, long startedAt) {
       if (resumed == null) {
         break;
       }
-      fate = new Fate(fate.runbook, resumed.status, fate.startedAt);
+      fate = new Fate(fate.runbook, resumed.status);
     }
     return fate;
   }
@@ -44,12 +41,8 @@ record Fate(@Nullable String runbook, Status status, long startedAt) {
   private static @Nullable Fate alone(Coordinator coordinator, WorkflowKey workflow) {
     var withoutSteps = new Request.Get(workflow, Integer.MAX_VALUE, 0, Status.RUNNING, 0);
     return switch (ask(coordinator, withoutSteps)) {
-      case Reply.Found found ->
-          new Fate(
-              found.submission().runbook(),
-              found.progress().status(),
-              found.submission().startedAt());
-      case Reply.Expired(var status) -> new Fate(null, status, LONG_AGO);
+      case Reply.Found found -> new Fate(found.submission().runbook(), found.progress().status());
+      case Reply.Expired(var status) -> new Fate(null, status);
       default -> null;
     };
   }

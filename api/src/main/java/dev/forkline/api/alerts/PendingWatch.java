@@ -148,10 +148,10 @@ final class PendingWatch {
     if (program == null) {
       return;
     }
-    Set<String> declared = Runbook.of(program.runbook()).inputNames();
+    var filling = new RouteInput(route, Runbook.of(program.runbook()));
     try {
-      if (Alert.isKnownWhilePending(route, declared)) {
-        var input = alert.input(route, declared);
+      if (filling.isKnownWhilePending()) {
+        var input = filling.of(alert);
         coordinator.ask(
             AlertPreparations.request(namespace, route, alert.labels(), input, dueInMillis));
       }

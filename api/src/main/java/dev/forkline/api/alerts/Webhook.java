@@ -1,7 +1,5 @@
 package dev.forkline.api.alerts;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.alerts.AlertResults.Outcome;
 import dev.forkline.api.alerts.AlertResults.Result;
@@ -12,7 +10,6 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
 import dev.forkline.coordinator.catalog.AlertRoute;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Firing;
@@ -28,6 +25,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Takes Alertmanager's deliveries. It answers 200 only when each of their workflows is durable, and
@@ -40,6 +39,8 @@ public final class Webhook {
   /** About what an alert costs while it waits for a leader, beside its text. */
   private static final long THREAD_BYTES = 8 << 10;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+
   private final CatalogAlerts catalogAlerts = new CatalogAlerts();
   private final Tracing tracing;
 
@@ -51,18 +52,26 @@ public final class Webhook {
     var results = new AlertResults();
     exchange.hold(STREAM_BYTES);
     var counted = new AtomicLong();
-    AlertStream.read(
-        exchange.upload(),
-        batch -> {
-          exchange.readmit(); // One delivery can go on for ever.
-          long needed = batch.size() * THREAD_BYTES + results.bytes();
-          exchange.hold(needed - counted.getAndAccumulate(needed, Math::max));
-          batch.stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      AlertStream.BATCH_ALERTS, alert -> outcome(exchange, alert)))
-              .forEach(results::add);
-        });
+    long truncated =
+        AlertStream.read(
+            exchange.upload(),
+            batch -> {
+              exchange.readmit(); // One delivery can go on for ever.
+              long needed = batch.size() * THREAD_BYTES + results.bytes();
+              exchange.hold(needed - counted.getAndAccumulate(needed, Math::max));
+              batch.stream()
+                  .gather(
+                      Gatherers.mapConcurrent(
+                          AlertStream.BATCH_ALERTS, alert -> outcome(exchange, alert)))
+                  .forEach(results::add);
+            });
+    if (truncated > 0) {
+      String warning =
+          "Alertmanager left %d alerts out of a delivery (truncatedAlerts), so they start nothing. Remove max_alerts from its webhook."
+              .formatted(truncated);
+      LOG.warn("In namespace {}: {}", exchange.namespace(), warning);
+      results.warn(warning);
+    }
     return results.answer();
   }
 
@@ -102,79 +111,42 @@ public final class Webhook {
       return new Taken(alert.fingerprint(), Result.RESOLVED, null);
     }
     AlertMemory.Known known = memory.fires();
-    if (known == null) {
-      return new Taken(alert.fingerprint(), Result.REPEAT, null);
-    }
+    Firing firing = known.firing();
     Firing.Response response = known.response();
-    boolean ofItsOwn = known.later() && known.own() != null;
-    if (!ofItsOwn && response != null && settles(response, route)) {
-      return new Taken(alert.fingerprint(), Result.REPEAT, response.workflow());
+    if (response != null && settles(response, route)) {
+      return repeat(alert, firing, response.workflow());
     }
-    // An earlier firing may have had a workflow that was never noted.
-    String own =
-        requireNonNullElse(known.own(), alert.workflowId(route.runbook(), alert.startsAt()));
-    Fate ownFate = alert.startsAt() == known.startsAt() ? null : memory.fate(own);
-    if (ownFate != null && (known.later() || standsFor(known, ownFate, own, route))) {
-      return new Taken(alert.fingerprint(), Result.REPEAT, own);
+    if (response == null && firing.answeredEarlier(alert.startsAt())) {
+      return new Taken(alert.fingerprint(), Result.REPEAT, null);
     }
     // An alert that cannot start must not choose an id, which the next route's workflow would get.
     Json input = input(exchange, route, alert);
-    if (known.later() && !ofItsOwn && response == null && known.justHeard()) {
-      // It may be the other server of a pair, and is a repeat once that workflow has started.
-      return new AlertResults.Postponed("The alert's workflow is being started. Ask again.");
-    }
-    // An earlier start time may be a firing of its own, so the later one stays owed its workflow.
-    long startsAt = known.later() ? alert.startsAt() : known.startsAt();
-    String id =
-        known.later()
-            ? memory.choose(startsAt, null, own)
-            : memory.choose(
-                startsAt,
-                known.noted(),
-                idFor(memory, alert.workflowId(route.runbook(), startsAt), known));
-    if (id == null) {
-      return new Taken(alert.fingerprint(), Result.REPEAT, null);
-    }
+    String id = memory.choose(known, route.runbook());
     var key = new WorkflowKey(exchange.namespace(), id);
     if (start(exchange, key, route, alert, input, known.possibleRepeat())) {
-      memory.answered(startsAt, new Firing.Response(route.runbook(), id, Status.RUNNING));
+      memory.answered(firing, new Firing.Response(route.runbook(), id, Status.RUNNING));
       return new Taken(alert.fingerprint(), Result.STARTED, id);
     }
     // Another delivery came first, perhaps with another runbook.
     Fate fate = memory.fate(id);
     if (fate != null) {
-      memory.answered(startsAt, fate.asResponse(id));
+      memory.answered(firing, fate.asResponse(id));
     }
-    return new Taken(alert.fingerprint(), Result.REPEAT, id);
+    return repeat(alert, firing, id);
+  }
+
+  /**
+   * The shard let it through as owed a workflow. That workflow's page says nothing of a relapse.
+   */
+  private static Outcome repeat(Alert alert, Firing firing, String workflow) {
+    return firing.hasEnded() && firing.response() == null
+        ? new AlertResults.Postponed("The alert has resolved. If it still fires, send it again.")
+        : new Taken(alert.fingerprint(), Result.REPEAT, workflow);
   }
 
   /** Only another runbook follows a workflow, and only one that has failed. */
   private static boolean settles(Firing.Response response, AlertRoute route) {
     return response.runbook().equals(route.runbook()) || response.status() != Status.FAILED;
-  }
-
-  /** Whether a workflow under another of the firing's start times leaves nothing to run. */
-  private static boolean standsFor(
-      AlertMemory.Known known, Fate fate, String id, AlertRoute route) {
-    boolean ranLast = known.response() == null || fate.startedAt() > known.answeredAt();
-    return ranLast ? settles(fate.asResponse(id), route) : fate.status() != Status.FAILED;
-  }
-
-  /**
-   * A route may return to a runbook that has failed for this firing, whose id is then numbered. A
-   * workflow that began after the firing's last is the work of another delivery, however it ended.
-   */
-  private static String idFor(AlertMemory memory, String first, AlertMemory.Known known) {
-    String id = first;
-    for (int number = 2; known.response() != null; id = first + "." + number++) {
-      Fate earlier = memory.fate(id);
-      if (earlier == null
-          || earlier.status() != Status.FAILED
-          || earlier.startedAt() > known.answeredAt()) {
-        break;
-      }
-    }
-    return id;
   }
 
   /** By a catalog that is behind, "no route" would be taken for delivered, and lose the page. */
@@ -192,9 +164,9 @@ public final class Webhook {
       throw new ProblemException(503, "The alert routes have just changed. Ask again.");
     }
     Runbook runbook = Runbook.of(program.runbook());
-    Json input = alert.input(route, runbook.inputNames());
+    Json input = new RouteInput(route, runbook).of(alert);
     try {
-      runbook.admit(input, catalog.format() >= Formats.THIRD ? Dialect.REVISED : Dialect.ORIGINAL);
+      runbook.admit(input, Dialect.REVISED);
     } catch (InvalidInputException unfit) {
       throw unfit(route, String.valueOf(unfit.getMessage()));
     }

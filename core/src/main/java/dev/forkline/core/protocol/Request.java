@@ -212,7 +212,8 @@ public sealed interface Request {
   /**
    * An alert is firing. {@code key} holds its fingerprint in place of a workflow's id.
    *
-   * @param maxAgeMillis for how long the notice may have been on its way
+   * @param maxAgeMillis for how long the notice may have been on its way. Only a leader of release
+   *     0.2 reads it, and must infer nothing from it.
    * @param seenAt when the sender last saw it fire, on the sender's clock
    */
   @Since(Formats.SECOND)
@@ -222,19 +223,18 @@ public sealed interface Request {
       long maxAgeMillis,
       @Since(Formats.THIRD) @Nullable Long seenAt)
       implements Request {
-    public AlertFires(WorkflowKey key, long startsAt, long maxAgeMillis) {
-      this(key, startsAt, maxAgeMillis, null);
+    public AlertFires(WorkflowKey key, long startsAt, @Nullable Long seenAt) {
+      this(key, startsAt, Long.MAX_VALUE / 2, seenAt);
     }
   }
 
-  /** An alert has stopped firing. It had begun at {@code startsAt}, if that is given. */
+  /** An alert has stopped firing. Its times, as far as they are given, are the sender's. */
   @Since(Formats.SECOND)
-  record AlertResolved(WorkflowKey key, @Since(Formats.THIRD) @Nullable Long startsAt)
-      implements Request {
-    public AlertResolved(WorkflowKey key) {
-      this(key, null);
-    }
-  }
+  record AlertResolved(
+      WorkflowKey key,
+      @Since(Formats.THIRD) @Nullable Long startsAt,
+      @Since(Formats.FOURTH) @Nullable Long endsAt)
+      implements Request {}
 
   /**
    * Proposes the id of a firing's next workflow. The first proposal wins.

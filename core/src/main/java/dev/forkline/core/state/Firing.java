@@ -7,21 +7,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest firing of one alert. The monitoring gives a firing a new start time when it restarts,
- * so the start time alone cannot say whether a firing has had its workflow.
+ * The latest firing of one alert: a span on the sender's clock, and the workflow that answers for
+ * it. A delivered start time names no firing, since a restart of the monitoring changes it and a
+ * server that slept through a recovery keeps it.
+ *
+ * <p>Only release 0.2 fills {@code revivedAt} and the three lists.
  *
  * @param alert the namespace and the alert's fingerprint
- * @param startsAt the start time under which it was first heard of, on the sender's clock
- * @param latestStartsAt the start time that the sender gave it last
- * @param lastedUntil it is known to have still fired at this time, on the sender's clock
+ * @param startsAt where the span begins. That is after the last firing's end, so it tells this
+ *     firing from the alert's others.
+ * @param latestStartsAt the start time of the delivery that opened it, or another of its own
+ * @param lastedUntil it is known to have still fired at this time, or {@link #RESOLVED}
  * @param firstHeardAt on the cluster's clock
- * @param lastHeardAt on the cluster's clock
+ * @param lastHeardAt when it was last heard firing, or when its end was, on the cluster's clock
  * @param response null until a workflow is known to have started for it
  * @param otherStarts further start times that senders have given it
  * @param earlierStarts those of the alert's firings before this one, which had their workflows
  * @param chosen the id of its next workflow, from before that starts until it is the response
- * @param revivedAt when it was first heard firing after its resolved notice, on the cluster's clock
- * @param earlierChoices of the alert's other firings, whose workflows may or may not have started
+ * @param endsAt what its resolved notice said, unless that came before the fourth format
  */
 @Since(Formats.SECOND)
 public record Firing(
@@ -36,7 +39,11 @@ public record Firing(
     @Since(Formats.THIRD) @Nullable List<Long> earlierStarts,
     @Since(Formats.THIRD) @Nullable String chosen,
     @Since(Formats.THIRD) @Nullable Long revivedAt,
-    @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices) {
+    @Since(Formats.THIRD) @Nullable List<Choice> earlierChoices,
+    @Since(Formats.FOURTH) @Nullable Long endsAt) {
+
+  /** Stands for {@code lastedUntil} once a resolved notice has come. */
+  public static final long RESOLVED = Long.MIN_VALUE;
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
   private static final int KEPT_DAYS = 30;
@@ -61,6 +68,7 @@ public record Firing(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -72,19 +80,23 @@ public record Firing(
   @Since(Formats.THIRD)
   public record Choice(long startsAt, String workflow) {}
 
+  public boolean hasEnded() {
+    return lastedUntil == RESOLVED;
+  }
+
+  /** Where the span ends so far. */
+  public long until() {
+    if (endsAt != null) {
+      return endsAt;
+    }
+    return Stream.ofNullable(otherStarts)
+        .flatMap(List::stream)
+        .reduce(Math.max(lastedUntil, Math.max(startsAt, latestStartsAt)), Math::max);
+  }
+
   /** Whether another firing of the alert began then, and has had its workflow. */
   public boolean answeredEarlier(long start) {
     return earlierStarts != null && earlierStarts.contains(start);
-  }
-
-  /** The id that another firing of the alert has chosen, if one began then. */
-  public @Nullable String chosenEarlier(long start) {
-    return Stream.ofNullable(earlierChoices)
-        .flatMap(List::stream)
-        .filter(choice -> choice.startsAt() == start)
-        .map(Choice::workflow)
-        .findFirst()
-        .orElse(null);
   }
 
   /** When a store may drop it. It moves once a day, however often the alert is repeated. */
@@ -93,66 +105,42 @@ public record Firing(
   }
 
   public Firing withWorkflows(@Nullable Response last, @Nullable String next) {
+    return with(latestStartsAt, lastedUntil, lastHeardAt, endsAt, last, next);
+  }
+
+  public Firing lastingUntil(long until, long heardAt) {
+    return with(latestStartsAt, until, heardAt, null, response, chosen);
+  }
+
+  public Firing endedAt(long end, long heardAt) {
+    return with(latestStartsAt, RESOLVED, heardAt, end, response, chosen);
+  }
+
+  /** As the third format can hold it, where the end passes for one of the firing's start times. */
+  public Firing inThirdFormat() {
+    return endsAt == null ? this : with(endsAt, RESOLVED, lastHeardAt, null, response, chosen);
+  }
+
+  private Firing with(
+      long start,
+      long until,
+      long heardAt,
+      @Nullable Long end,
+      @Nullable Response last,
+      @Nullable String next) {
     return new Firing(
         alert,
         startsAt,
-        latestStartsAt,
-        lastedUntil,
+        start,
+        until,
         firstHeardAt,
-        lastHeardAt,
+        heardAt,
         last,
         otherStarts,
         earlierStarts,
         next,
         revivedAt,
-        earlierChoices);
-  }
-
-  public Firing withStarts(long latest, @Nullable List<Long> others, @Nullable List<Long> earlier) {
-    return new Firing(
-        alert,
-        startsAt,
-        latest,
-        lastedUntil,
-        firstHeardAt,
-        lastHeardAt,
-        response,
-        others,
-        earlier,
-        chosen,
-        revivedAt,
-        earlierChoices);
-  }
-
-  public Firing withSpan(long until, long heardAt, @Nullable Long revived) {
-    return new Firing(
-        alert,
-        startsAt,
-        latestStartsAt,
-        until,
-        firstHeardAt,
-        heardAt,
-        response,
-        otherStarts,
-        earlierStarts,
-        chosen,
-        revived,
-        earlierChoices);
-  }
-
-  public Firing withEarlierChoices(@Nullable List<Choice> choices) {
-    return new Firing(
-        alert,
-        startsAt,
-        latestStartsAt,
-        lastedUntil,
-        firstHeardAt,
-        lastHeardAt,
-        response,
-        otherStarts,
-        earlierStarts,
-        chosen,
-        revivedAt,
-        choices);
+        earlierChoices,
+        end);
   }
 }

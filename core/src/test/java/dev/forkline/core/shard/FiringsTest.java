@@ -3,12 +3,15 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Batch;
+import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
-import dev.forkline.testkit.KnownBug;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,217 +21,179 @@ class FiringsTest {
   private static final WorkflowKey ALERT = Story.key("c6eadffa33fcdf37");
   private static final Firing.Response PAGED = new Firing.Response("r", "r.c6.1", Status.RUNNING);
   private static final long MINUTE = 60_000;
-  private static final long MAX_AGE = 15_000;
 
   /** The story's clock starts here. */
   private static final long START = 1_000_000;
+
+  private enum Answer {
+    PAGE,
+    REPEAT,
+    ASK_AGAIN
+  }
 
   private final Story story = new Story("steps: [{id: wake, tool: page}]");
 
   @ParameterizedTest
   @ValueSource(longs = {0, -10 * MINUTE, MINUTE})
-  void aStartTimeFromWhileItWasHeardFiringIsTheSameFiringWhateverTheSendersClock(long skew) {
-    page(START + skew);
+  void aStartTimeFromWhileItWasSeenFiringIsARepeatAndALaterOneIsNot(long skew) {
+    long began = START + skew;
+    fires(began, began);
     story.pass(2 * MINUTE);
-    fires(START + skew);
+    fires(began, began + 2 * MINUTE);
     story.failOver();
     story.pass(60 * MINUTE);
 
-    Firing restarted = fires(START + skew + MINUTE);
-
-    assertThat(restarted.response()).isEqualTo(PAGED);
-    assertThat(restarted.startsAt()).isEqualTo(START + skew);
+    assertThat(fires(began + MINUTE, null)).as("a restart").isEqualTo(Answer.REPEAT);
+    assertThat(fires(began + 3 * MINUTE, null)).as("a relapse").isEqualTo(Answer.PAGE);
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, -10 * MINUTE, MINUTE})
-  void aStartTimeFromAfterItWasLastHeardIsANewFiringThoughNoResolvedNoticeCame(long skew) {
-    page(START + skew);
-    story.pass(2 * MINUTE);
-    fires(START + skew);
-    story.pass(2000);
+  @ValueSource(longs = {1, 6, 600})
+  void aRepeatWithoutTheSendersClockProvesNothingHoweverLateItComes(long minutes) {
+    fires(START, null);
+    story.pass(minutes * MINUTE);
+    assertThat(fires(START, null)).isEqualTo(Answer.REPEAT);
 
-    assertThat(fires(START + skew + 2 * MINUTE + 1000).response()).isNull();
+    assertThat(fires(START + 20_000, null)).isEqualTo(Answer.PAGE);
   }
 
   @Test
-  void aNoticeThatWasRetriedDoesNotSwallowAFiringThatBeganMeanwhile() {
-    page(START);
-    story.pass(MINUTE + MAX_AGE);
-    fires(START);
+  void thePeerOfAPairIsARepeatIfItBeganEarlierAndPagesIfItBeganLater() {
+    fires(START, START);
+    story.pass(7000);
 
-    assertThat(fires(START + MINUTE + 1000).response()).isNull();
+    assertThat(fires(START - 7000, START - 7000)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START + 7000, START + 7000)).isEqualTo(Answer.PAGE);
+    assertThat(fires(START, START)).isEqualTo(Answer.REPEAT);
   }
 
   @Test
-  void afterAResolvedNoticeAnyOtherStartTimeIsNewAndItsOwnIsNot() {
-    page(START);
-    story.pass(5 * MINUTE);
-    fires(START);
-    fires(START + MINUTE);
-    story.ask(new Request.AlertResolved(ALERT));
+  void aRelapseUnderTheOldStartTimePagesOnceAfterAMinute() {
+    long end = seenForFiveMinutesAndResolved();
+    story.pass(MINUTE - 1000);
+    assertThat(fires(START, end + MINUTE - 1000)).isEqualTo(Answer.ASK_AGAIN);
+    story.pass(1000);
 
-    assertThat(fires(START + 2 * MINUTE).response()).isNull();
-    story.ask(new Request.AlertAnswered(ALERT, START + 2 * MINUTE, PAGED));
-    story.ask(new Request.AlertResolved(ALERT));
-    assertThat(fires(START + 2 * MINUTE).response()).isEqualTo(PAGED);
+    assertThat(fires(START, end + MINUTE)).isEqualTo(Answer.PAGE);
+
+    resolves(START, end);
+    assertThat(fires(START, end + MINUTE)).as("past a copy of that end").isEqualTo(Answer.REPEAT);
   }
 
   @Test
-  void thePeerOfAPairOfServersMayHaveSeenItEarlier() {
-    page(START);
-
-    assertThat(fires(START - 7000).response()).isEqualTo(PAGED);
-    assertThat(fires(START).response()).isEqualTo(PAGED);
-  }
-
-  @Test
-  void aStartTimeInTheFarFutureSwallowsNoLaterFiring() {
-    page(START + 1000 * MINUTE);
-
-    assertThat(fires(START).response()).isNull();
-  }
-
-  @Test
-  void aLateWordOfAnOldFiringsWorkflowDoesNotCountForTheNewOne() {
-    fires(START);
+  void copiesOfTheResolvedNoticeDoNotPutThatPageOff() {
+    long end = seenForFiveMinutesAndResolved();
     story.pass(MINUTE);
-    fires(START + MINUTE);
-    story.ask(new Request.AlertAnswered(ALERT, START, PAGED));
+    resolves(START, end);
 
-    assertThat(fires(START + MINUTE).response()).isNull();
+    assertThat(fires(START, null)).isEqualTo(Answer.PAGE);
   }
 
   @Test
-  void aLateRepeatAfterTheResolvedNoticeSwallowsNoRelapse() {
-    page(START);
-    story.pass(2 * MINUTE);
-    story.ask(new Request.AlertResolved(ALERT, START));
+  void aRelapseThatBeganAfterTheEndPagesAtOnce() {
+    long end = seenForFiveMinutesAndResolved();
 
-    fires(START);
+    assertThat(fires(end + 1, end + 1)).isEqualTo(Answer.PAGE);
+    assertThat(fires(START, end)).as("a late copy").isEqualTo(Answer.REPEAT);
+  }
 
-    assertThat(fires(START + MINUTE).response()).isNull();
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3 * MINUTE, -MINUTE})
+  void aCopyFromBeforeTheEndNeverPagesUnderAnyOfItsStartTimes(long shift) {
+    long end = seenForFiveMinutesAndResolved();
+
+    assertThat(fires(START + shift, end)).isEqualTo(Answer.ASK_AGAIN);
+    story.pass(60 * MINUTE);
+    assertThat(fires(START + shift, end)).isEqualTo(Answer.ASK_AGAIN);
   }
 
   @Test
-  void theSendersClockSaysHowLongItLastedHoweverLateItIsHeard() {
-    long began = START - 10 * MINUTE;
-    page(began);
-    story.pass(30 * MINUTE);
+  void aSlowClockDelaysARelapseByItsError() {
+    long end = seenForFiveMinutesAndResolved();
+    long relapse = end - 90_000;
+    story.pass(80_000);
+    assertThat(fires(relapse, relapse + 80_000)).isEqualTo(Answer.ASK_AGAIN);
+    story.pass(11_000);
 
-    fires(began, START + MINUTE);
-
-    assertThat(fires(START, START + MINUTE).response()).as("a restart").isEqualTo(PAGED);
-    assertThat(fires(START + 2 * MINUTE, START + 2 * MINUTE).response()).as("a relapse").isNull();
+    assertThat(fires(relapse, relapse + 91_000)).isEqualTo(Answer.PAGE);
   }
 
   @Test
-  void oneThatIsSeenFiringAfterItsResolvedNoticeOutlastsARestart() {
-    page(START);
-    story.ask(new Request.AlertResolved(ALERT, START));
-    story.pass(2 * MINUTE);
-
-    fires(START, START + 2 * MINUTE);
-
-    assertThat(fires(START + MINUTE).response()).as("a restart").isEqualTo(PAGED);
-    assertThat(fires(START + 3 * MINUTE).response()).as("a relapse").isNull();
-  }
-
-  @Test
-  @KnownBug("N5")
-  void oneThatWasFirstHeardOfLateOutlastsARestartWithoutThatClockToo() {
-    long began = START - 10 * MINUTE;
-    page(began);
-    story.pass(30 * MINUTE);
-    fires(began);
-
-    assertThat(fires(START + 29 * MINUTE).response()).isEqualTo(PAGED);
-  }
-
-  @Test
-  void aClockThatIsFarAheadSwallowsNoRelapse() {
-    page(START);
+  void aTimeThatCannotBeTheRulesIsNotBelieved() {
     fires(START, START * 1000);
+    story.pass(1000);
+    assertThat(fires(START + 1000, null)).isEqualTo(Answer.PAGE);
 
-    assertThat(fires(START + MINUTE).response()).isNull();
+    resolves(START + 1000, START + 1000);
+    story.pass(MINUTE);
+    assertThat(fires(START + 1000, 0L)).isEqualTo(Answer.PAGE);
   }
 
   @Test
-  void everyStartTimeThatWasARepeatStaysOneAfterTheResolvedNotice() {
-    page(START);
-    fires(START - 2000);
-    fires(START - 3000);
-    fires(START);
-    story.ask(new Request.AlertResolved(ALERT, START));
-    story.failOver();
+  void aPairWhoseClocksAreFarAheadPagesOnceAndSwallowsNoFiringOfARightClock() {
+    long wrong = START + 1000 * MINUTE;
+    fires(wrong, wrong);
+    story.pass(1000);
 
-    assertThat(fires(START - 2000).response()).isEqualTo(PAGED);
-    assertThat(fires(START - 3000).response()).isEqualTo(PAGED);
+    assertThat(fires(wrong - 7000, wrong)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(wrong, wrong)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START + 1000, null)).isEqualTo(Answer.PAGE);
+  }
+
+  @Test
+  void norDoesAnEndThatIsFarAhead() {
+    fires(START, null);
+    resolves(START, START + 1000 * MINUTE);
+    story.pass(1000);
+
+    assertThat(fires(START + 1000, START + 1000)).isEqualTo(Answer.PAGE);
   }
 
   @Test
   void theLateEndOfAnEarlierFiringDoesNotEndThisOne() {
-    page(START);
-    story.ask(new Request.AlertResolved(ALERT, START - MINUTE));
-    story.pass(2 * MINUTE);
-    fires(START);
+    fires(START, null);
+    resolves(START - MINUTE, START - 1);
+    resolves(START - MINUTE, null);
 
-    assertThat(fires(START + MINUTE).response()).isEqualTo(PAGED);
+    assertThat(fires(START, null)).isEqualTo(Answer.REPEAT);
   }
 
   @Test
-  void oneThatGoesOnAfterItsResolvedNoticeOutlastsARestartWithoutThatClockToo() {
-    page(START);
-    story.ask(new Request.AlertResolved(ALERT, START));
-    story.pass(MINUTE);
-    fires(START);
-    story.failOver();
-    story.pass(2 * MINUTE);
-
-    fires(START);
-
-    assertThat(fires(START + 2 * MINUTE).response()).as("a restart").isEqualTo(PAGED);
-    assertThat(fires(START + 4 * MINUTE).response()).as("a relapse").isNull();
-  }
-
-  @Test
-  void lateRepeatsThatComeTogetherAfterTheResolvedNoticeSwallowNoRelapse() {
-    page(START);
-    story.ask(new Request.AlertResolved(ALERT, START));
-    story.pass(10 * MINUTE);
-
-    fires(START);
+  void anEarlierFiringTakesThePlaceOfOneThatIsOwedAWorkflowOnlyOnceThatIsNoLongerSent() {
+    heard(START);
+    story.pass(MINUTE - 1000);
+    assertThat(fires(START - MINUTE, null)).isEqualTo(Answer.ASK_AGAIN);
     story.pass(1000);
-    fires(START);
 
-    assertThat(fires(START + MINUTE).response()).isNull();
+    assertThat(fires(START - MINUTE, null)).isEqualTo(Answer.PAGE);
+    assertThat(fires(START, null)).isEqualTo(Answer.REPEAT);
   }
 
   @Test
-  void aLateRepeatOfAnEarlierFiringIsNoNewOne() {
-    page(START);
-    story.pass(MINUTE);
-    page(START + MINUTE);
-    story.ask(new Request.AlertResolved(ALERT, START + MINUTE));
+  void aFiringThatEndedWithNoWorkflowIsStillOwedOne() {
+    heard(START);
+    resolves(START, START + 1000);
 
-    assertThat(fires(START).response()).isEqualTo(PAGED);
-    assertThat(fires(START + MINUTE).response()).isEqualTo(PAGED);
-    assertThat(fires(START + 2 * MINUTE).response()).as("a relapse").isNull();
+    assertThat(fires(START, START)).isEqualTo(Answer.PAGE);
+    assertThat(fires(START, START)).isEqualTo(Answer.ASK_AGAIN);
   }
 
   @Test
-  void anEarlierFiringThatGotNoWorkflowIsStillOwedOne() {
-    fires(START);
+  void lateWordOfTheLastFiringsWorkflowDoesNotCountForARelapseUnderItsStartTime() {
+    seenForFiveMinutesAndResolved();
     story.pass(MINUTE);
-    page(START + MINUTE);
-    story.ask(new Request.AlertResolved(ALERT, START + MINUTE));
+    heard(START);
 
-    assertThat(fires(START).response()).isNull();
+    story.ask(new Request.AlertAnswered(ALERT, START, PAGED));
+
+    assertThat(story.ask(new Request.AlertChooses(ALERT, START, null, "late")))
+        .isInstanceOf(Reply.Refused.class);
+    assertThat(fires(START, null)).isEqualTo(Answer.PAGE);
   }
 
   @Test
   void theFirstIdThatIsProposedHoldsUntilItsWorkflowIsNoted() {
-    fires(START);
+    heard(START);
     chooses(null, PAGED.workflow());
     story.failOver();
 
@@ -239,137 +204,110 @@ class FiringsTest {
   }
 
   @Test
-  void aFiringKeepsItsIdWhenOthersHaveReplacedIt() {
-    fires(START);
-    chooses(null, "first");
-    story.pass(2 * MINUTE);
-    fires(START + MINUTE);
-    page(START + 2 * MINUTE);
-    story.failOver();
-
-    assertThat(chooses(null, "other").chosenEarlier(START)).isEqualTo("first");
-    story.ask(new Request.AlertResolved(ALERT, START + 2 * MINUTE));
-    assertThat(fires(START).chosen()).isEqualTo("first");
-  }
-
-  @Test
-  void itsRetryDoesNotCountAsAnsweredWithTheFiringThatItWasHeardUnder() {
-    fires(START);
-    chooses(null, "first");
-    story.pass(2 * MINUTE);
-    page(START + MINUTE);
-    fires(START);
-
-    assertThat(fires(START + 2 * MINUTE).earlierStarts()).containsExactly(START + MINUTE);
-  }
-
-  @Test
-  void norDoesItsEndCountAsThatFirings() {
-    fires(START);
-    chooses(null, "first");
-    story.pass(3 * MINUTE);
-    page(START + MINUTE);
-    fires(START + MINUTE, START + 3 * MINUTE);
-    fires(START, START);
-
-    story.ask(new Request.AlertResolved(ALERT, START));
-
-    assertThat(fires(START + 2 * MINUTE).response()).as("a restart").isEqualTo(PAGED);
-  }
-
-  @Test
-  void anEarlierStartDoesNotInheritTheIdOfTheFiringThatItWasHeardUnder() {
-    fires(START);
-    chooses(null, "first");
-    fires(START - MINUTE);
-    story.pass(MINUTE);
-
-    assertThat(fires(START + MINUTE).earlierChoices())
-        .containsExactly(new Firing.Choice(START, "first"));
-  }
-
-  @Test
-  void aFiringThatHadItsWorkflowAndWasReplacedChoosesNoOther() {
-    page(START);
-    story.pass(MINUTE);
-    fires(START + MINUTE);
-
-    assertThat(chooses(null, "late").earlierChoices()).isNull();
-  }
-
-  @Test
-  @KnownBug("F519")
-  void aResolvedNoticeLeavesWhatTheSendersClockHasProved() {
-    seenForFiveMinutesAndResolved(0);
-
-    assertThat(fires(START + 3 * MINUTE, START + 5 * MINUTE).response()).isEqualTo(PAGED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, MINUTE / 2})
-  void aRelapseRightAfterThatPagesThoughThatClockWasAhead(long ahead) {
-    seenForFiveMinutesAndResolved(ahead);
-
-    assertThat(fires(START + 5 * MINUTE, START + 5 * MINUTE).response()).isNull();
-  }
-
-  @Test
-  @KnownBug("F520")
-  void aRelapseUnderTheOldStartTimePages() {
-    seenForFiveMinutesAndResolved(0);
-    story.pass(10 * MINUTE);
-
-    assertThat(fires(START, START + 15 * MINUTE).response()).isNull();
-  }
-
-  private void seenForFiveMinutesAndResolved(long ahead) {
-    page(START);
-    story.pass(5 * MINUTE);
-    fires(START, START + 5 * MINUTE + ahead);
-    story.ask(new Request.AlertResolved(ALERT, START));
-    story.failOver();
-  }
-
-  @Test
-  @KnownBug("F78")
-  void thePeerOfAPairOfServersMayHaveSeenItLater() {
-    page(START);
-    fires(START, START);
-    story.pass(7000);
-
-    assertThat(fires(START + 7000, START + 7000).response()).isEqualTo(PAGED);
-  }
-
-  @Test
   void lateWordOfAFailureDoesNotHideTheWorkflowThatFollowed() {
     var next = new Firing.Response("s", "s.c6.1", Status.RUNNING);
-    page(START);
+    fires(START, null);
     chooses(PAGED.workflow(), next.workflow());
     story.ask(new Request.AlertAnswered(ALERT, START, next));
 
     var failed = new Firing.Response(PAGED.runbook(), PAGED.workflow(), Status.FAILED);
     story.ask(new Request.AlertAnswered(ALERT, START, failed));
 
-    assertThat(fires(START).response()).isEqualTo(next);
+    assertThat(heard(START).response()).isEqualTo(next);
+  }
+
+  @Test
+  void anEndThatIsHeardDuringAnUpgradeIsStoredAsTheThirdFormatAndHoldsAfterIt() {
+    story.stage.format = Formats.THIRD;
+    fires(START, null);
+    story.pass(5 * MINUTE);
+    fires(START, START + 5 * MINUTE);
+    resolves(START, null);
+    assertThat(requireNonNull(story.store().firing(ALERT)).endsAt()).isNull();
+    story.stage.format = Formats.FOURTH;
+    story.failOver();
+
+    assertThat(fires(START + MINUTE, null)).isEqualTo(Answer.ASK_AGAIN);
+    story.pass(MINUTE);
+    assertThat(fires(START, START + 6 * MINUTE)).isEqualTo(Answer.PAGE);
+  }
+
+  @Test
+  void everyStartTimeOfAnOpenFiringOfTheLastReleaseStaysARepeat() {
+    storedByTheLastRelease(START - 12 * MINUTE);
+
+    assertThat(fires(START - 9 * MINUTE, null)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START - 7 * MINUTE, null)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START - 30 * MINUTE, null)).isEqualTo(Answer.REPEAT);
+    assertThat(fires(START - 6 * MINUTE, null)).isEqualTo(Answer.PAGE);
+  }
+
+  @Test
+  void oneThatItHadSeenResolvedPagesForARelapseAndNotForACopy() {
+    storedByTheLastRelease(Firing.RESOLVED);
+    story.pass(10 * MINUTE);
+
+    assertThat(fires(START - 10 * MINUTE, START - 1000)).isEqualTo(Answer.ASK_AGAIN);
+    assertThat(fires(START - 10 * MINUTE, START + 10 * MINUTE)).isEqualTo(Answer.PAGE);
+  }
+
+  private void storedByTheLastRelease(long lastedUntil) {
+    long began = START - 10 * MINUTE;
+    var firing =
+        new Firing(
+            ALERT,
+            began,
+            began + MINUTE,
+            lastedUntil,
+            began,
+            START,
+            PAGED,
+            List.of(began + 3 * MINUTE),
+            List.of(START - 30 * MINUTE),
+            null,
+            null,
+            null,
+            null);
+    story.store().apply(new Batch(List.of(new Fact.FiringChanged(firing))));
+  }
+
+  /** Returns its end. */
+  private long seenForFiveMinutesAndResolved() {
+    long end = START + 5 * MINUTE;
+    fires(START, START);
+    story.pass(5 * MINUTE);
+    fires(START, end);
+    resolves(START, end);
+    story.failOver();
+    return end;
+  }
+
+  private Answer fires(long startsAt, @Nullable Long seenAt) {
+    if (!(story.ask(new Request.AlertFires(ALERT, startsAt, seenAt)) instanceof Reply.Heard told)) {
+      return Answer.ASK_AGAIN;
+    }
+    Firing firing = requireNonNull(told.firing());
+    if (firing.response() != null) {
+      return Answer.REPEAT;
+    }
+    story.ask(new Request.AlertAnswered(ALERT, firing.startsAt(), PAGED));
+    return Answer.PAGE;
+  }
+
+  /** A delivery whose workflow is refused. */
+  private Firing heard(long startsAt) {
+    return firingIn(story.ask(new Request.AlertFires(ALERT, startsAt, null)));
+  }
+
+  private void resolves(long startsAt, @Nullable Long endsAt) {
+    story.ask(new Request.AlertResolved(ALERT, startsAt, endsAt));
   }
 
   private Firing chooses(@Nullable String after, String id) {
-    var heard = (Reply.Heard) story.ask(new Request.AlertChooses(ALERT, START, after, id));
-    return requireNonNull(heard.firing());
+    return firingIn(story.ask(new Request.AlertChooses(ALERT, START, after, id)));
   }
 
-  private void page(long startsAt) {
-    assertThat(fires(startsAt).response()).isNull();
-    story.ask(new Request.AlertAnswered(ALERT, startsAt, PAGED));
-  }
-
-  private Firing fires(long startsAt) {
-    var heard = (Reply.Heard) story.ask(new Request.AlertFires(ALERT, startsAt, MAX_AGE));
-    return requireNonNull(heard.firing());
-  }
-
-  private Firing fires(long startsAt, long seenAt) {
-    var heard = (Reply.Heard) story.ask(new Request.AlertFires(ALERT, startsAt, MAX_AGE, seenAt));
-    return requireNonNull(heard.firing());
+  private static Firing firingIn(Reply reply) {
+    return requireNonNull(((Reply.Heard) reply).firing());
   }
 }
