@@ -125,16 +125,12 @@ final class Node implements Coordinator {
 
   @Override
   public CompletableFuture<Verdict> removeCoordinator(String id, String command) {
-    return parts.metadata.propose(new Proposal.Remove(id, ifKnownToAll(command)));
+    return parts.metadata.propose(new Proposal.Remove(id, command));
   }
 
   @Override
   public CompletableFuture<Verdict> readmitCoordinator(String id, String command) {
-    return parts.metadata.propose(new Proposal.Readmit(id, ifKnownToAll(command)));
-  }
-
-  private @Nullable String ifKnownToAll(String command) {
-    return format() >= Formats.THIRD ? command : null;
+    return parts.metadata.propose(new Proposal.Readmit(id, command));
   }
 
   @Override

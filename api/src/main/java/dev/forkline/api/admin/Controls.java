@@ -99,14 +99,7 @@ public record Controls(Level.Kind kind) {
     if (query.has(IF_HELD_AT)) {
       expected = query.text(IF_HELD_AT).equals("none") ? 0 : query.epochMillis(IF_HELD_AT);
     }
-    if (expected != null && exchange.coordinator().format() < Formats.THIRD) {
-      // An older replica could not compare it, so this node does.
-      String surprise = Hold.unlike(expected, level(exchange), exchange.catalog().holds());
-      if (surprise != null) {
-        throw new ProblemException(409, surprise);
-      }
-      expected = null;
-    }
+    
     exchange.changes().make(change, expected);
     return list(exchange);
   }

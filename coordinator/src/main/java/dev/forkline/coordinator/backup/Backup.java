@@ -129,15 +129,12 @@ public final class Backup {
     int files = cut.checkpoints().stream().mapToInt(taken -> taken.files().size()).sum();
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
     Metadata whole = cut.metadata();
-    boolean apart = whole.format() >= Formats.SECOND;
-    Metadata listed = apart ? whole.withNamespaces(Map.of()) : whole;
-    zip.write(Codec.encode(Manifest.of(cut.at(), apart ? files + 1 : files, token, listed)));
+    Metadata listed = whole.withNamespaces(Map.of());
+    zip.write(Codec.encode(Manifest.of(cut.at(), files + 1, token, listed)));
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
-    if (apart) {
-      zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
-      whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
-    }
+    zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
+whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
     for (Checkpoints.Taken taken : cut.checkpoints()) {
       for (var file : taken.files().entrySet()) {
         zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));

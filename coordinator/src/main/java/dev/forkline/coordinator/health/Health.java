@@ -143,7 +143,7 @@ public final class Health implements AutoCloseable {
     excusesDelay = illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
   }
 
-  /** Every node must read {@link Formats#SECOND}. */
+  
   public void tell() {
     peers.broadcast(VITALS, finding.vitals());
   }

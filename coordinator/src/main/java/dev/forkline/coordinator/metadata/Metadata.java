@@ -8,6 +8,7 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.NamesFormat;
 import dev.forkline.core.codec.Since;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,8 @@ public record Metadata(
     long version,
     Topology topology,
     CatalogState catalog,
-    @Since(Formats.SECOND) @Nullable Integer raisedFormat,
-    @Since(Formats.THIRD) @Nullable String lineage) {
+    @Since(Formats.SECOND) @NamesFormat @Nullable Integer raisedFormat,
+ @Since(Formats.THIRD) @Nullable String lineage) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {

@@ -95,7 +95,7 @@ public final class MetadataCopy implements AutoCloseable {
         return CompletableFuture.completedFuture(early.get());
       }
     }
-    return Proposer.propose(peers, proposal, catalog.format());
+    return Proposer.propose(peers, proposal);
   }
 
   @Override

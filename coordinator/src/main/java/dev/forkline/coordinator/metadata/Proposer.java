@@ -16,8 +16,8 @@ final class Proposer {
 
   private Proposer() {}
 
-  static CompletableFuture<Verdict> propose(Peers peers, Proposal proposal, int format) {
-    var tries = new Tries(format);
+  static CompletableFuture<Verdict> propose(Peers peers, Proposal proposal) {
+    var tries = new Tries();
     return ask(peers, proposal, tries)
         .thenCompose(
             verdict -> {
@@ -28,9 +28,9 @@ final class Proposer {
                 throw new UnavailableException(
                     "The metadata leader was lost for a moment, so this may take effect or have done so.");
               }
-              // The stray try may reach an older node, or a later leader, which would not drop it.
+              // The stray try may reach a later leader, which would not drop it.
               return proposal instanceof Proposal.Edit(var command)
-                  ? ask(peers, new Proposal.Edit(command.receipt(null)), new Tries(format))
+                  ? ask(peers, new Proposal.Edit(command.receipt(null)), new Tries())
                       .thenApply(noted -> noted instanceof Verdict.Accepted ? verdict : noted)
                   : completedFuture(verdict);
             });

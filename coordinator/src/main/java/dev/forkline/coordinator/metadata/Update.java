@@ -3,6 +3,7 @@ package dev.forkline.coordinator.metadata;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.NamesFormat;
 import dev.forkline.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,12 @@ sealed interface Update {
   record Edited(Command command) implements Update {}
 
   /**
-   * @param third stops a node of the second format, to which the number alone is readable
+   * @param third is part of the third format, and says nothing more than the number
    */
   @Since(Formats.SECOND)
-  record FormatRaised(int format, @Since(Formats.THIRD) @Nullable Boolean third) implements Update {
+  record FormatRaised(@NamesFormat int format, @Since(Formats.THIRD) @Nullable Boolean third) implements Update {
     static FormatRaised to(int format) {
-      return new FormatRaised(format, format >= Formats.THIRD ? true : null);
+      return new FormatRaised(format, true);
     }
   }
 

@@ -114,7 +114,7 @@ public final class Mesh implements Peers, Link.Handler {
     claimWatcher.accept(process, Map.copyOf(leads));
   }
 
-  /** Looks for a way round each broken link. Every node must read {@link Formats#SECOND}. */
+  /** Looks for a way round each broken link.  */
   public void findDetours() {
     detours.search(members.stream().filter(id -> !id.equals(self())).toList(), this::nextBeat);
   }

@@ -15,14 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Tries {
   private static final AtomicLong NUMBERS = new AtomicLong();
 
-  private final boolean named;
+  
   private final Set<Long> unanswered = ConcurrentHashMap.newKeySet();
   private final AtomicInteger count = new AtomicInteger();
 
-  /** {@code format} is the cluster's. */
-  public Tries(int format) {
-    named = format >= Formats.THIRD;
-  }
+  
 
   /** Whether a try may have taken effect before the one that was answered. */
   public boolean wereSeveral() {
@@ -60,8 +57,7 @@ public final class Tries {
 
   Frame.Ask frame(long number, long id, String question, byte[] body) {
     List<Long> earlier = unanswered.stream().filter(other -> other < number).toList();
-    return named
-        ? new Frame.Ask(id, question, body, number, earlier.isEmpty() ? null : earlier)
-        : new Frame.Ask(id, question, body, null, null);
+    return new Frame.Ask(id, question, body, number, earlier.isEmpty() ? null : earlier)
+        ;
   }
 }

@@ -31,10 +31,10 @@ public final class Placement {
   private final List<String> available;
   private final Map<String, Integer> load = new HashMap<>();
 
-  private final boolean mayOutgrowShards;
+  
 
-  private Placement(Topology topology, Collection<String> healthy, boolean mayOutgrowShards) {
-    this.mayOutgrowShards = mayOutgrowShards;
+  private Placement(Topology topology, Collection<String> healthy) {
+    
     this.topology = topology;
     available = topology.staying().stream().filter(healthy::contains).toList();
     topology.groups().entrySet().stream()
@@ -51,19 +51,14 @@ public final class Placement {
   /** The same, where some coordinators have been away so long that they are to be replaced. */
   public static Topology next(
       Topology topology, Collection<String> healthy, Collection<String> dead) {
-    return next(topology, healthy, dead, Formats.NEWEST);
-  }
-
-  /** The same, with only the moves that every release of the cluster's format can live with. */
-  public static Topology next(
-      Topology topology, Collection<String> healthy, Collection<String> dead, int format) {
+    
     Topology next = topology;
     for (int group : topology.groups().keySet()) {
       if (group != Topology.METADATA && topology.isToSpread()) {
         continue; // So a shard on another node proves to a founder that it is alone no more.
       }
       Assignment now = next.group(group);
-      var placement = new Placement(next, healthy, format >= Formats.SECOND);
+      var placement = new Placement(next, healthy);
       // A move to a coordinator that then died, or was removed, may never end.
       boolean free = now.moving() ? hasRemovedMember(next, now) : moves(next) < MAX_MOVES;
       List<String> better = free ? placement.improve(group) : null;
@@ -82,7 +77,7 @@ public final class Placement {
     Topology topology = empty;
     for (int i = 0; i <= empty.shards(); i++) {
       int group = i < empty.shards() ? i : Topology.METADATA;
-      var placement = new Placement(topology, all, true);
+      var placement = new Placement(topology, all);
       List<String> members = List.of();
       while (members.size() < Math.min(empty.replicas(), all.size())) {
         members = requireNonNull(placement.grow(group, members, empty.replicas()));
@@ -131,9 +126,7 @@ public final class Placement {
     }
     if (members.size() < wanted) {
       // Four replicas survive no more than three, so it starts only if it can end.
-      // The first release would take five for the number of each shard's, and remove no
-      // coordinator.
-      return available.size() < wanted || !mayOutgrowShards ? null : growSafely(group, members);
+      return available.size() < wanted ? null : growSafely(group, members);
     }
     if (members.size() > wanted) {
       return without(

@@ -59,12 +59,11 @@ public final class Listing implements AutoCloseable {
                     scans));
   }
 
-  /** An older node would show a message that is left out as it is. */
+  
   private Page page(List<Summary> rows) {
     return new Page(
-        metadata.catalog().format() >= Formats.THIRD
-            ? Abridging.of(rows, metadata.requireTopology().shards())
-            : rows);
+        Abridging.of(rows, metadata.requireTopology().shards())
+            );
   }
 
   /** A deleted namespace's history stays in the stores until it expires. */
@@ -79,20 +78,11 @@ public final class Listing implements AutoCloseable {
   }
 
   private CompletableFuture<List<Page>> pages(Span span, int shards, long patienceMillis) {
-    // A leader of the first format takes one namespace at a time.
-    List<Span> parts =
-        metadata.catalog().format() >= Formats.SECOND || !span.isEverywhere()
-            ? List.of(span)
-            : metadata.catalog().state().namespaces().keySet().stream()
-                .map(span::in)
-                .map(Span::of)
-                .toList();
+    
     var pages = new ArrayList<CompletableFuture<Page>>();
     for (int shard = 0; shard < shards; shard++) {
-      for (Span part : parts) {
-        var ask = Ask.of(shard, part);
-        pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
-      }
+      var ask = Ask.of(shard, span);
+pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
     }
     return Futures.all(pages);
   }

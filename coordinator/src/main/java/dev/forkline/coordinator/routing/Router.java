@@ -79,7 +79,7 @@ public final class Router {
       return forward(shard, submit, patienceMillis);
     }
     if (!(request instanceof Request.Get || request instanceof Request.Look)) {
-      return change(peers, metadata.catalog().format(), shard, request, patienceMillis);
+      return change(peers,  shard, request, patienceMillis);
     }
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
       return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
@@ -93,7 +93,7 @@ public final class Router {
   private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
     CompletableFuture<Reply> asked =
-        change(peers, metadata.catalog().format(), shard, marked, patienceMillis);
+        change(peers,  shard, marked, patienceMillis);
     asked.thenAccept(
         reply -> {
           if (reply instanceof Reply.Found) {
@@ -116,8 +116,8 @@ public final class Router {
 
   /** A refusal is passed on only if none of our own tries has taken effect, or still can. */
   static CompletableFuture<Reply> change(
-      Peers peers, int format, int shard, Request request, long patienceMillis) {
-    var tries = new Tries(format);
+      Peers peers,  int shard, Request request, long patienceMillis) {
+    var tries = new Tries();
     CompletableFuture<Reply> asked =
         peers.askLeaderToChange(shard, Shards.REQUEST, request, tries, patienceMillis);
     CompletableFuture<Reply> sure = asked.thenApply(reply -> unlessInDoubt(reply, request, tries));

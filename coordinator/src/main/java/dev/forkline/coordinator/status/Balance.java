@@ -12,10 +12,10 @@ final class Balance {
 
   static boolean isReached(
       Topology topology,
-      int format,
+      
       List<ClusterStatus.Group> shards,
       Map<String, NodeStatus> accounts) {
-    return Placement.next(topology, accounts.keySet(), List.of(), format).equals(topology)
+    return Placement.next(topology, accounts.keySet(), List.of()).equals(topology)
         && topology.groups().values().stream().noneMatch(Assignment::moving)
         && shards.stream().allMatch(s -> isSettled(s, topology.group(s.group()), accounts));
   }

@@ -43,7 +43,7 @@ public final class Survey {
     List<ClusterStatus.Group> shards = List.copyOf(described.values());
     return new ClusterStatus(
         topology == null ? null : topology.clusterId(),
-        copy != null && Balance.isReached(copy.topology(), copy.format(), shards, accounts),
+        copy != null && Balance.isReached(copy.topology(), shards, accounts),
         contacts.values().stream()
             .map(c -> new ClusterStatus.Node(c, removed.contains(c.id()), accounts.get(c.id())))
             .toList(),

@@ -34,11 +34,10 @@ class LateProposalsTest {
     trio.deliver();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.SECOND, Formats.THIRD})
-  void oneThatChangedNothingDoesNotUndoALaterChange(int format) {
+  @Test
+  void oneThatChangedNothingDoesNotUndoALaterChange() {
     var strict = new NamespaceQuota(1, null);
-    assertThat(acrossACut(quota(NamespaceQuota.NONE), format))
+    assertThat(acrossACut(quota(NamespaceQuota.NONE)))
         .isCompleted()
         .isNotCompletedExceptionally();
     serve(quota(strict));
@@ -53,7 +52,7 @@ class LateProposalsTest {
 
   @Test
   void oneThatHasNoIdIsServedOnce() {
-    assertThat(acrossACut(new Proposal.Remove("c", null), Formats.THIRD)).isCompleted();
+    assertThat(acrossACut(new Proposal.Remove("c", null))).isCompleted();
 
     trio.mendAllAndCatchUp();
 
@@ -64,16 +63,16 @@ class LateProposalsTest {
   void aRefusalIsNotPassedOnWhileTheFirstTryMayYetSucceed() {
     var early = Command.of(Token.ROOT, 0, new Change.DeleteTool(Namespace.DEFAULT, "page"));
 
-    assertThat(acrossACut(new Proposal.Edit(early), Formats.SECOND)).isCompletedExceptionally();
+    assertThat(acrossACut(new Proposal.Edit(early))).isCompletedExceptionally();
     assertThat(
-            trio.await(Proposer.propose(trio.mesh("a"), new Proposal.Edit(early), Formats.SECOND))
+            trio.await(Proposer.propose(trio.mesh("a"), new Proposal.Edit(early)))
                 .join())
         .isInstanceOf(Verdict.Refused.class);
   }
 
-  private CompletableFuture<Verdict> acrossACut(Proposal proposal, int format) {
+  private CompletableFuture<Verdict> acrossACut(Proposal proposal) {
     trio.cut("a", "b");
-    CompletableFuture<Verdict> verdict = Proposer.propose(trio.mesh("a"), proposal, format);
+    CompletableFuture<Verdict> verdict = Proposer.propose(trio.mesh("a"), proposal);
     trio.pulse(50);
     return trio.await(verdict);
   }

@@ -176,21 +176,6 @@ class PlacementTest {
         .containsExactlyInAnyOrder("c0", "c1", "c5");
   }
 
-  @Test
-  void theMetadataGroupStaysAtThreeWhileTheFirstReleaseMayComeBack() {
-    Topology five = found(3, 1, 3).with(contact(3, 1)).with(contact(4, 1));
-    for (int format : new int[] {Formats.FIRST, Formats.SECOND}) {
-      for (int round = 0; round < 100; round++) {
-        five = Placement.next(five, five.staying(), List.of(), format);
-        for (int group : five.groups().keySet()) {
-          five = five.arrived(group, five.group(group).moves());
-        }
-      }
-
-      assertThat(five.group(Topology.METADATA).members()).hasSize(format == Formats.FIRST ? 3 : 5);
-    }
-  }
-
   private static Topology settle(Topology start, List<String> healthy) {
     return settle(start, healthy, List.of());
   }

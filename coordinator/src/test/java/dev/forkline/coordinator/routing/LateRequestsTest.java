@@ -41,6 +41,6 @@ class LateRequestsTest {
 
   private CompletableFuture<Reply> resume() {
     var request = new Request.Resume(new WorkflowKey("default", "w"), "ana");
-    return Router.change(trio.mesh("a"), Formats.SECOND, SHARD, request, 60_000);
+    return Router.change(trio.mesh("a"),  SHARD, request, 60_000);
   }
 }

@@ -71,7 +71,7 @@ final class Labelling extends BeanSerializerModifier {
   @SuppressWarnings("unchecked") // Jackson gives a serializer only values of its own type.
   private static JsonSerializer<?> watch(Class<?> type, JsonSerializer<?> plain) {
     List<Field> added =
-        Arrays.stream(type.getDeclaredFields()).filter(f -> since(f) > Formats.FIRST).toList();
+        Arrays.stream(type.getDeclaredFields()).filter(f -> since(f) > Formats.FIRST || f.isAnnotationPresent(NamesFormat.class)).toList();
     added.forEach(field -> field.setAccessible(true));
     return added.isEmpty() && since(type) == Formats.FIRST
         ? plain
@@ -124,15 +124,18 @@ final class Labelling extends BeanSerializerModifier {
       var output = (Output) out.getOutputTarget();
       output.format = Math.max(output.format, typeFormat);
       for (Field field : added) {
-        if (uses(value, field)) {
-          output.format = Math.max(output.format, since(field));
-        }
-      }
+        output.format = Math.max(output.format, neededBy(value, field));
+ }
     }
 
-    private static boolean uses(Object value, Field field) {
+    private static int neededBy(Object value, Field field) {
       try {
-        return field.isEnumConstant() ? value.equals(field.get(null)) : field.get(value) != null;
+        Object held = field.get(value);
+        if (held instanceof Integer named && field.isAnnotationPresent(NamesFormat.class)) {
+          return named;
+        }
+        boolean used = field.isEnumConstant() ? value.equals(held) : held != null;
+        return used ? since(field) : Formats.FIRST;
       } catch (IllegalAccessException e) {
         throw new IllegalStateException(e);
       }

@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a leader's batch into the one that is logged, from the second format on. Large values leave
+ * Turns a leader's batch into the one that is logged. Large values leave
  * their records, and steps are encoded as every replica will store them.
  */
 public final class BatchPacker {

@@ -37,13 +37,13 @@ final class Learning {
       @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
 
   private final Predictor predictor;
-  private final IntSupplier format;
+  
   final TrackRecords records;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
 
-  Learning(Predictor predictor, LessonArchive archive, IntSupplier format) {
-    this.format = format;
+  Learning(Predictor predictor, LessonArchive archive) {
+    
     this.predictor = predictor;
     records = new TrackRecords(predictor, archive);
   }
@@ -104,7 +104,7 @@ final class Learning {
       news.clear();
       newsCount = 0;
     }
-    return lessons.isEmpty() ? null : News.encode(lessons, format.getAsInt());
+    return lessons.isEmpty() ? null : News.encode(lessons);
   }
 
   void absorb(byte[] gossip) {
@@ -128,7 +128,7 @@ final class Learning {
         new Saved(
             all.stream().map(TrackRecord::save).toList(),
             predictor.save(),
-            format.getAsInt() < Formats.SECOND ? null : hedges(all)));
+            hedges(all)));
   }
 
   private static List<Lesson.Hedged> hedges(List<TrackRecord> records) {

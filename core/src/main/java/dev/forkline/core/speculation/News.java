@@ -26,7 +26,7 @@ record News(
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final TypeReference<List<Lesson.Answered>> ANSWERS = new TypeReference<>() {};
 
-  static byte[] encode(List<Lesson> lessons, int format) {
+  static byte[] encode(List<Lesson> lessons) {
     var answers = new ArrayList<Lesson.Answered>();
     var times = new ArrayList<Lesson.Timed>();
     var hedges = new ArrayList<Lesson.Hedged>();
@@ -40,7 +40,7 @@ record News(
     try {
       return Codec.encode(
           new News(
-              JSON.writeValueAsBytes(answers), times, format < Formats.SECOND ? null : hedges));
+              JSON.writeValueAsBytes(answers), times, hedges));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

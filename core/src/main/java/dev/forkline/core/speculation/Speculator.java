@@ -31,7 +31,7 @@ public final class Speculator implements Planner {
 
   public Speculator(Catalog catalog, Predictor predictor, Tactics tactics, LessonArchive archive) {
     this.catalog = catalog;
-    this.learning = new Learning(predictor, archive, catalog::format);
+    this.learning = new Learning(predictor, archive);
     this.tactics = tactics;
   }
 

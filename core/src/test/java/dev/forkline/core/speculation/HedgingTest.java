@@ -129,15 +129,4 @@ class HedgingTest {
     assertThat(hedgedAtStart(peer, "a")).isGreaterThan(4);
     assertThat(hedgedAtStart(restarted, "a")).isGreaterThan(4);
   }
-
-  @Test
-  void whatIsSentAndSavedStaysInTheFirstFormatUntilTheClusterHasLeftIt() {
-    Drill drill = chain().train(50).takes("a", stallsOnce()).train(1);
-    drill.format = Formats.FIRST;
-
-    assertThat(requireNonNull(drill.planner.gossip())[0]).isEqualTo((byte) Formats.FIRST);
-    assertThat(drill.planner.save()[0]).isEqualTo((byte) Formats.FIRST);
-    drill.format = Formats.SECOND;
-    assertThat(drill.planner.save()[0]).isEqualTo((byte) Formats.SECOND);
-  }
 }

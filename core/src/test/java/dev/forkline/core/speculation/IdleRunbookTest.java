@@ -69,7 +69,7 @@ class IdleRunbookTest implements LessonArchive {
     for (int i = 0; i < TrackRecords.KEPT_IDLE; i++) {
       others.add(new Lesson.Timed("others", "r" + i, "a", 100));
     }
-    drill.planner.absorb(News.encode(others, drill.format()), 0);
+    drill.planner.absorb(News.encode(others), 0);
     isHome = wasHome;
     drill.planner.archiveIdle();
     drill.planner.archiveIdle();
