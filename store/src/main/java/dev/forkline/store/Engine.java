@@ -50,7 +50,8 @@ final class Engine implements AutoCloseable {
     // take a new name in /tmp, and each kill would leak one.
     NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
-    cache = own(new LRUCache(CACHE_BYTES));
+    DecimalPoint.useInNativeCode();
+cache = own(new LRUCache(CACHE_BYTES));
     options = own(databaseOptions());
     unlogged = own(new WriteOptions().setDisableWAL(true));
     families = Arrays.stream(Family.values()).map(this::describe).toList();
