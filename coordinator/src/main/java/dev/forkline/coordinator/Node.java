@@ -11,7 +11,6 @@ import dev.forkline.coordinator.status.ClusterStatus;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.coordinator.status.Survey;
 import dev.forkline.coordinator.workers.ReplyIntake;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.ToolStatistics;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;

@@ -51,7 +51,7 @@ final class Engine implements AutoCloseable {
     NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
     RocksDB.loadLibrary();
     DecimalPoint.useInNativeCode();
-cache = own(new LRUCache(CACHE_BYTES));
+    cache = own(new LRUCache(CACHE_BYTES));
     options = own(databaseOptions());
     unlogged = own(new WriteOptions().setDisableWAL(true));
     families = Arrays.stream(Family.values()).map(this::describe).toList();

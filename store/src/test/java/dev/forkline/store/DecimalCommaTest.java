@@ -14,7 +14,8 @@ import org.rocksdb.RocksDB;
 class DecimalCommaTest {
   @Test
   void aFractionReachesRocksDbInAGermanLocale(@TempDir Path directory) throws Exception {
-    var locale = new ProcessBuilder("localedef", "-i", "de_DE", "-f", "UTF-8", directory + "/de_DE.UTF-8");
+    var locale =
+        new ProcessBuilder("localedef", "-i", "de_DE", "-f", "UTF-8", directory + "/de_DE.UTF-8");
     assertThat(locale.start().waitFor()).isZero();
     var java =
         new ProcessBuilder(

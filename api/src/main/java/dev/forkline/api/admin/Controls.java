@@ -4,12 +4,9 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
-import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.Change;
-import dev.forkline.coordinator.catalog.Hold;
 import dev.forkline.coordinator.catalog.Level;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import java.time.Instant;
 import java.util.List;
@@ -99,7 +96,7 @@ public record Controls(Level.Kind kind) {
     if (query.has(IF_HELD_AT)) {
       expected = query.text(IF_HELD_AT).equals("none") ? 0 : query.epochMillis(IF_HELD_AT);
     }
-    
+
     exchange.changes().make(change, expected);
     return list(exchange);
   }

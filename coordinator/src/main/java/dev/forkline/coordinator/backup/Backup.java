@@ -10,7 +10,6 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.Question;
 import dev.forkline.coordinator.peers.UnavailableException;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -134,7 +133,7 @@ public final class Backup {
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
     zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));
-whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
+    whole.catalog().volumes().writeTo(new BufferedOutputStream(zip), copy.shelf());
     for (Checkpoints.Taken taken : cut.checkpoints()) {
       for (var file : taken.files().entrySet()) {
         zip.putNextEntry(new ZipEntry("shard-" + taken.shard() + "/" + file.getKey()));

@@ -84,7 +84,7 @@ public final class NamespaceDeletion {
 
   /** {@code by} is the name of the token that asks, and {@code id} that of the last command. */
   public CompletableFuture<Verdict> delete(String namespace, String by, String id) {
-    
+
     CatalogState catalog = metadata.catalog().state();
     if (catalog.removalsSoFar().deleted().contains(namespace)) {
       // It can never exist again, so this is a repeat whose first answer was lost.

@@ -143,7 +143,6 @@ public final class Health implements AutoCloseable {
     excusesDelay = illness.isSettingIn() || (warming && diagnosis.anyHasRoom());
   }
 
-  
   public void tell() {
     peers.broadcast(VITALS, finding.vitals());
   }

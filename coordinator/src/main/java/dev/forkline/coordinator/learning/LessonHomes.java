@@ -78,11 +78,11 @@ public final class LessonHomes implements LessonArchive, AutoCloseable {
 
   @Override
   public void fetch(String namespace, String runbook) {
-    
-      ranked(peers.live(), namespace)
-          .filter(node -> !node.equals(peers.self()))
-          .findFirst()
-          .ifPresent(node -> ask(node, new OfRunbook(namespace, runbook)));
+
+    ranked(peers.live(), namespace)
+        .filter(node -> !node.equals(peers.self()))
+        .findFirst()
+        .ifPresent(node -> ask(node, new OfRunbook(namespace, runbook)));
   }
 
   private void ask(String node, OfRunbook wanted) {

@@ -26,7 +26,7 @@ public record Metadata(
     Topology topology,
     CatalogState catalog,
     @Since(Formats.SECOND) @NamesFormat @Nullable Integer raisedFormat,
- @Since(Formats.THIRD) @Nullable String lineage) {
+    @Since(Formats.THIRD) @Nullable String lineage) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {

@@ -21,7 +21,8 @@ sealed interface Update {
    * @param third is part of the third format, and says nothing more than the number
    */
   @Since(Formats.SECOND)
-  record FormatRaised(@NamesFormat int format, @Since(Formats.THIRD) @Nullable Boolean third) implements Update {
+  record FormatRaised(@NamesFormat int format, @Since(Formats.THIRD) @Nullable Boolean third)
+      implements Update {
     static FormatRaised to(int format) {
       return new FormatRaised(format, true);
     }

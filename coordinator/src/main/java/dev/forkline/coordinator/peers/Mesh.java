@@ -7,7 +7,6 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.placement.Contact;
 import dev.forkline.coordinator.placement.Topology;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.Room;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Network;
@@ -114,7 +113,7 @@ public final class Mesh implements Peers, Link.Handler {
     claimWatcher.accept(process, Map.copyOf(leads));
   }
 
-  /** Looks for a way round each broken link.  */
+  /** Looks for a way round each broken link. */
   public void findDetours() {
     detours.search(members.stream().filter(id -> !id.equals(self())).toList(), this::nextBeat);
   }

@@ -1,6 +1,5 @@
 package dev.forkline.coordinator.peers;
 
-import dev.forkline.core.codec.Formats;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Tries {
   private static final AtomicLong NUMBERS = new AtomicLong();
 
-  
   private final Set<Long> unanswered = ConcurrentHashMap.newKeySet();
   private final AtomicInteger count = new AtomicInteger();
-
-  
 
   /** Whether a try may have taken effect before the one that was answered. */
   public boolean wereSeveral() {
@@ -57,7 +53,6 @@ public final class Tries {
 
   Frame.Ask frame(long number, long id, String question, byte[] body) {
     List<Long> earlier = unanswered.stream().filter(other -> other < number).toList();
-    return new Frame.Ask(id, question, body, number, earlier.isEmpty() ? null : earlier)
-        ;
+    return new Frame.Ask(id, question, body, number, earlier.isEmpty() ? null : earlier);
   }
 }

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Sharding;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,10 +30,8 @@ public final class Placement {
   private final List<String> available;
   private final Map<String, Integer> load = new HashMap<>();
 
-  
-
   private Placement(Topology topology, Collection<String> healthy) {
-    
+
     this.topology = topology;
     available = topology.staying().stream().filter(healthy::contains).toList();
     topology.groups().entrySet().stream()
@@ -51,7 +48,7 @@ public final class Placement {
   /** The same, where some coordinators have been away so long that they are to be replaced. */
   public static Topology next(
       Topology topology, Collection<String> healthy, Collection<String> dead) {
-    
+
     Topology next = topology;
     for (int group : topology.groups().keySet()) {
       if (group != Topology.METADATA && topology.isToSpread()) {

@@ -59,11 +59,8 @@ public final class Listing implements AutoCloseable {
                     scans));
   }
 
-  
   private Page page(List<Summary> rows) {
-    return new Page(
-        Abridging.of(rows, metadata.requireTopology().shards())
-            );
+    return new Page(Abridging.of(rows, metadata.requireTopology().shards()));
   }
 
   /** A deleted namespace's history stays in the stores until it expires. */
@@ -78,11 +75,11 @@ public final class Listing implements AutoCloseable {
   }
 
   private CompletableFuture<List<Page>> pages(Span span, int shards, long patienceMillis) {
-    
+
     var pages = new ArrayList<CompletableFuture<Page>>();
     for (int shard = 0; shard < shards; shard++) {
       var ask = Ask.of(shard, span);
-pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
+      pages.add(peers.askLeader(shard, LIST, () -> ask, 0, patienceMillis));
     }
     return Futures.all(pages);
   }

@@ -79,7 +79,7 @@ public final class Router {
       return forward(shard, submit, patienceMillis);
     }
     if (!(request instanceof Request.Get || request instanceof Request.Look)) {
-      return change(peers,  shard, request, patienceMillis);
+      return change(peers, shard, request, patienceMillis);
     }
     if (!(request instanceof Request.Get get) || get.waitMillis() == 0) {
       return peers.askLeader(shard, Shards.REQUEST, () -> request, 0, patienceMillis);
@@ -92,8 +92,7 @@ public final class Router {
   /** Our own second try may find what the first has made. To the client, that is no repeat. */
   private CompletableFuture<Reply> forward(int shard, Request.Submit submit, long patienceMillis) {
     Request.Submit marked = submit.withTicket(ThreadLocalRandom.current().nextLong());
-    CompletableFuture<Reply> asked =
-        change(peers,  shard, marked, patienceMillis);
+    CompletableFuture<Reply> asked = change(peers, shard, marked, patienceMillis);
     asked.thenAccept(
         reply -> {
           if (reply instanceof Reply.Found) {
@@ -116,7 +115,7 @@ public final class Router {
 
   /** A refusal is passed on only if none of our own tries has taken effect, or still can. */
   static CompletableFuture<Reply> change(
-      Peers peers,  int shard, Request request, long patienceMillis) {
+      Peers peers, int shard, Request request, long patienceMillis) {
     var tries = new Tries();
     CompletableFuture<Reply> asked =
         peers.askLeaderToChange(shard, Shards.REQUEST, request, tries, patienceMillis);

@@ -11,10 +11,8 @@ final class Balance {
   private Balance() {}
 
   static boolean isReached(
-      Topology topology,
-      
-      List<ClusterStatus.Group> shards,
-      Map<String, NodeStatus> accounts) {
+      Topology topology, List<ClusterStatus.Group> shards, Map<String, NodeStatus> accounts) {
+
     return Placement.next(topology, accounts.keySet(), List.of()).equals(topology)
         && topology.groups().values().stream().noneMatch(Assignment::moving)
         && shards.stream().allMatch(s -> isSettled(s, topology.group(s.group()), accounts));

@@ -12,15 +12,12 @@ import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.Verdict;
 import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.coordinator.placement.Topology;
-import dev.forkline.core.codec.Formats;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A proposal's first try lies in a link that drops packets, while its second takes a detour. */
 class LateProposalsTest {
@@ -37,9 +34,7 @@ class LateProposalsTest {
   @Test
   void oneThatChangedNothingDoesNotUndoALaterChange() {
     var strict = new NamespaceQuota(1, null);
-    assertThat(acrossACut(quota(NamespaceQuota.NONE)))
-        .isCompleted()
-        .isNotCompletedExceptionally();
+    assertThat(acrossACut(quota(NamespaceQuota.NONE))).isCompleted().isNotCompletedExceptionally();
     serve(quota(strict));
 
     trio.mendAllAndCatchUp();
@@ -64,9 +59,7 @@ class LateProposalsTest {
     var early = Command.of(Token.ROOT, 0, new Change.DeleteTool(Namespace.DEFAULT, "page"));
 
     assertThat(acrossACut(new Proposal.Edit(early))).isCompletedExceptionally();
-    assertThat(
-            trio.await(Proposer.propose(trio.mesh("a"), new Proposal.Edit(early)))
-                .join())
+    assertThat(trio.await(Proposer.propose(trio.mesh("a"), new Proposal.Edit(early))).join())
         .isInstanceOf(Verdict.Refused.class);
   }
 

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

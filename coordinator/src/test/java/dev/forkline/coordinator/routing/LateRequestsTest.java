@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.coordinator.shard.Shards;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
@@ -41,6 +40,6 @@ class LateRequestsTest {
 
   private CompletableFuture<Reply> resume() {
     var request = new Request.Resume(new WorkflowKey("default", "w"), "ana");
-    return Router.change(trio.mesh("a"),  SHARD, request, 60_000);
+    return Router.change(trio.mesh("a"), SHARD, request, 60_000);
   }
 }

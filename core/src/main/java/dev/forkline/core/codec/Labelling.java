@@ -71,7 +71,9 @@ final class Labelling extends BeanSerializerModifier {
   @SuppressWarnings("unchecked") // Jackson gives a serializer only values of its own type.
   private static JsonSerializer<?> watch(Class<?> type, JsonSerializer<?> plain) {
     List<Field> added =
-        Arrays.stream(type.getDeclaredFields()).filter(f -> since(f) > Formats.FIRST || f.isAnnotationPresent(NamesFormat.class)).toList();
+        Arrays.stream(type.getDeclaredFields())
+            .filter(f -> since(f) > Formats.FIRST || f.isAnnotationPresent(NamesFormat.class))
+            .toList();
     added.forEach(field -> field.setAccessible(true));
     return added.isEmpty() && since(type) == Formats.FIRST
         ? plain
@@ -125,7 +127,7 @@ final class Labelling extends BeanSerializerModifier {
       output.format = Math.max(output.format, typeFormat);
       for (Field field : added) {
         output.format = Math.max(output.format, neededBy(value, field));
- }
+      }
     }
 
     private static int neededBy(Object value, Field field) {

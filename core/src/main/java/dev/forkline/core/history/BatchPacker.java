@@ -15,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a leader's batch into the one that is logged. Large values leave
- * their records, and steps are encoded as every replica will store them.
+ * Turns a leader's batch into the one that is logged. Large values leave their records, and steps
+ * are encoded as every replica will store them.
  */
 public final class BatchPacker {
   /** The largest value that stays in its record. */

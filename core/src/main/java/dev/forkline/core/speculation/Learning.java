@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +36,13 @@ final class Learning {
       @Since(Formats.SECOND) @Nullable List<Lesson.Hedged> hedges) {}
 
   private final Predictor predictor;
-  
+
   final TrackRecords records;
   private final Map<TrackRecord, List<Lesson>> news = new LinkedHashMap<>();
   private int newsCount;
 
   Learning(Predictor predictor, LessonArchive archive) {
-    
+
     this.predictor = predictor;
     records = new TrackRecords(predictor, archive);
   }
@@ -125,10 +124,7 @@ final class Learning {
   byte[] save() {
     List<TrackRecord> all = records.all();
     return Codec.encode(
-        new Saved(
-            all.stream().map(TrackRecord::save).toList(),
-            predictor.save(),
-            hedges(all)));
+        new Saved(all.stream().map(TrackRecord::save).toList(), predictor.save(), hedges(all)));
   }
 
   private static List<Lesson.Hedged> hedges(List<TrackRecord> records) {

@@ -38,9 +38,7 @@ record News(
       }
     }
     try {
-      return Codec.encode(
-          new News(
-              JSON.writeValueAsBytes(answers), times, hedges));
+      return Codec.encode(new News(JSON.writeValueAsBytes(answers), times, hedges));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -38,14 +38,14 @@ class LabellingTest {
   }
 
   @Test
-void aNamedFormatIsTheLabel() {
-  record Rise(@NamesFormat int format) {}
+  void aNamedFormatIsTheLabel() {
+    record Rise(@NamesFormat int format) {}
 
-  assertThat(Codec.formatOf(Codec.encode(new Rise(Formats.FOURTH)))).isEqualTo(Formats.FOURTH);
-}
+    assertThat(Codec.formatOf(Codec.encode(new Rise(Formats.FOURTH)))).isEqualTo(Formats.FOURTH);
+  }
 
-@Test
-void aLaterFormatIsRefusedRatherThanReadInPart() {
+  @Test
+  void aLaterFormatIsRefusedRatherThanReadInPart() {
     byte[] bytes = Codec.encode(new Ring());
     bytes[0] = Formats.NEWEST + 1;
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.predictor.Answer;
 import dev.forkline.core.predictor.Forecast;

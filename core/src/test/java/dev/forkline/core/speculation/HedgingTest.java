@@ -4,7 +4,6 @@ import static dev.forkline.core.speculation.GuessingTest.chain;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog.Guessing;
 import dev.forkline.core.speculation.Drill.Trace;
 import java.util.PrimitiveIterator;

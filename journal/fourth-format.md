@@ -1,0 +1,34 @@
+# The fourth format, and the end of the old gates
+
+## The problem
+
+Some 120 lines in 65 files asked whether the cluster still had format 1 or 2. Each had a second branch that the simulator never ran, and 31 bug files speak of an upgrade.
+So nodes now roll only from the last release. Older data must still open whole.
+
+## How the old branches become unreachable
+
+| Option | Verdict |
+| --- | --- |
+| Migrate the files before the node starts | Reasoned only. The format is replicated state, so each replica would have to reach the same result from a different log. |
+| Keep the usual rise, and lead no shard until then | Reasoned only. It waits for every member, a worker and 10 s, and the API would need a gate of its own. |
+| The metadata leader raises the format to 3 before it gives any node a copy | Chosen. A node without a copy already serves and leads nothing, so one condition guards all. The rise to 4 is the usual one. |
+
+## Refusing an older node
+
+Links and Raft connections need format 3. That alone left a node that starts beside older ones waiting, with a line in its log, and the operator would go on to the next node.
+So a coordinator whose data has an older label first dials its seeds for 3 s, and exits if one is older. That comes before the stores are opened. `MixedReleasesTest` compares every file's checksum.
+The label is no longer repaired below format 3, since that was a write.
+
+## What failed
+
+0.2 accepted a backup of format 4 whose manifest used nothing new, though its shards might. Format 3 had solved this with a marked flag beside the number.
+`@NamesFormat` now makes the number itself the label, for every later format too.
+
+## The fixture
+
+The fixture of format 3 had been written 80 commits before the release. 467f7b0b has now written it. Its lists of names did not change.
+
+## Tests that went with their code
+
+`SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `VettingTest` and `HedgingTest` checked only what ran beside formats 1 and 2.
+`ShortRunTest` and `MixedReleasesTest` now roll from 467f7b0b. The latter also upgrades both older releases with all nodes stopped.
