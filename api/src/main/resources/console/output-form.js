@@ -19,7 +19,7 @@ export function outputForm(own, ofSharers) {
       h("p", {}, `${readers} on to read ${names(needed)}. Fill in what the tool would have answered.`),
     field("Output, as JSON", text),
     needed.length > 0 &&
-      h("label", "choice", anyway, "Record it with values missing, which may fail the workflow for good"),
+      h("label", "choice", anyway, "Record it even if values are missing or wrong, which may fail the workflow for good"),
   ];
   /** The text goes as it was typed, because parsing rounds large integers. */
   function read() {
@@ -28,7 +28,7 @@ export function outputForm(own, ofSharers) {
     if (missing.length > 0 && !anyway.checked) throw new Error(`Give a value for ${names(missing)}.`);
     return text.value;
   }
-  return { body, read };
+  return { body, read, isForced: () => anyway.checked };
 }
 
 /** @param {string} pointer */

@@ -59,7 +59,7 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
       ],
       verb: "Record as applied",
       act: async () => {
-        const known = JSON.stringify({ step, attempt, outcome: "applied" });
+        const known = JSON.stringify({ step, attempt, outcome: "applied", force: output.isForced() });
         await post(visit, workflow, "resolve", `${known.slice(0, -1)},"output":${output.read()}}`);
       },
     });

@@ -38,6 +38,10 @@ public final class Notice {
     return tool;
   }
 
+  Template argsTemplate() {
+    return args;
+  }
+
   /** Its arguments, given the step at fault. Steps that were not reached read as null. */
   public Evaluated args(Scope scope, String step, String reason) {
     JsonNode failure =

@@ -42,9 +42,13 @@ public final class Poll {
     return forMillis;
   }
 
+  Expression until() {
+    return requireNonNull(until);
+  }
+
   /** Whether this output ends the polling: {@code true} or {@code false}. */
   public Evaluated done(Scope scope, Json output) {
     Bindings bindings = new ScopeBindings(scope, outline, step).with(usage.read(output.bytes()));
-    return Rendering.attempt(() -> Rendering.truth(requireNonNull(until), bindings) ? TRUE : FALSE);
+    return Rendering.attempt(() -> Rendering.truth(until(), bindings) ? TRUE : FALSE);
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a runbook: an ordered list of steps. */
@@ -116,6 +117,18 @@ public final class Runbook extends Definition {
   /** The tools that its steps and notices call, in order of their names. */
   public Set<String> tools() {
     return outline.toolsUsed();
+  }
+
+  Outline outline() {
+    return outline;
+  }
+
+  Template outputTemplate() {
+    return output;
+  }
+
+  Stream<Notice> notices() {
+    return Stream.concat(Stream.ofNullable(onFailure), Stream.ofNullable(onDoubt));
   }
 
   Inputs inputs() {

@@ -193,6 +193,14 @@ public final class Step {
     return known;
   }
 
+  @Nullable Expression condition() {
+    return condition;
+  }
+
+  Action action() {
+    return action;
+  }
+
   /** Null for a wait, an approval or an end. */
   Action.@Nullable Call call() {
     return action instanceof Action.Call call ? call : null;

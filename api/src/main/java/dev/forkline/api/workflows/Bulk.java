@@ -70,11 +70,10 @@ public final class Bulk {
       return Answer.ok(BulkPreview.ofResolve(exchange, body));
     }
     var settlement =
-        Settlement.read(
-            body.only("workflows", "outcome", "output", "force", "send_rest"), exchange);
+        Settlement.read(body.only("workflows", "outcome", "output", "force", "send_rest"));
     List<Request.Resolve> requests =
         read(exchange, body, (key, item) -> settlement.of(key, item, exchange));
-    var resolution = new BulkResolution(exchange, settlement, body.flag("force", false));
+    var resolution = new BulkResolution(exchange, settlement);
     return report(exchange, resolution.settle(requests), "resolved", _ -> true);
   }
 

@@ -3,18 +3,19 @@ package dev.forkline.api.workflows;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ProblemException;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.OutputCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ final class BulkResolution {
    * One item of the list.
    *
    * @param write null unless its workflow shows the very doubt that the item names
+   * @param lack what its workflow misses in the output
    * @param failure set if its workflow could not be read
    */
   private record Entry(
@@ -38,7 +40,7 @@ final class BulkResolution {
       Request.Resolve request,
       @Nullable WriteId write,
       int committed,
-      List<String> needed,
+      @Nullable String lack,
       @Nullable ProblemException failure) {
     boolean sharesAWrite() {
       return write != null && !write.workflow().equals(request.key());
@@ -47,12 +49,10 @@ final class BulkResolution {
 
   private final Exchange exchange;
   private final @Nullable JsonNode checkedOutput;
-  private final boolean clearsSharers;
 
-  BulkResolution(Exchange exchange, Settlement settlement, boolean insists) {
+  BulkResolution(Exchange exchange, Settlement settlement) {
     this.exchange = exchange;
-    clearsSharers = exchange.coordinator().catalog().format() >= Formats.THIRD;
-    checkedOutput = settlement.output() == null || insists ? null : settlement.output().tree();
+    checkedOutput = settlement.checkedOutput();
     if (checkedOutput != null) {
       exchange.hold(checkedOutput);
     }
@@ -86,7 +86,7 @@ final class BulkResolution {
   }
 
   private boolean needsSendRest(Entry entry) {
-    return clearsSharers && entry.sharesAWrite() && entry.request().sendRest() != null;
+    return entry.sharesAWrite() && entry.request().sendRest() != null;
   }
 
   private BulkItem awaitVerdict(Entry sharer) {
@@ -115,28 +115,18 @@ final class BulkResolution {
       if (problem == null) {
         throw failure;
       }
-      return new Entry(place, request, null, 0, List.of(), problem);
+      return new Entry(place, request, null, 0, null, problem);
     }
     if (!(reply instanceof Reply.Found found
-        && DoubtView.shownBy(found) instanceof Phase.Doubting(var step, var doubt)
-        && step.equals(request.step())
-        && doubt.attempt() == request.attempt())) {
-      // A state shows one doubt at most, and a step that has carried on may have another.
-      List<String> needed =
-          checkedOutput != null && reply instanceof Reply.Found other
-              ? NeededOutput.ofSharers(
-                  other, request.step(), exchange.coordinator().catalog().state())
-              : List.of();
-      return new Entry(place, request, null, 0, needed, null);
+        && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt)
+        && DoubtView.isNamed(found, request))) {
+      return new Entry(place, request, null, 0, null, null);
     }
-    var needed = new ArrayList<String>();
-    if (checkedOutput != null) {
-      needed.addAll(NeededOutput.own(found));
-      if (doubt.write().workflow().equals(request.key())) { // Only the sender knows the key itself.
-        needed.addAll(NeededOutput.ofSharers(found, exchange.coordinator().catalog().state()));
-      }
-    }
-    return new Entry(place, request, doubt.write(), found.progress().committed(), needed, null);
+    String lack =
+        checkedOutput == null
+            ? null
+            : NeededOutput.lackOf(checkedOutput, found, exchange.coordinator().catalog());
+    return new Entry(place, request, doubt.write(), found.progress().committed(), lack, null);
   }
 
   /** The sender's answer, or else a refusal that holds for the whole group. */
@@ -154,18 +144,10 @@ final class BulkResolution {
           "Its write is that of %s, which is not in this list. Add that workflow, or resolve this one by itself."
               .formatted(sender.id()));
     }
-    List<String> missing =
-        checkedOutput == null
-            ? List.of()
-            : NeededOutput.missing(
-                group.stream().flatMap(each -> each.needed().stream()).distinct(), checkedOutput);
-    if (!missing.isEmpty()) {
-      return refusal(
-          sender,
-          "The output lacks what is read of it later: %s. Without that, a workflow may fail for good."
-              .formatted(NeededOutput.describe(missing)));
-    }
-    return Bulk.send(exchange, own.request());
+    String lack = group.stream().map(Entry::lack).filter(Objects::nonNull).findFirst().orElse(null);
+    return lack == null
+        ? Bulk.send(exchange, own.request())
+        : refusal(sender, OutputCheck.refusal(lack));
   }
 
   private BulkItem answer(Entry entry, BulkItem word) {

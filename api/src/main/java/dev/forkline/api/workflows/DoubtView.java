@@ -1,6 +1,7 @@
 package dev.forkline.api.workflows;
 
 import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.WorkflowKey;
@@ -56,6 +57,13 @@ record DoubtView(
         found.submission().key(),
         shownBy(found),
         found.remarks().next() == null ? neededBySharers : List.of());
+  }
+
+  /** Whether the state shows the very doubt that this word is about. */
+  static boolean isNamed(Reply.Found found, Request.Resolve word) {
+    return shownBy(found) instanceof Phase.Doubting(var step, var doubt)
+        && step.equals(word.step())
+        && doubt.attempt() == word.attempt();
   }
 
   static Phase shownBy(Reply.Found found) {

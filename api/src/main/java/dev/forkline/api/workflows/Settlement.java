@@ -1,8 +1,8 @@
 package dev.forkline.api.workflows;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
@@ -27,11 +27,12 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
     NOT_APPLIED
   }
 
-  static Settlement read(Fields body, Exchange exchange) {
+  static Settlement read(Fields body) {
     boolean force = body.flag("force", false);
     boolean sendRest = body.flag("send_rest", false);
     return switch (body.choice("outcome", Outcome.class)) {
-      case APPLIED -> new Settlement(output(body, exchange), false, sendRest);
+      case APPLIED ->
+          new Settlement(body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES), force, sendRest);
       case NOT_APPLIED -> {
         if (body.has("output")) {
           throw body.wrong("output", "goes only with the outcome \"applied\"");
@@ -41,10 +42,9 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
     };
   }
 
-  /** Older releases expect sorted keys. */
-  private static Json output(Fields body, Exchange exchange) {
-    Json given = body.json("output", Json.NULL, Limits.MAX_OUTPUT_BYTES);
-    return exchange.coordinator().format() >= Formats.THIRD ? given : Json.of(given.tree());
+  /** Null unless it must be one that its readers can use. */
+  @Nullable JsonNode checkedOutput() {
+    return output == null || force ? null : output.tree();
   }
 
   /** The request for the attempt that {@code doubt} names. */

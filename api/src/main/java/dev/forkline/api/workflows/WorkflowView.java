@@ -2,7 +2,7 @@ package dev.forkline.api.workflows;
 
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.observe.TraceParent;
-import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -65,7 +65,7 @@ record WorkflowView(
     if (!NeededOutput.isAskedFor(found)) {
       return CompletableFuture.completedFuture(view(found, steps, List.of()));
     }
-    CatalogState catalog = exchange.coordinator().catalog().state();
+    LocalCatalog catalog = exchange.coordinator().catalog();
     return CompletableFuture.supplyAsync(
         () -> view(found, steps, NeededOutput.ofSharers(found, catalog)),
         Thread::startVirtualThread);

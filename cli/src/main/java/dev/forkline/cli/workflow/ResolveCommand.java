@@ -4,18 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.forkline.api.workflows.NeededOutput;
 import dev.forkline.cli.remote.Inputs;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
 import dev.forkline.client.Workflows;
-import dev.forkline.runbook.Json;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +42,7 @@ public final class ResolveCommand extends WorkflowCommand {
   @Option(
       names = "--force",
       description =
-          "Even if the output lacks what is read later, or, with --not-applied, if its worker might still send it.")
+          "Even if the output does not fit what reads it later, or, with --not-applied, if its worker might still send it.")
   boolean force;
 
   @Option(
@@ -81,7 +76,8 @@ public final class ResolveCommand extends WorkflowCommand {
             ? object()
                 .put("outcome", "applied")
                 .set("output", Inputs.json("--output", requireNonNullElse(output, "null")))
-            : object().put("outcome", "not_applied").put("force", force);
+            : object().put("outcome", "not_applied");
+    verdict.put("force", force);
     if (sendRest) {
       verdict.put("send_rest", true);
     }
@@ -109,59 +105,21 @@ public final class ResolveCommand extends WorkflowCommand {
           "This may not be the doubt that you looked at. Check with `forkline get`, and add --step %s --attempt %d."
               .formatted(which, number));
     }
-    if (applied && !insists(verdict)) {
-      List<String> needed =
-          which.equals(doubt.path("step").asText())
-              ? WorkflowView.neededOutput(state)
-              : neededBySharers(cluster, state, which);
-      List<String> missing = NeededOutput.missing(needed.stream(), verdict.path("output"));
-      if (!missing.isEmpty()) {
-        throw new IllegalArgumentException(
-            "This is read later of the write's output: %s. Give it with --output JSON, or add --force if the tool's reply lacks it too. Without it, a workflow may fail for good."
-                .formatted(NeededOutput.describe(missing)));
-      }
-    }
     try {
       return showState(
           workflows.resolve(workflow, verdict.put("step", which).put("attempt", number)));
-    } catch (ForklineException.Refused gone) {
-      if (gone.status() != 410) {
-        throw gone;
+    } catch (ForklineException.Refused refused) {
+      if (refused.status() == 400 && applied && !force) {
+        throw new IllegalArgumentException(
+            refused.getMessage() + " The options are --output JSON and --force.", refused);
+      }
+      if (refused.status() != 410) {
+        throw refused;
       }
       return show(
-          gone.problem(),
+          refused.problem(),
           () -> terminal.line("It is resolved. The workflow's history has been dropped."));
     }
-  }
-
-  /** A state tells nothing of a step that has carried on, so this goes by the present runbooks. */
-  private List<String> neededBySharers(Cluster cluster, JsonNode state, String carriedOn)
-      throws InterruptedException {
-    if (!state.has("runbook")) {
-      return List.of();
-    }
-    JsonNode own = runbook(cluster, state.path("runbook").asText());
-    String tool =
-        own.path("steps")
-            .valueStream()
-            .filter(each -> each.path("id").asText().equals(carriedOn))
-            .filter(each -> each.has("idempotency_key"))
-            .map(each -> each.path("tool").asText())
-            .findFirst()
-            .orElse(null);
-    if (tool == null) {
-      return List.of();
-    }
-    var callers = new ArrayList<JsonNode>();
-    for (JsonNode listed : cluster.send(route("runbooks")).path("runbooks")) {
-      if (listed.path("tools").valueStream().map(JsonNode::asText).anyMatch(tool::equals)) {
-        callers.add(runbook(cluster, listed.path("name").asText()));
-      }
-    }
-    return NeededOutput.ofSharers(
-        Stream.of(Json.of(own)),
-        carriedOn,
-        _ -> callers.stream().filter(JsonNode::isObject).map(Json::of));
   }
 
   /** A missing node if it has been deleted. */
@@ -213,11 +171,6 @@ public final class ResolveCommand extends WorkflowCommand {
     }
   }
 
-  /** Whether the person has said that this is the output, whatever reads it. */
-  private boolean insists(ObjectNode verdict) {
-    return force || (output != null && verdict.path("output").isNull());
-  }
-
   private int resolveAll(Cluster cluster, ObjectNode verdict) throws InterruptedException {
     if (attempt != null) {
       throw terminal.misuse("--attempt is for one workflow.");
@@ -226,9 +179,6 @@ public final class ResolveCommand extends WorkflowCommand {
     if (bulk.confirmed && preview == null) {
       throw terminal.misuse(
           "Run it without --yes first, and give the --preview code that it prints.");
-    }
-    if (insists(verdict)) {
-      verdict.put("force", true);
     }
     ObjectNode selection = step == null ? object() : object().put("step", step);
     var result =

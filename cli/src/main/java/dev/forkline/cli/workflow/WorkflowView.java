@@ -1,10 +1,10 @@
 package dev.forkline.cli.workflow;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.forkline.api.workflows.NeededOutput;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
+import dev.forkline.runbook.OutputCheck;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -164,7 +164,7 @@ final class WorkflowView {
     String id = text(state, "id") + (namespace.equals("default") ? "" : " -n " + namespace);
     JsonNode doubt = state.path("in_doubt");
     if (doubt.isObject()) {
-      String needed = NeededOutput.describe(neededOutput(state));
+      String needed = OutputCheck.describe(neededOutput(state));
       String resolve =
           "forkline resolve %s --step %s --attempt %s"
               .formatted(id, text(doubt, "step"), text(doubt, "attempt"));

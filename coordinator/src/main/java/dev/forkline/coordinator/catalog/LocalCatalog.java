@@ -68,6 +68,18 @@ public final class LocalCatalog implements Catalog {
   }
 
   @Override
+  public List<Json> callers(String namespace, String tool) {
+    Namespace in = state().namespaces().get(namespace);
+    return in == null
+        ? List.of()
+        : in.callersOf(tool).keySet().stream()
+            .flatMap(runbook -> Stream.ofNullable(in.runbooks().get(runbook)))
+            .flatMap(entry -> entry.versions().stream())
+            .map(Definition::source)
+            .toList();
+  }
+
+  @Override
   public long shortestDeadlineMillis(String namespace, String tool) {
     return index.deadlines.computeIfAbsent(
         Level.tool(namespace, tool), _ -> findShortestDeadline(namespace, tool));

@@ -3,7 +3,9 @@ package dev.forkline.core.port;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,13 @@ public interface Catalog {
   /** The shortest {@code deadline} of the runbooks that call this tool, or the largest long. */
   default long shortestDeadlineMillis(String namespace, String tool) {
     return Long.MAX_VALUE;
+  }
+
+  /**
+   * Every kept version of the runbooks that call this tool, since a workflow stays with its own.
+   */
+  default List<Json> callers(String namespace, String tool) {
+    return List.of();
   }
 
   /** False while this copy may lack a change that has been answered. Ask it first. */

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.state.Doubt;
@@ -20,8 +19,7 @@ final class NextSteps {
         || run.isOver()
         || run.prefix().isWhole()
         || run.prefix().length() != committed.committed()
-        || run.progress().items().size() != committed.items().size()
-        || context.node.catalog().format() < Formats.SECOND) {
+        || run.progress().items().size() != committed.items().size()) {
       return null;
     }
     Step step = run.prefix().next();
@@ -30,25 +28,19 @@ final class NextSteps {
     // After a restore, the key and the time that matter are the old cluster's, which are not known.
     Doubt doubt = committed.doubt();
     boolean restored = doubt != null && doubt.restored() != null;
-    Integer items = write == null ? null : write.items();
-    Integer over = null;
-    // An older node would count the logged items against this, and those all have a call.
-    if (write != null && items != null && context.hasFormat(Formats.THIRD)) {
-      items = write.rows();
-      over = write.row();
-    }
+    boolean listed = write != null && write.items() != null;
     return tool == null
         ? null
         : new NextStep(
             step.id(),
             tool,
             committed.status() == Status.RUNNING ? obstacle(context.node.workers(), run) : null,
-            items,
+            write != null && listed ? Integer.valueOf(write.rows()) : null,
             write == null || restored ? null : write.sending(),
-            committed.status() == Status.IN_DOUBT
+            committed.status() == Status.IN_DOUBT && !committed.wasCancelled()
                 ? step.neededOutput(write == null ? committed.items().size() : write.row())
                 : List.of(),
-            over);
+            write != null && listed ? Integer.valueOf(write.row()) : null);
   }
 
   private static NextStep.@Nullable Obstacle obstacle(Workers workers, Run run) {

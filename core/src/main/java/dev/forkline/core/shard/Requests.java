@@ -1,18 +1,10 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.Doubt;
-import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Progress;
-import dev.forkline.core.state.Progress.CarriedDoubt;
-import dev.forkline.core.state.Status;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.List;
@@ -20,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges what clients ask for. A request that is not refused is answered with the state. */
 final class Requests {
-  /** How long a sharer's answer waits for a resolution to reach it from the key's holder. */
-  private static final long SHARED_RESOLVE_WAIT_MILLIS = 3000;
-
   private final Services services;
 
   /** Checking a larger input is dear, so it waits for its namespace's turn. */
@@ -69,12 +58,16 @@ final class Requests {
       return;
     }
     if (request instanceof Request.Resolve || request instanceof Request.ResolveShared) {
-      runs.caughtUp(key);
+      new Resolving(services, runs, request, other -> answer(id, key, other, false)).judge();
+      return;
     }
     Progress before = runs.progress(key);
-    Reply other = act(request, before);
+    answer(id, key, act(request, before), before == null);
+  }
+
+  private void answer(long id, WorkflowKey key, @Nullable Reply other, boolean created) {
     if (other == null) {
-      watchers.answer(id, key, 0, before == null);
+      watchers.answer(id, key, 0, created);
     } else if (other instanceof Reply.Prepared) {
       context.emit(new Effect.Answer(id, other)); // It promises nothing.
     } else if (other instanceof Reply.Refused refused
@@ -97,12 +90,8 @@ final class Requests {
       case Request.AlertAnswered news -> firings.on(news);
       case Request.Prepare prepare -> preparations.on(prepare, progress != null);
       case Request.ClaimPreparation claim -> preparations.on(claim);
-      case Request.ResolveShared(var write, var resolve) ->
-          settled(settle(writes.get(write), resolve), progress);
-      case Request.Resolve resolve when progress == null && !writes.of(resolve.key()).isEmpty() ->
-          settled(resolveCarriedOn(resolve), null);
       case Request _ when progress == null -> Watchers.notFound(request.key());
-      case Request.Get _, Request.Look _ -> null;
+      case Request.Get _, Request.Look _, Request.Resolve _, Request.ResolveShared _ -> null;
       case Request.Cancel cancel -> {
         if (run != null) {
           run.stop(cancel.by());
@@ -116,16 +105,10 @@ final class Requests {
         yield null;
       }
       case Request.Decide decide -> run != null && run.decide(decide) ? null : undecided(decide);
-      case Request.Resolve resolve -> resolve(resolve, requireNonNull(progress));
       case Request.AwaitVerdict notice -> awaitVerdict(notice);
       case Request.SendRest word -> sendRest(word);
       case Request.Resume resume -> Resumption.of(resume, services);
     };
-  }
-
-  /** A doubt can outlive its workflow's id, and then no state is left to answer with. */
-  private static @Nullable Reply settled(@Nullable Reply refusal, @Nullable Progress progress) {
-    return refusal == null && progress == null ? new Reply.Expired(Status.IN_DOUBT) : refusal;
   }
 
   private Reply undecided(Request.Decide decide) {
@@ -211,37 +194,6 @@ final class Requests {
     return null;
   }
 
-  private @Nullable Reply resolve(Request.Resolve resolve, Progress progress) {
-    if (!(progress.phase() instanceof Phase.Doubting(String step, Doubt shown)
-        && step.equals(resolve.step()))) {
-      Reply elsewhere = resolveAsSharer(resolve, progress);
-      return elsewhere != null ? elsewhere : resolveCarriedOn(resolve);
-    }
-    if (shown.attempt() != resolve.attempt()) {
-      return wrongAttempt(shown.attempt(), resolve);
-    }
-    WorkflowKey key = resolve.key();
-    Doubt doubt = requireNonNull(progress.doubt());
-    if (doubt.write().workflow().equals(key)) {
-      Reply refusal = settle(writes.get(doubt.write()), about(doubt.attempt(), resolve));
-      if (refusal == null && resolve.sendRest() != null) {
-        requireNonNull(runs.logbook(key)).clear();
-      }
-      return refusal;
-    }
-    Run run = runs.get(key);
-    KeyClaim claim = run == null ? null : run.claim();
-    boolean rest = resolve.sendRest() != null && context.hasFormat(Formats.THIRD);
-    if (claim != null && rest && !lacksForce(doubt, resolve)) {
-      claim.awaitVerdict();
-    }
-    var state =
-        new Request.Get(key, 0, SHARED_RESOLVE_WAIT_MILLIS, Status.IN_DOUBT, progress.committed());
-    return new Reply.Elsewhere(
-        new Request.ResolveShared(doubt.write(), about(doubt.attempt(), resolve)),
-        rest ? new Request.SendRest(resolve.output() != null, state) : state);
-  }
-
   private Reply awaitVerdict(Request.AwaitVerdict notice) {
     Run run = runs.caughtUp(notice.key());
     KeyClaim claim = run == null ? null : run.claim();
@@ -261,72 +213,6 @@ final class Requests {
       logbook.clear();
     }
     return new Reply.Elsewhere(word.then(), null);
-  }
-
-  /** Null unless the step carried on past that doubt, and the write was another workflow's. */
-  private static @Nullable Reply resolveAsSharer(Request.Resolve word, Progress progress) {
-    for (var carried : requireNonNullElse(progress.carriedDoubts(), List.<CarriedDoubt>of())) {
-      if (carried.step().equals(word.step())
-          && carried.number() == word.attempt()
-          && !carried.write().workflow().equals(word.key())) {
-        return new Reply.Elsewhere(
-            new Request.ResolveShared(carried.write(), about(carried.attempt(), word)),
-            Request.Get.now(word.key()));
-      }
-    }
-    return null;
-  }
-
-  /**
-   * A step that carried on still holds its shared keys, for which others may be waiting. A notice
-   * has no step.
-   */
-  private @Nullable Reply resolveCarriedOn(Request.Resolve resolve) {
-    Reply refusal = notInDoubt(resolve);
-    for (Delivery write : writes.of(resolve.key())) {
-      Doubt doubt = write.doubt();
-      if (doubt != null && doubt.write().step().equals(resolve.step())) {
-        if (doubt.attemptOnceCarriedOn() == resolve.attempt()) {
-          return settle(write, about(doubt.attempt(), resolve));
-        }
-        refusal = wrongAttempt(doubt.attemptOnceCarriedOn(), resolve);
-      }
-    }
-    return refusal;
-  }
-
-  /** The same word, with the attempt as the write itself counts it. */
-  private static Request.Resolve about(int attempt, Request.Resolve word) {
-    return new Request.Resolve(
-        word.key(), word.step(), attempt, word.output(), word.force(), word.by());
-  }
-
-  private static @Nullable Reply settle(@Nullable Delivery write, Request.Resolve resolve) {
-    Doubt doubt = write == null ? null : write.doubt();
-    if (write == null || doubt == null) {
-      return notInDoubt(resolve);
-    }
-    if (doubt.attempt() != resolve.attempt()) {
-      return wrongAttempt(doubt.attempt(), resolve);
-    }
-    if (lacksForce(doubt, resolve)) {
-      return conflict(
-          "Its worker might still send this write. Stop that worker, or resolve with force.");
-    }
-    write.resolve(resolve);
-    return null;
-  }
-
-  private static boolean lacksForce(Doubt doubt, Request.Resolve word) {
-    return word.output() == null && !doubt.senderStopped() && !word.force();
-  }
-
-  private static Reply notInDoubt(Request.Resolve resolve) {
-    return conflict("Step \"" + resolve.step() + "\" is not in doubt.");
-  }
-
-  private static Reply wrongAttempt(int inDoubt, Request.Resolve resolve) {
-    return conflict("Attempt " + inDoubt + " is in doubt, not " + resolve.attempt() + ".");
   }
 
   static Reply conflict(String message) {

@@ -18,6 +18,7 @@ import dev.forkline.runbook.Demand;
 import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
@@ -136,6 +137,13 @@ final class WriteTurn implements Turn {
       row += place <= row ? 1 : 0;
     }
     return row;
+  }
+
+  /** For the item whose turn it is. */
+  OutputCheck outputCheck() {
+    List<Roster.Row> earlier =
+        run.prefix().stored().load(done()).stream().map(WriteTurn::row).toList();
+    return OutputCheck.of(step, run.prefix().scope(), new OutputCheck.Place(row(), earlier));
   }
 
   NextStep.@Nullable Sending sending() {

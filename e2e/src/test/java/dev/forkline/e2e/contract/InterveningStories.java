@@ -92,7 +92,13 @@ abstract class InterveningStories extends Story {
   void aWriteThatWasAppliedCommitsWithThePersonsOutput(String output) {
     Tool write = write().answers(Reply.HANG_UP);
     Workflow workflow = both(write, read());
-    workflow.resolve("outcome: 'applied', output: " + output).isDecided();
+    boolean lacking = output.equals("null");
+    if (lacking) {
+      workflow.resolve("outcome: 'applied', output: null").is(400);
+    }
+    workflow
+        .resolve("outcome: 'applied', output: %s, force: %s".formatted(output, lacking))
+        .isDecided();
     JsonNode state = workflow.ends("completed");
     assertAt(state, "/steps/0/status", "'completed'");
     assertAt(state, "/steps/0/output", output);

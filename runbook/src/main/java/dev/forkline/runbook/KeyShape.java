@@ -1,12 +1,14 @@
-package dev.forkline.api.workflows;
+package dev.forkline.runbook;
 
 /**
  * What is known of a shared key without evaluating it: the text around its placeholders.
  *
  * @param exact whether it has none, so that its start is all of it
  */
-record KeyShape(String start, String end, boolean exact) {
-  static KeyShape ofKey(String key) {
+public record KeyShape(String start, String end, boolean exact) {
+  public static final KeyShape ANY = new KeyShape("", "", false);
+
+  public static KeyShape ofKey(String key) {
     return new KeyShape(key.strip(), key.strip(), true);
   }
 

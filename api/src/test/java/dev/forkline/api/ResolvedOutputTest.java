@@ -1,0 +1,105 @@
+package dev.forkline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A person's output for a write in doubt must be one that its readers can use. */
+class ResolvedOutputTest {
+  private static final String SHARED =
+      "{id: wake, tool: flaky, idempotency_key: cart, idempotency_window: 1h%s}";
+  private static final String COUNTS = "\noutput: ${{ steps.wake.count > 1 }}";
+  private static final String TEXT = ", 'output': {'count': '2'}";
+  private static final String NUMBER = ", 'output': {'count': 2}";
+
+  private final Client team = Rig.shared().namespace();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          steps.wake == null   | ``                         | lacks
+          steps.wake == null   | , 'output': null           | lacks
+          steps.wake.count > 1 | , 'output': {}             | /count
+          steps.wake.count > 1 | , 'output': {'count': '2'} | steps.wake.count > 1
+          """)
+  void oneThatWillNotDoIsRefusedUnlessItIsForced(String condition, String output, String why) {
+    define(
+        "own",
+        "steps: [{id: wake, tool: flaky}, {id: undo, tool: echo, if: %s}]".formatted(condition));
+    team.run("w", "own");
+
+    assertThat(resolve("w", output).detail(400)).contains(why);
+    assertThat(status("w")).isEqualTo("in_doubt");
+
+    resolve("w", output + ", 'force': true").expect(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", on_doubt: continue"})
+  void aRunbookThatMayShareItsKeyIsAReaderToo(String sender) {
+    define("sends", "steps: [%s]".formatted(SHARED.formatted(sender)));
+    define("counts", "steps: [%s]".formatted(SHARED.formatted("")) + COUNTS);
+    team.run("sender", "sends");
+
+    assertThat(resolve("sender", "").detail(400)).contains("lacks", "counts");
+    assertThat(resolve("sender", TEXT).detail(400)).contains("would fail", "counts");
+
+    resolve("sender", NUMBER).expect(200);
+    assertThat(team.run("sharer", "counts").get("output").asBoolean()).isTrue();
+  }
+
+  @Test
+  void theSenderIsAReaderOfWhatIsSaidThroughASharer() {
+    define("counts", "steps: [%s]".formatted(SHARED.formatted("")) + COUNTS);
+    define("shares", "steps: [%s]".formatted(SHARED.formatted("")));
+    team.run("sender", "counts");
+    team.run("sharer", "shares");
+
+    resolve("sharer", TEXT).expect(400);
+
+    assertThat(status("sender")).isEqualTo("in_doubt");
+  }
+
+  @Test
+  void aBulkResolveIsJudgedAlike() {
+    define("own", "steps: [{id: wake, tool: flaky}]" + COUNTS);
+    team.run("w", "own");
+    String body =
+        "{'outcome': 'applied'%s, 'workflows': [{'id': 'w', 'step': 'wake', 'attempt': 1}]}"
+            .formatted(TEXT);
+
+    assertThat(team.post("/bulk/resolve", body).expect(200).findValuesAsText("error"))
+        .singleElement()
+        .asString()
+        .contains("would fail");
+  }
+
+  @Test
+  void aCancelledWorkflowReadsNothing() {
+    define("own", "steps: [{id: wake, tool: flaky}]" + COUNTS);
+    team.run("w", "own");
+    team.post("/workflows/w/cancel", "").expect(200);
+
+    resolve("w", "").expect(200);
+  }
+
+  private void define(String name, String runbook) {
+    team.put("/runbooks/" + name, runbook).expect(201);
+  }
+
+  private Client.Response resolve(String id, String more) {
+    return team.post(
+        "/workflows/%s/resolve".formatted(id),
+        "{'step': 'wake', 'attempt': 1, 'outcome': 'applied'%s}".formatted(more));
+  }
+
+  private String status(String id) {
+    return team.settled(id).get("status").asText();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.forkline.runbook;
+
+import com.fasterxml.jackson.core.JsonPointer;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Trails;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges an output that is to stand for a write's lost reply. Once it is committed nothing can mend
+ * it, so it must have all that the runbook goes on to read, and make no expression fail. Immutable.
+ */
+public final class OutputCheck {
+  private final Step step;
+  private final Scope scope;
+
+  /** Null if no workflow is known, so that {@code scope} holds no real value. */
+  private final @Nullable Place place;
+
+  /**
+   * Where a write stands in its step.
+   *
+   * @param row its place in the output of a {@code for_each}
+   * @param earlier what became of the step's calls before it
+   */
+  public record Place(int row, List<Roster.Row> earlier) {}
+
+  private OutputCheck(Step step, Scope scope, @Nullable Place place) {
+    this.step = step;
+    this.scope = scope;
+    this.place = place;
+  }
+
+  /** For one workflow, whose scope has the steps before this one. */
+  public static OutputCheck of(Step step, Scope scope, Place place) {
+    return new OutputCheck(step, scope, place);
+  }
+
+  /** For whichever workflow of the runbook may come to read it. */
+  public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step) {
+    return new OutputCheck(step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null);
+  }
+
+  /** Why it will not do, as words that follow "The output", or null if it will. */
+  public @Nullable String flawOf(Json output) {
+    if (step.usage() == null) {
+      return null;
+    }
+    Integer row = place == null ? null : place.row();
+    String lack = lack(step.neededOutput(row).stream(), output.tree());
+    Json whole = lack != null ? null : step.isForEach() ? listWith(output) : output;
+    String failure =
+        whole == null
+            ? null
+            : new Rehearsal(step, row, scope.with(step.index(), step.view(whole)), place != null)
+                .firstFailure();
+    return failure == null ? lack : "would fail " + failure;
+  }
+
+  /** The step's output if its remaining calls get this reply too. Null if that cannot be told. */
+  private @Nullable Json listWith(Json reply) {
+    if (place == null || !(step.evaluate(scope) instanceof Demand.Calls calls)) {
+      return step.continuesPerItem() ? null : Json.array(List.of(reply));
+    }
+    var rows = new ArrayList<>(place.earlier());
+    if ((long) reply.size() * (calls.items().size() - rows.size()) > Limits.MAX_FOR_EACH_BYTES) {
+      return null;
+    }
+    while (rows.size() < calls.items().size()) {
+      rows.add(Roster.Row.completed(reply));
+    }
+    return calls.roster() != null
+        ? calls.roster().output(rows)
+        : Json.array(
+            rows.stream().map(it -> Objects.requireNonNullElse(it.output(), Json.NULL)).toList());
+  }
+
+  /**
+   * Like {@link #flawOf}, given only the {@link Step#neededOutput}. A null output lacks even
+   * itself, since it reads as a step that was skipped.
+   */
+  public static @Nullable String lack(Stream<String> pointers, JsonNode output) {
+    List<String> missing =
+        pointers.filter(it -> output.isNull() || !has(output, JsonPointer.compile(it))).toList();
+    return missing.isEmpty() ? null : "lacks what is read of it later: " + describe(missing);
+  }
+
+  private static boolean has(JsonNode value, JsonPointer pointer) {
+    if (pointer.matches() || value.isMissingNode()) {
+      return !value.isMissingNode();
+    }
+    String key = pointer.getMatchingProperty();
+    if (key.equals(Trails.EACH) && !value.has(key)) {
+      return value.isContainerNode() && value.valueStream().allMatch(it -> has(it, pointer.tail()));
+    }
+    return has(
+        value.isArray() ? value.path(pointer.getMatchingIndex()) : value.path(key), pointer.tail());
+  }
+
+  /** JSON pointers, for a person. */
+  public static String describe(List<String> pointers) {
+    return pointers.stream()
+        .map(pointer -> pointer.isEmpty() ? "the output itself" : pointer)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** What to tell the person whose output has this flaw. */
+  public static String refusal(String flaw) {
+    return "The output %s. Give what the tool would have replied, or record it as it is with force."
+        .formatted(flaw);
+  }
+}

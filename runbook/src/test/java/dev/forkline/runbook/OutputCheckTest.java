@@ -1,0 +1,150 @@
+package dev.forkline.runbook;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Reading;
+import dev.forkline.runbook.file.SourceFile;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputCheckTest {
+  private static final String WRITE = "{id: w, tool: t}";
+  private static final String LATER = "{id: l, tool: t}";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          /items/*/id | {"items": [{"id": 1}, {"id": 2}]} | true
+          /items/*/id | {"items": []}                     | true
+          /items/*/id | {"items": {"a": {"id": 1}}}       | true
+          /items/*/id | {"items": [{"id": 1}, {}]}        | false
+          /items/*/id | {"items": "none"}                 | false
+          /*/id       | {"ok": true}                      | false
+          /*/id       | {"*": {"id": 1}, "ok": true}      | true
+          /items/1/id | {"items": [{}, {"id": 2}]}        | true
+          /items/id   | {"items": [{"id": 2}]}            | false
+          ''          | 0                                 | true
+          ''          | null                              | false
+          """)
+  void anOutputHasAPart(String pointer, String output, boolean has) {
+    assertThat(OutputCheck.lack(Stream.of(pointer), Json.parse(output).tree()) == null)
+        .isEqualTo(has);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          if: steps.w == null                                      | null         | 7
+          if: steps.w.n > 1                                        | {"n": "x"}   | {"n": 2}
+          if: steps.w.n > input.n                                  | {"n": "x"}   | {"n": 2}
+          if: steps.w.ok                                           | {"ok": "no"} | {"ok": false}
+          if: steps.l.ok && steps.w.n > 1                          | {"n": "x"}   | {"n": 2}
+          if: steps.l.ok, args: {n: "${{ steps.w.n + 1 }}"}        | {"n": "x"}   | {"n": 2}
+          args: {a: "${{ steps.l.a }}", n: "${{ steps.w.n + 1 }}"} | {"n": "x"}   | {"n": 2}
+          args: {a: "${{ steps.l.a }}: ${{ steps.w.n + 1 }}"}      | {"n": "x"}   | {"n": 2}
+          args: {a: "${{ input.none }}", n: "${{ steps.w.n + 1 }}"} | {"n": "x"}  | {"n": 2}
+          args: "${{ steps.w.args }}"                              | {"args": 1}  | {"args": {}}
+          for_each: steps.w.all, args: {a: "${{ steps.l.a }}"}     | {"all": 1}   | {"all": []}
+          for_each: steps.w, args: {n: "${{ item + 1 }}"}          | [1, "x"]     | [1, 2]
+          until: output.ok && steps.w.n > 1                        | {"n": "x"}   | {"n": 2}
+          if: steps.w.on, args: {n: "${{ steps.w.n + 1 }}"} | {"on": true, "n": "x"} | {"on": false, "n": "x"}
+          """)
+  void aLaterStepMustBeAbleToUseIt(String fields, String wrong, String right) {
+    String runbook = "steps: [%s, %s, {id: z, tool: t, %s}]".formatted(WRITE, LATER, fields);
+
+    assertThat(flaw(runbook, wrong)).isNotNull();
+    assertThat(flaw(runbook, right)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "steps: [%s, {id: z, wait: '${{ steps.w.n }}s'}]",
+        "steps: [%s]\noutput: ${{ steps.w.n + 1 }}",
+        "steps: [%s]\non_failure: {tool: t, args: {a: '${{ failure.step }} ${{ steps.w.n + 1 }}'}}"
+      })
+  void soMustAWaitTheOutputAndANotice(String runbook) {
+    assertThat(flaw(runbook.formatted(WRITE), "{\"n\": \"x\"}")).startsWith("would fail");
+    assertThat(flaw(runbook.formatted(WRITE), "{\"n\": 2}")).isNull();
+  }
+
+  @Test
+  void theRefusalNamesTheStepAndTheExpression() {
+    String runbook = "steps: [%s, {id: z, tool: t, if: steps.w.n > 1}]".formatted(WRITE);
+
+    assertThat(flaw(runbook, "{\"n\": \"2\"}")).contains("step \"z\"", "`steps.w.n > 1`");
+  }
+
+  @Test
+  void whatNothingReadsMayBeNull() {
+    assertThat(flaw("steps: [%s, %s]".formatted(WRITE, LATER), "null")).isNull();
+  }
+
+  @Test
+  void nothingIsEvaluatedBeyondAnEndThatIsSure() {
+    String runbook =
+        "steps: [%s, {id: e, end: completed, if: steps.w.n == 'x'}]\noutput: ${{ steps.w.n + 1 }}"
+            .formatted(WRITE);
+
+    assertThat(flaw(runbook, "{\"n\": \"x\"}")).isNull();
+    assertThat(flaw(runbook, "{\"n\": \"y\"}")).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                        | [steps.w.map(r, r.n + 1), steps.w[1].other]
+          , on_item_error: continue | steps.w.map(r, r.output.n + r.item)
+          """)
+  void oneItemsReplyIsTriedInItsList(String fields, String read) {
+    String runbook =
+        "steps: [{id: w, tool: t, for_each: [1, 2]%s}]\noutput: ${{ %s }}".formatted(fields, read);
+
+    assertThat(flaw(runbook, "{\"n\": \"x\"}")).startsWith("would fail");
+    assertThat(flaw(runbook, "{\"n\": 2}")).isNull();
+  }
+
+  @Test
+  void forAnyWorkflowTheInputIsUnknown() {
+    Runbook runbook =
+        runbook("steps: [%s]\noutput: ${{ [input.n, steps.w.n > 1] }}".formatted(WRITE));
+    var check = OutputCheck.ofAnyWorkflow(runbook, runbook.steps().getFirst());
+
+    assertThat(check.flawOf(Json.parse("{\"n\": \"x\"}"))).startsWith("would fail");
+    assertThat(check.flawOf(Json.parse("{\"n\": 2}"))).isNull();
+  }
+
+  private static @Nullable String flaw(String text, String output) {
+    Runbook runbook = runbook(text);
+    Scope scope = Scope.start(runbook, "a", 0, Json.parse("{\"n\": 1}")).in(Dialect.REVISED);
+    return OutputCheck.of(runbook.steps().getFirst(), scope, new OutputCheck.Place(0, List.of()))
+        .flawOf(Json.parse(output));
+  }
+
+  private static Runbook runbook(String text) {
+    String tool = text.contains("until") ? "read" : "write";
+    String file =
+        "{kind: tool, name: t, effect: %s, url: 'http://127.0.0.1/t'}\n---\nkind: runbook\nname: r\n%s"
+            .formatted(tool, text);
+    Reading reading =
+        Documents.read(List.of(new SourceFile("r.yaml", file.getBytes(UTF_8))), Map.of());
+    assertThat(reading.problems()).isEmpty();
+    return Runbook.of(reading.documents().getLast().source());
+  }
+}
