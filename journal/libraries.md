@@ -29,6 +29,40 @@ others no source jar could be had, so we read the nearest source that could, and
 | A request's call id is only echoed | `appendEntriesAsync`; `CatchUpTest` | Holds. It carries how far every replica's log goes. |
 | All that we append fits an entry's 64 MiB | Our own callers | **Wrong.** A restore appended the whole catalog, which may hold 128 MiB, and that cluster never started. It now starts from a snapshot. |
 
+### Its fixes since 3.3.0
+
+Its main branch was read at 4e7e63cf5, of 2026-12-31. 64 commits since the release touch the server or the common module. Those of the first table were read as diffs, and the rest were sorted by their subjects.
+
+| Fix | What | Does it reach us? |
+| --- | --- | --- |
+| 2761 | An election takes the wrong lock | **Yes:** [Y4](bugs/Y4.md). Mended in `ElectionLock`. |
+| 2834 | A hand-over that fails at once stays pending | **Yes.** The next successor was refused, which cost an election time-out. `Engine.handOver` now drops it: `SecondSuccessorTest`. |
+| 2722 | A record that `preAppendTransaction` refuses keeps its room in the leader's queue | Only if a replica loses the lead and wins it again between our check and the append. One append is open at a time, so that is one entry at most, until that term ends. The queue has room for two of the largest. Left. |
+| 2645 | A vote that cannot be written leaves the server running | The vote is then not given, and a repeat writes it again. `Elections.endStuckCandidacy` covers a candidate's own. |
+| 2646 | A leader's step down to a later term is queued, and can be dropped | No. `Sender` asks for it itself. |
+| 2906 | Entry 0 completes before its flush, and so do entries after a cut | No. `Intake` acknowledges only up to the flush index. |
+| 2902 | Installing a snapshot drops queued writes | No. We install between two runs of Ratis. |
+| 2647 | A failed asynchronous flush counts as done | No. That flush is off. |
+| 2731 | The applying thread hangs if it fails during a close | No. `Applier` never throws. |
+| 2843 | A leader's cache of its followers is never hit, and would be stale if it were | No. In 3.3.0 it is rebuilt whenever the leader is a member. |
+| 2717, 2711 | The reader of a segment miscounts a record near the largest size | No. Our parts are 512 KiB, and the limit is 768 KiB. |
+| 2701 | The size of a segment's cache is miscounted when an entry is loaded twice | No. The same entry has the same size. |
+| 2661 | The first members are not stored | No. `GroupDir` stores them. |
+| 2814 | A retried request's reply goes to the wrong cache entry | No. No append is retried. |
+| 2399 | The commit index needs no lock | Speed only. |
+| 2311 | A hand-over waits until the successor has applied the log | A feature. |
+| 2849 | A reply to a hand-over lacks its call id | No. Our transport pairs calls and replies. |
+| 2880 | The applied index is that of the last entry handed over | No. We ask our own state machine. |
+
+| Fixes | Why not |
+| --- | --- |
+| 2644: a follower acknowledges in a term that is over. 2719: closing the log can deadlock. | We had found both: `VoteDuringAppendTest`, `Insides.detachCacheEviction`. |
+| 2821, 2851, 2500, 2677, 2685 | `Sender` replaces Ratis's appender and its snapshot transfer. |
+| 2846, 2845, 2885, 2854, 2872, 2831, 2795, 2377, 2714, 2509 | We use none of its reads, and no lease. |
+| 2806, 2830 | We use no listeners, no ADD mode and no priorities. |
+| 2887, 2805, 2781, 2700, 2659, 2625, 2816 | We use none of its clients, transports, streams or examples. |
+| The rest | Refactoring, logging, metrics, new settings and new API. |
+
 ## RocksDB
 
 We write without its log. Raft's log and snapshots are the only durable state, and each start throws the working files away.

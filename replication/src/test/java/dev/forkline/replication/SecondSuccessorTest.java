@@ -1,6 +1,12 @@
 package dev.forkline.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.wire.Message;
+import java.lang.reflect.Field;
+import java.util.concurrent.ExecutorService;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -29,5 +35,24 @@ class SecondSuccessorTest extends ClusterStory {
         });
 
     cluster.assertNothingLost("a", "b", "c");
+  }
+
+  @Test
+  void alsoIfItFailsBeforeRatisHasSetItsTimeOut() throws Exception {
+    cluster.electionMillis = 1_000;
+    cluster.found("a", "b", "c");
+    cluster.assertNothingLost("a", "b", "c");
+    cluster.wires.drop(call -> call.request() instanceof Message.TakeOver && call.to().equals("b"));
+    var a = (Engine) cluster.inside("a", "supervisor", "gate", "engine");
+    cluster.await("a to be idle", () -> a.lag().values().stream().allMatch(lag -> lag == 0));
+    Object division = cluster.inside("a", "supervisor", "gate", "engine", "division");
+    Field executor = division.getClass().getDeclaredField("serverExecutor");
+    executor.setAccessible(true);
+    ((ExecutorService) executor.get(division)).shutdown();
+    executor.set(division, MoreExecutors.newDirectExecutorService());
+
+    assertThat(Cluster.succeeds(a.handOver("b"))).isFalse();
+
+    assertThat(Cluster.succeeds(a.handOver("c"))).isTrue();
   }
 }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.metrics.Timekeeper;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -25,11 +27,7 @@ final class Insides {
   private Insides() {}
 
   static void useTimeouts(RaftServer.Division division, DivisionProperties timeouts) {
-    try {
-      field(division, "divisionProperties").set(division, timeouts);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Ratis has changed: find where it keeps its time-outs", e);
-    }
+    set(division, "divisionProperties", timeouts);
   }
 
   /** Until its first election is over, Ratis uses other time-outs, which are fixed. */
@@ -92,6 +90,36 @@ final class Insides {
     call(get(division, "state"), "persistMetadata");
   }
 
+  /** Runs the task first on each election's own thread, where Ratis starts that election's timer. */
+  static void beforeEachElection(RaftServer.Division division, Runnable task) {
+    Timekeeper timer =
+        () -> {
+          task.run();
+          return () -> 0;
+        };
+    set(get(division, "leaderElectionMetrics"), "electionTime", timer);
+  }
+
+  static @Nullable Object electionOfThisThread(RaftServer.Division division) {
+    Object election = ofRole(division, "leaderElection");
+    return election != null && get(election, "daemon").equals(Thread.currentThread())
+        ? election
+        : null;
+  }
+
+  /** What an election sees of its division. */
+  static Object adapterOf(Object election) {
+    return get(election, "server");
+  }
+
+  static void setAdapter(Object election, Object adapter) {
+    set(election, "server", adapter);
+  }
+
+  static boolean isRunning(Object election) throws IOException {
+    return (boolean) call(election, "shouldRun");
+  }
+
   /** Whether a candidate's thread has ended, or never began. */
   static boolean hasNoElection(RaftServer.Division division) {
     Object election = ofRole(division, "leaderElection");
@@ -123,6 +151,13 @@ final class Insides {
     if (leader != null && !(boolean) call(leader, "inStagingState")) {
       call(leader, "updateSenders", division.getRaftConf());
     }
+  }
+
+  /** Ratis keeps a hand-over that failed at once as pending, and refuses the next (RATIS-2834). */
+  static void dropFailedHandOver(RaftServer.Division division) {
+    var pending = (AtomicReference<?>) get(get(division, "transferLeadership"), "pending");
+    pending.updateAndGet(
+        last -> last == null || ((Future<?>) get(last, "replyFuture")).isDone() ? null : last);
   }
 
   static @Nullable LeaderState leaderState(RaftServer.Division division) {
@@ -167,6 +202,14 @@ final class Insides {
   private static Object get(Object holder, String name) {
     try {
       return field(holder, name).get(holder);
+    } catch (ReflectiveOperationException e) {
+      throw changed(name, e);
+    }
+  }
+
+  private static void set(Object holder, String name, Object value) {
+    try {
+      field(holder, name).set(holder, value);
     } catch (ReflectiveOperationException e) {
       throw changed(name, e);
     }
