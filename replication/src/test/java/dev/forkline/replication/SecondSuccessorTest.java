@@ -6,8 +6,8 @@ import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.wire.Message;
 import java.lang.reflect.Field;
 import java.util.concurrent.ExecutorService;
-import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.junit.jupiter.api.Test;
 
 class SecondSuccessorTest extends ClusterStory {

@@ -23,7 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A replica "a" wins its pre-vote just as it gives its vote to a rival. The test plays the peers. */
+/**
+ * A replica "a" wins its pre-vote just as it gives its vote to a rival. The test plays the peers.
+ */
 class VoteDuringCandidacyTest {
   private final CompletableFuture<RequestVoteRequestProto> preVote = new CompletableFuture<>();
   private final CompletableFuture<Boolean> preVoteGranted = new CompletableFuture<>();
@@ -92,7 +94,8 @@ class VoteDuringCandidacyTest {
   }
 
   private static Object election(RaftServer.Division division) throws Exception {
-    return requireNonNull(((AtomicReference<?>) field(field(division, "role"), "leaderElection")).get());
+    return requireNonNull(
+        ((AtomicReference<?>) field(field(division, "role"), "leaderElection")).get());
   }
 
   private static Object field(Object holder, String name) throws ReflectiveOperationException {

@@ -35,12 +35,13 @@ final class Attempts {
   private final Map<CallId, Attempt> attempts = new LinkedHashMap<>();
 
   private final Consumer<DeskEffect> effects;
+  private final RunningClock clock;
   private final int smallBytes;
   private int open;
 
-  Attempts(Consumer<DeskEffect> effects, int smallBytes) {
+  Attempts(Consumer<DeskEffect> effects, RunningClock clock, int smallBytes) {
     this.smallBytes = smallBytes;
-
+    this.clock = clock;
     this.effects = effects;
   }
 
@@ -52,12 +53,8 @@ final class Attempts {
     return attempts.size();
   }
 
-  Optional<Waits> waitsOf(CallId call) {
-    return Optional.ofNullable(attempts.get(call)).map(attempt -> attempt.waits);
-  }
-
-  void stalled(long millis) {
-    attempts.values().forEach(attempt -> attempt.waits.add(millis));
+  Optional<CallTimer> timerOf(CallId call) {
+    return Optional.ofNullable(attempts.get(call)).map(attempt -> attempt.timer);
   }
 
   /**
@@ -191,11 +188,10 @@ final class Attempts {
     effects.accept(new DeskEffect.Tell(attempt.asker, attempt.report(now)));
   }
 
-  private static final class Attempt {
+  private final class Attempt {
     final CallId call;
     final WriteId write;
-    final long heardAt;
-    final Waits waits = new Waits();
+    final CallTimer timer;
     long endedAt;
     long keepUntil;
     String asker;
@@ -216,12 +212,12 @@ final class Attempts {
       this.write = write;
       this.keepUntil = deadline;
       this.asker = asker;
-      this.heardAt = heardAt;
+      timer = new CallTimer(clock, heardAt);
       endedAt = heardAt;
     }
 
     long openMillis(long now) {
-      return Math.max(0, now - heardAt - waits.millis(now));
+      return timer.toolMillis(now);
     }
 
     @Nullable Outcome told() {

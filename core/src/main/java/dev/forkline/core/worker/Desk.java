@@ -22,6 +22,7 @@ public final class Desk {
 
   private final List<DeskEffect> effects = new ArrayList<>();
   private final Leaders leaders = new Leaders();
+  private final RunningClock clock = new RunningClock();
   private final Reads reads;
   private final Attempts attempts;
   private boolean draining;
@@ -41,8 +42,8 @@ public final class Desk {
 
   /** An output of more than {@code smallBytes} is large. */
   public Desk(int smallBytes) {
-    reads = new Reads(effects::add, smallBytes);
-    attempts = new Attempts(effects::add, smallBytes);
+    reads = new Reads(effects::add, clock, smallBytes);
+    attempts = new Attempts(effects::add, clock, smallBytes);
   }
 
   public List<DeskEffect> on(DeskEvent event, long now) {
@@ -52,17 +53,14 @@ public final class Desk {
           reads.asked(coordinator, read, isRefused(read, now), now);
       case DeskEvent.WaitBegan(var call) -> {
         reads.waitBegan(call, now);
-        attempts.waitsOf(call).ifPresent(waits -> waits.begin(now));
+        attempts.timerOf(call).ifPresent(timer -> timer.waitBegan(now));
       }
       case DeskEvent.WaitEnded(var call) -> {
         reads.waitEnded(call, now);
-        attempts.waitsOf(call).ifPresent(waits -> waits.end(now));
+        attempts.timerOf(call).ifPresent(timer -> timer.waitEnded(now));
       }
       case DeskEvent.AskedToWait(var call, long millis) -> reads.askedToWait(call, millis, now);
-      case DeskEvent.Stalled(long millis) -> {
-        reads.stalled(millis);
-        attempts.stalled(millis);
-      }
+      case DeskEvent.Stalled(long millis) -> clock.stalled(millis);
       case DeskEvent.CallEnded(var call, var outcome) -> {
         reads.ended(call, outcome, now);
         attempts.ended(call, outcome, now);
@@ -150,7 +148,11 @@ public final class Desk {
   }
 
   private void sweep(long now) {
+    boolean onlyATimeOut = now >= reads.nextOverdueAt() && now < sweepAt;
     reads.reportOverdue(now);
+    if (onlyATimeOut) {
+      return; // Each step's time-out wakes the desk, and the rest walks all that it remembers.
+    }
     if (now >= stopJobsAt) {
       stopJobsAt = Long.MAX_VALUE;
       reads.stopJobs();

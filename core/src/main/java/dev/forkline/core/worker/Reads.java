@@ -65,11 +65,14 @@ final class Reads {
       new PriorityQueue<>(Comparator.comparingLong(Reminder::at));
 
   private final Consumer<DeskEffect> effects;
+  private final RunningClock clock;
   private final int smallBytes;
   private long keptBytes;
   private long refusalBytes;
+  private long reportedStallMillis;
 
-  Reads(Consumer<DeskEffect> effects, int smallBytes) {
+  Reads(Consumer<DeskEffect> effects, RunningClock clock, int smallBytes) {
+    this.clock = clock;
     this.smallBytes = smallBytes;
     this.effects = effects;
   }
@@ -99,7 +102,7 @@ final class Reads {
     } else if (refused || now > order.deadline()) {
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
     } else {
-      open.put(call, new Read(order, now, from));
+      open.put(call, new Read(order, now, from, new CallTimer(clock, now)));
       Long overdueMillis = order.call().overdueMillis();
       if (overdueMillis != null) {
         reminders.add(new Reminder(now + overdueMillis, call));
@@ -123,7 +126,7 @@ final class Reads {
       reminders.remove();
     }
     read.endedAt = now;
-    read.tookMillis = read.toolMillis(now);
+    read.tookMillis = read.timer.toolMillis(now);
     read.tool = null;
     if (read.forgotten) {
       tell(read.leader, new FromWorker.ReadEnded(call, outcome, read.tookMillis).dropped());
@@ -168,7 +171,7 @@ final class Reads {
     tell(to, new FromWorker.ReadEnded(call, requireNonNull(read.outcome), read.tookMillis));
     if (isLarge(read)) {
       delayed.put(call, read);
-      read.waits.begin(now);
+      read.timer.waitBegan(now);
     }
   }
 
@@ -180,7 +183,7 @@ final class Reads {
     Read read = open.getOrDefault(call, delayed.get(call));
     if (read != null) {
       delayed.put(call, read);
-      read.waits.begin(now);
+      read.timer.waitBegan(now);
     }
   }
 
@@ -195,16 +198,11 @@ final class Reads {
     }
   }
 
-  void stalled(long millis) {
-    open.values().forEach(read -> read.waits.add(millis));
-    delayed.putAll(open);
-  }
-
   void waitEnded(CallId call, long now) {
     Read read = delayed.get(call);
     if (read != null) {
-      read.waits.end(now);
-      if (!read.waits.isWaiting() && !open.containsKey(call)) {
+      read.timer.waitEnded(now);
+      if (!read.timer.isWaiting() && !open.containsKey(call)) {
         delayed.remove(call);
       }
     }
@@ -310,7 +308,7 @@ final class Reads {
       CallId call = reminders.remove().call();
       Read read = open.get(call);
       if (read != null && !read.forgotten) {
-        long left = requireNonNull(read.overdueMillis) - read.toolMillis(now);
+        long left = requireNonNull(read.overdueMillis) - read.timer.toolMillis(now);
         if (left <= 0) {
           read.overdue = true;
           tellOverdue(call, read, now);
@@ -326,17 +324,21 @@ final class Reads {
   }
 
   private void reportDelays(long now) {
+    if (clock.stalledMillis() > reportedStallMillis) {
+      reportedStallMillis = clock.stalledMillis();
+      delayed.putAll(open);
+    }
     record Audience(String leader, int shard) {}
     var calls = new LinkedHashMap<Audience, List<CallId>>();
     delayed.forEach(
         (call, read) -> {
-          if (read.waits.millis(now) > BRIEF_WAIT_MILLIS) {
+          if (read.timer.ownMillis(now) > BRIEF_WAIT_MILLIS) {
             var audience = new Audience(read.leader, call.shard());
             calls.computeIfAbsent(audience, _ -> new ArrayList<>()).add(call);
           }
         });
     calls.forEach((to, ids) -> tell(to.leader(), new FromWorker.ReadsDelayed(to.shard(), ids)));
-    delayed.values().removeIf(read -> !read.waits.isWaiting());
+    delayed.values().removeIf(read -> !read.timer.isWaiting());
   }
 
   void sweep(long now) {
@@ -360,7 +362,7 @@ final class Reads {
     final boolean speculative;
     final long askedAt;
     final @Nullable Long overdueMillis;
-    final Waits waits = new Waits();
+    final CallTimer timer;
     long endedAt;
     String leader;
     boolean forgotten;
@@ -376,7 +378,8 @@ final class Reads {
     /** Kept only while the read is open. */
     @Nullable Json tool;
 
-    Read(ToWorker.Read order, long askedAt, String leader) {
+    Read(ToWorker.Read order, long askedAt, String leader, CallTimer timer) {
+      this.timer = timer;
       version = order.version();
       speculative = order.call().speculative();
       tool = order.call().tool();
@@ -388,10 +391,6 @@ final class Reads {
     long bytes() {
       int output = outcome == null ? 0 : outcome.bytes();
       return (long) OVERHEAD_BYTES + version.args().size() + output;
-    }
-
-    long toolMillis(long now) {
-      return Math.max(0, now - askedAt - waits.millis(now));
     }
 
     long pauseLeft(long now) {

@@ -18,11 +18,6 @@ public final class Waits {
     }
   }
 
-  /** Adds a wait that has just ended, unless an open one covers it. */
-  public void add(long millis) {
-    endedMillis += isWaiting() ? 0 : millis;
-  }
-
   public boolean isWaiting() {
     return open > 0;
   }

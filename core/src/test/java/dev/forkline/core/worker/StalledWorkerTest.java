@@ -10,28 +10,78 @@ import dev.forkline.core.protocol.Version;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class StalledWorkerTest {
   private static final WorkflowKey WORKFLOW = new WorkflowKey("default", "inc-1");
   private static final CallId CALL = new CallId(3, 1, 1);
+  private static final Outcome REPLY = new Outcome.Succeeded(Json.NULL, null);
+
+  private final Desk desk = new Desk();
+
+  private void order(CallId id, long now) {
+    var call =
+        new ToolCall(
+            id, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 500L, null, null, null,
+            null);
+    var version = new Version(WORKFLOW, "n", 0, 0, "t", Json.NULL, -1);
+    desk.on(new DeskEvent.Ordered("c0", new ToWorker.Read(call, version)), now);
+  }
+
+  private void assertTook(long millis, long now) {
+    assertThat(desk.on(new DeskEvent.CallEnded(CALL, REPLY), now))
+        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadEnded(CALL, REPLY, millis)));
+  }
+
+  /** If telling of a stall walked the open calls, it would make the worker late again, for good. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLateWorkerCatchesUpHoweverManyCallsAreOpen() {
+    int calls = 50_000;
+    int stalls = 1_000_000;
+    for (int number = 1; number <= calls; number++) {
+      order(new CallId(3, 1, number), 0);
+    }
+
+    for (int now = 1; now <= stalls; now++) {
+      desk.on(new DeskEvent.Stalled(1), now);
+    }
+
+    assertTook(60, stalls + 60);
+  }
+
+  @Test
+  void aStallCountsOnceDuringAWaitAndNotAtAllBeforeTheCall() {
+    desk.on(new DeskEvent.Stalled(700), 700);
+    order(CALL, 1_000);
+    desk.on(new DeskEvent.WaitBegan(CALL), 1_010);
+    desk.on(new DeskEvent.Stalled(300), 1_400);
+    desk.on(new DeskEvent.WaitEnded(CALL), 1_500);
+
+    assertTook(30, 1_520);
+  }
+
+  @Test
+  void itsLeaderHearsOfAStallOnce() {
+    order(CALL, 0);
+    desk.on(new DeskEvent.Stalled(1_100), 1_150);
+
+    assertThat(desk.on(new DeskEvent.TimePassed(), 1_150))
+        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadsDelayed(3, List.of(CALL))));
+    assertThat(desk.on(new DeskEvent.TimePassed(), 1_650))
+        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
+  }
 
   @Test
   void aPauseOfTheWorkerIsNoPartOfAStepsTimeout() {
-    var desk = new Desk();
-    var call =
-        new ToolCall(
-            CALL, WORKFLOW, "logs", Json.NULL, Json.NULL, false, null, null, 500L, null, null, null,
-            null);
-    var version = new Version(WORKFLOW, "n", 0, 0, "t", Json.NULL, -1);
-    var reply = new Outcome.Succeeded(Json.NULL, null);
-    desk.on(new DeskEvent.Ordered("c0", new ToWorker.Read(call, version)), 0);
+    order(CALL, 0);
 
     desk.on(new DeskEvent.Stalled(1_100), 1_150);
 
     assertThat(desk.on(new DeskEvent.TimePassed(), 1_150))
         .doesNotContain(new DeskEffect.Tell("c0", new FromWorker.ReadOverdue(CALL)));
-    assertThat(desk.on(new DeskEvent.CallEnded(CALL, reply), 1_160))
-        .containsExactly(new DeskEffect.Tell("c0", new FromWorker.ReadEnded(CALL, reply, 60)));
+    assertTook(60, 1_160);
   }
 }

@@ -90,7 +90,9 @@ final class Insides {
     call(get(division, "state"), "persistMetadata");
   }
 
-  /** Runs the task first on each election's own thread, where Ratis starts that election's timer. */
+  /**
+   * Runs the task first on each election's own thread, where Ratis starts that election's timer.
+   */
   static void beforeEachElection(RaftServer.Division division, Runnable task) {
     Timekeeper timer =
         () -> {
