@@ -157,9 +157,13 @@ final class Insides {
 
   /** Ratis keeps a hand-over that failed at once as pending, and refuses the next (RATIS-2834). */
   static void dropFailedHandOver(RaftServer.Division division) {
-    var pending = (AtomicReference<?>) get(get(division, "transferLeadership"), "pending");
-    pending.updateAndGet(
-        last -> last == null || ((Future<?>) get(last, "replyFuture")).isDone() ? null : last);
+    Object transfers = get(division, "transferLeadership");
+    @SuppressWarnings("unchecked") // It is only given null.
+    var pending = (AtomicReference<@Nullable Object>) get(transfers, "pending");
+    Object last = pending.get();
+    if (last != null && ((Future<?>) get(last, "replyFuture")).isDone()) {
+      pending.compareAndSet(last, null);
+    }
   }
 
   static @Nullable LeaderState leaderState(RaftServer.Division division) {
