@@ -35,7 +35,10 @@ steps:
     tool: slack
     args:
       channel: ${{ input.channel }}
-      text: "${{ input.service }} ${{ steps.resolve != null ? 'has recovered' : 'is failing again' }}"
+      text: >-
+        ${{ input.service }} ${{ steps.resolve != null ? 'has recovered'
+        : math.isNaN(double(steps.still[?0].?value[?1].orValue('NaN'))) ? 'may be failing, and Prometheus cannot say'
+        : 'is failing again' }}
     on_doubt: continue
 output: {recovered: "${{ steps.resolve != null }}"}
 on_failure:

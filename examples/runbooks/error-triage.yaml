@@ -10,30 +10,31 @@ steps:
   - id: errors
     tool: prometheus
     args:
-      query: sum(pod:errors:rate5m{service=${{ strings.quote(input.service) }}}) or vector(0)
+      query: sum(pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
       time: ${{ workflow.started_at }}
-    # If Prometheus cannot say, the alert is taken at its word.
+    # If Prometheus cannot say, the alert is taken at its word. No series may be a lost target.
     on_error: continue
     timeout: 10s
     retry_for: 5s
   # The page comes first, because no time limit covers a queue at Loki or Slack in an alert storm.
   - id: wake
     tool: pagerduty
-    # NaN is above no threshold, and +Inf is above all.
-    if: steps.errors == null || double(steps.errors[0].value[1]) > input.threshold
+    # No answer reads as NaN, which is neither above a threshold nor below it.
+    if: "!(double(steps.errors[?0].?value[?1].orValue('NaN')) <= input.threshold)"
     args:
       action: trigger
       # PagerDuty merges triggers with one key while its alert is open, and pages again after a
       # relapse. An idempotency_key would swallow that second page.
       key: errors/${{ input.service }}
       summary: >-
-        ${{ input.service }} ${{ steps.errors == null ? 'may be failing, and Prometheus cannot say' : 'is failing' }}
+        ${{ input.service }} ${{ math.isNaN(double(steps.errors[?0].?value[?1].orValue('NaN')))
+        ? 'may be failing, and Prometheus cannot say' : 'is failing' }}
       source: ${{ input.service }}
   # These reads do not wait for the page, since its tool affects none. They only gather evidence,
   # so the alerts about one service share them.
   - id: pods
     tool: prometheus-shared
-    if: steps.errors != null && double(steps.errors[0].value[1]) > input.threshold
+    if: double(steps.errors[?0].?value[?1].orValue('NaN')) > input.threshold
     args:
       query: topk(3, pod:errors:rate5m{service=${{ strings.quote(input.service) }}})
     on_error: continue
@@ -48,6 +49,8 @@ steps:
       start: ${{ workflow.started_at.floor(duration('10s')) - duration('15m') }}
       end: ${{ workflow.started_at.floor(duration('10s')) + duration('10s') }}
       limit: 5
+    # One pod's log must not hide the others'.
+    on_item_error: continue
     on_error: continue
     timeout: 15s
     retry_for: 15s
@@ -58,9 +61,10 @@ steps:
       # A log line can have 256 KB, so each is cut.
       text: >-
         ${{ input.service }} has
-        ${{ steps.errors == null ? 'an unknown number of' : steps.errors[0].value[1].split('.')[0] }}
+        ${{ cel.bind(rate, double(steps.errors[?0].?value[?1].orValue('NaN')),
+        math.isNaN(rate) ? 'an unknown number of' : rate < 1.0 ? 'under 1' : steps.errors[0].value[1].split('.')[0]) }}
         errors a second${{
-          (steps.logs == null ? [] : steps.logs.map(found, found.lines).flatten())
+          (steps.logs == null ? [] : steps.logs.map(pod, pod.?output.?lines.orValue([])).flatten())
           .map(line, '\n' + line.substring(0, math.least(size(line), 250))).join() }}
     on_error: continue
     on_doubt: continue

@@ -6,13 +6,15 @@ description: >
   a Job failed, with the last error from each of its newest pods.
 inputs:
   namespace: string
-  job: string
+  # In the alert, the label job names the exporter. So it counts only where no job_name is given.
+  job_name: {type: string, default: null}
+  job: {type: string, default: null}
   channel: {type: string, default: "#batch"}
 deadline: 1h30m
 
 x-job: &job
   namespace: ${{ input.namespace }}
-  name: ${{ input.job }}
+  name: ${{ input.?job_name.orValue(input.job) }}
 
 steps:
   - id: job
@@ -35,7 +37,7 @@ steps:
     description: An evicted pod has no log, which must not hide the logs of the others.
     tool: pod-errors
     for_each: "steps.pods == null ? [] : steps.pods.slice(0, math.least(size(steps.pods), 5))"
-    args: {namespace: "${{ input.namespace }}", name: "${{ item }}"}
+    args: {namespace: "${{ input.namespace }}", name: "${{ item.name }}", container: "${{ item.?container }}"}
     timeout: 10s
     on_item_error: continue
 
@@ -44,9 +46,15 @@ steps:
     args:
       channel: ${{ input.channel }}
       text: >
-        ${{ (['Job ' + input.namespace + '/' + input.job + ' failed: ' + steps.job.reason]
-          + steps.logs.map(pod, pod.item + ': ' + (pod.status == 'failed'
+        ${{ (['Job ' + input.namespace + '/' + input.?job_name.orValue(input.job) + ' failed: ' + steps.job.reason]
+          + steps.logs.map(pod, pod.item.name + ': ' + (pod.status == 'failed'
             ? 'no log (' + pod.error + ')'
             : string(pod.output.last().orValue('no error in its log'))))).join('\n') }}
 
 output: {posted: true}
+
+on_failure:
+  tool: slack
+  args:
+    channel: ${{ input.channel }}
+    text: "A Job in ${{ input.namespace }} has failed, and ${{ workflow.id }} could not say why: ${{ failure.reason }}"

@@ -18,7 +18,7 @@ steps:
     if: &few size(steps.failed) > 0 && size(steps.failed) <= input.at_most
     for_each: steps.failed
     args: {namespace: "${{ input.namespace }}", name: "${{ item.name }}", container: "${{ item.?container }}"}
-    on_error: continue
+    on_item_error: continue
   - id: restart
     tool: delete-pod
     if: *few
@@ -31,7 +31,8 @@ steps:
       text: >-
         ${{ size(steps.failed) }} failed in ${{ input.namespace }}:
         ${{ steps.restart == null ? 'too many to restart.' : 'restarted.' }}${{ steps.logs == null ? ''
-        : steps.logs.map(log, '\n' + log.name + ': ' + (size(log.line) > 200 ? log.line.substring(0, 200) : log.line)).join('') }}
+        : steps.logs.map(log, '\n' + log.item.name + ': ' + (log.status == 'failed' ? 'its log could not be read'
+        : log.output.line.substring(0, math.least(size(log.output.line), 200)))).join('') }}
 output:
   failed: ${{ size(steps.failed) }}
   deleted: "${{ steps.restart == null ? 0 : size(steps.restart.filter(pod, pod.deleted)) }}"

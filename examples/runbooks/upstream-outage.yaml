@@ -36,7 +36,8 @@ steps:
       time: ${{ workflow.started_at }}
   - id: hog
     tool: prometheus-shared
-    if: double(steps.busy[0].value[1]) > 0.9
+    # topk names an upstream even if none has errors, and the alert is then no symptom of it.
+    if: double(steps.upstream[0].value[1]) > 0.0 && double(steps.busy[0].value[1]) > 0.9
     args:
       query: topk(1, pod:cpu:rate5m{node=${{ strings.quote(steps.node[0].metric.node) }}})
   - id: quiet

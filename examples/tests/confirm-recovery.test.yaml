@@ -25,6 +25,14 @@ tests:
     expect:
       writes: [{tool: slack, args: {text: cart is failing again}}]
 
+  - name: no data is neither a recovery nor a relapse
+    input: {service: cart}
+    replies:
+      <<: *calming
+      still: {output: []}
+    expect:
+      writes: [{tool: slack, args: {text: "cart may be failing, and Prometheus cannot say"}}]
+
   - name: a partial answer is no recovery
     input: {service: cart}
     replies:

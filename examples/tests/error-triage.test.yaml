@@ -27,13 +27,36 @@ tests:
       output: {paged: false}
       writes: [{tool: slack}]
 
-  - name: a sample that is no number wakes nobody
+  - name: a sample that is no number is no sign of health
     input: {service: cart}
     replies:
       <<: *failing
       errors: {output: [{value: [0, "NaN"]}]}
     expect:
-      writes: [{tool: slack, args: {text: cart has NaN errors a second}}]
+      writes:
+        - {tool: pagerduty, args: {summary: "cart may be failing, and Prometheus cannot say"}, within: 0s}
+        - {tool: slack, args: {text: cart has an unknown number of errors a second}}
+
+  - name: nor is a service that has no series
+    input: {service: cart}
+    replies:
+      <<: *failing
+      errors: {output: []}
+    expect:
+      steps: {errors: {args: {query: 'sum(pod:errors:rate5m{service="cart"})'}}}
+      writes:
+        - {tool: pagerduty, args: {summary: "cart may be failing, and Prometheus cannot say"}, within: 0s}
+        - {tool: slack, args: {text: cart has an unknown number of errors a second}}
+
+  - name: one pod's log does not hide another's
+    input: {service: cart}
+    replies:
+      <<: *failing
+      logs:
+        - {args: {query: '{pod="cart-1"} |= "error"'}, status: 400}
+        - {args: {query: '{pod="cart-2"} |= "error"'}, output: {lines: ["error: timeout"]}}
+    expect:
+      writes: [{tool: pagerduty}, {tool: slack, args: {text: "cart has 41 errors a second\nerror: timeout"}}]
 
   - name: an infinite sample pages
     input: {service: cart}
@@ -53,7 +76,7 @@ tests:
     expect:
       output: {paged: true}
       steps:
-        logs: {status: failed, error: HTTP 503}
+        logs: {status: completed, error: 2 of 2}
         tell: {status: in_doubt}
       writes: [{tool: pagerduty, within: 0s}, {tool: slack, within: 15s}, {tool: slack}]
 

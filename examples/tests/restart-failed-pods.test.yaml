@@ -26,14 +26,14 @@ tests:
         body:
           metadata: {}
           items:
-            - metadata: {name: cart-1, uid: a, ownerReferences: []}
+            - metadata: {name: cart-1, uid: a, ownerReferences: [{kind: ReplicaSet}]}
               spec: {containers: [{name: proxy}, {name: app}]}
               status:
                 phase: Failed
                 containerStatuses:
                   - {name: proxy, state: {terminated: {exitCode: 0}}}
                   - {name: app, state: {terminated: {exitCode: 1}}}
-            - metadata: {name: cart-2, uid: b, ownerReferences: []}
+            - metadata: {name: cart-2, uid: b, ownerReferences: [{kind: ReplicaSet}]}
               spec: {containers: [{name: app}]}
               status: {phase: Failed}
       logs:
@@ -43,7 +43,37 @@ tests:
       report: {status: 200, body: ok}
     expect:
       steps:
-        logs: {output: [{name: cart-1, line: no disk}, {name: cart-2, line: ""}]}
+        report: {args: {text: "2 failed in shop: restarted.\ncart-1: no disk\ncart-2: "}}
+
+  - name: a Job's pod is kept, and an init container's line outlasts another pod's lost log
+    input: {}
+    replies:
+      failed:
+        status: 200
+        body:
+          metadata: {}
+          items:
+            - metadata: {name: invoices-1, uid: j, ownerReferences: [{kind: Job}]}
+              status: {phase: Failed}
+            - metadata: {name: cart-1, uid: a, ownerReferences: [{kind: StatefulSet}]}
+              spec: {containers: [{name: app}]}
+              status:
+                phase: Failed
+                initContainerStatuses: [{name: migrate, state: {terminated: {exitCode: 1}}}]
+                containerStatuses: [{name: app, state: {terminated: {exitCode: 137, reason: ContainerStatusUnknown}}}]
+            - metadata: {name: cart-2, uid: b, ownerReferences: [{kind: ReplicaSet}]}
+              status: {phase: Failed}
+      logs:
+        - {args: {name: cart-1, container: migrate}, status: 200, body: schema is too new}
+        - {args: {name: cart-2}, status: 200, body: "unable to retrieve container logs for containerd://0a"}
+      restart: {status: 200, body: {kind: Pod}}
+      report: {status: 200, body: ok}
+    expect:
+      writes:
+        - {tool: delete-pod, args: {name: cart-1}}
+        - {tool: delete-pod, args: {name: cart-2}}
+        - tool: slack-webhook
+          args: {text: "2 failed in shop: restarted.\ncart-1: schema is too new\ncart-2: its log could not be read"}
 
   - name: an outage is only reported
     input: {at_most: 1}

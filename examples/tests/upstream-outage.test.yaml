@@ -32,6 +32,13 @@ tests:
       output: {upstream: cart, node: node-7, silence: null}
       writes: []
 
+  - name: so does an upstream that has no errors
+    input: {alertname: HighErrorRate, service: checkout}
+    replies:
+      <<: *trail
+      upstream: {output: [{metric: {upstream: cart}, value: [1898586000, "0"]}]}
+    expect: {writes: []}
+
   - name: a label cannot change the query
     input: {alertname: HighErrorRate, service: 'a"} or up{b="'}
     replies: *trail

@@ -20,7 +20,9 @@ retry_for: 2m
 ---
 kind: tool
 name: job-pods
-description: Lists a Job's failed pods, newest first. Takes namespace and name. Gives their names.
+description: >
+  Lists a Job's failed pods, newest first. Takes namespace and name. Gives [{name, container}], with
+  the container that failed first, or else the first.
 effect: read
 url: https://kubernetes.example:6443
 method: GET
@@ -29,21 +31,34 @@ query:
   labelSelector: job-name=${{ args.name }}
   fieldSelector: status.phase=Failed
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
-output: body.items.sortBy(p, p.metadata.creationTimestamp).reverse().map(p, p.metadata.name)
+output: >
+  body.items.sortBy(pod, pod.metadata.creationTimestamp).reverse().map(pod, {
+    'name': pod.metadata.name,
+    ?'container': ((pod.?status.?initContainerStatuses.orValue([]) + pod.?status.?containerStatuses.orValue([]))
+      .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
+      .sortBy(c, json.encode(c.state.terminated.?finishedAt.orValue(null)))
+      + pod.?spec.?containers.orValue([]))[?0].?name
+  })
 ---
 kind: tool
 name: pod-errors
 description: >
-  Reads the end of a pod's log, which has one JSON object on each line. Takes namespace and name.
-  Gives the msg of each line whose level is error.
+  Reads the end of a pod's log, which has one JSON object on each line. Takes namespace, name and,
+  if it has several, container. Gives the msg of each error, or else the last line that is not JSON.
 effect: read
 url: https://kubernetes.example:6443
 method: GET
 path: /api/v1/namespaces/${{ args.namespace }}/pods/${{ args.name }}/log
-query: {tailLines: 200}
+query: {tailLines: 200, container: "${{ args.?container }}"}
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 replies: text
-# A crash may add lines that are not JSON.
+# The kubelet reports a log that it has lost with a 200.
+outcome: >
+  status == 200 && body.matches('^(unable to retrieve container logs|failed to (open log file|try resolving symlinks))') ? 'failed' : null
+# A crash may add lines that are not JSON, and a kill may cut one off, which is then given as it is.
 output: >
-  json.decodeLines(body.split('\n').filter(line, line.startsWith('{"')).join('\n'))
-    .filter(line, line.?level.orValue('') == 'error').map(line, line.msg)
+  cel.bind(lines, body.split('\n').map(line, line.trim()).filter(line, line != ''),
+    cel.bind(errors, lines.filter(line, line.matches(r'^\{.*"level" *: *"(?i:error|fatal|panic)"')),
+      size(errors) == 0 ? [?lines.filter(line, !line.startsWith('{"')).last()]
+      : errors.map(line, line.endsWith('}') && size(line.split('{')) == size(line.split('}'))
+        ? json.decode(line).?msg.orValue(line) : line)))

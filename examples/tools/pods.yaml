@@ -3,8 +3,8 @@
 kind: tool
 name: failed-pods
 description: >
-  Lists a namespace's pods that have failed and have an owner to replace them. Takes namespace.
-  Gives [{name, uid, container}], with the container that failed, or else the first.
+  Lists a namespace's pods that have failed and have an owner to replace them, which a Job is not.
+  Takes namespace. Gives [{name, uid, container}], with the container that failed first, or else the first.
 # A list that is about to be acted on should not be an early one.
 effect: live-read
 url: https://kubernetes.example:6443
@@ -17,12 +17,14 @@ pages:
   next: {cursor: "${{ body.metadata.?continue }}"}
 output: >
   body.items
-    .filter(pod, pod.status.phase == 'Failed' && has(pod.metadata.ownerReferences))
+    .filter(pod, pod.status.phase == 'Failed' && pod.metadata.?ownerReferences.orValue([])
+      .exists(owner, owner.kind in ['ReplicaSet', 'StatefulSet', 'DaemonSet', 'ReplicationController']))
     .map(pod, {
       'name': pod.metadata.name,
       'uid': pod.metadata.uid,
-      ?'container': (pod.status.?containerStatuses.orValue([])
-        .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0)
+      ?'container': ((pod.?status.?initContainerStatuses.orValue([]) + pod.?status.?containerStatuses.orValue([]))
+        .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
+        .sortBy(c, json.encode(c.state.terminated.?finishedAt.orValue(null)))
         + pod.?spec.?containers.orValue([]))[?0].?name
     })
 retry_for: 2m
@@ -39,9 +41,11 @@ tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 # A line that happens to be JSON is still a line.
 replies: text
 # A pod that is gone, or whose container never started, has no log. Any other 400 is a refusal.
+# The kubelet reports a log that it has lost with a 200.
 outcome: >
   status == 404 || (status == 400 && body.matches('is waiting to start|is terminated|is not available|does not have a host'))
-  ? 'applied' : null
+  ? 'applied'
+  : status == 200 && body.matches('^(unable to retrieve container logs|failed to (open log file|try resolving symlinks))') ? 'failed' : null
 output: {name: "${{ args.name }}", line: "${{ status == 200 ? body.trim() : '' }}"}
 max_concurrency: 10
 ---

@@ -9,6 +9,9 @@ path: /services/${{ secrets.SLACK_WEBHOOK }}
 body:
   # Escaped, so that a log line cannot say <!channel> or disguise a link.
   text: ${{ args.text.replace('&', '&amp;').replace('<', '&lt;').replace('>', '&gt;') }}
+  mrkdwn: false
+  unfurl_links: false
+  unfurl_media: false
 replies: text
 outcome: "status != 200 ? null : body == 'ok' ? 'applied' : 'unknown'"
 max_rate: 1

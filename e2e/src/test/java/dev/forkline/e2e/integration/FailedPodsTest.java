@@ -66,6 +66,7 @@ class FailedPodsTest {
       assertThat(slack.calls).hasSize(1);
       assertThat(slack.calls.getFirst().target().getPath()).isEqualTo("/services/T0/B0/abcdef");
       assertThat(slack.calls.getFirst().body()).contains("cart-007", "cart-505");
+      assertThat(slack.calls.getFirst().json().path("mrkdwn")).hasToString("false");
     }
   }
 }

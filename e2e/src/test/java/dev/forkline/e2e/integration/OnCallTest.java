@@ -171,7 +171,8 @@ class OnCallTest {
     JsonNode state = triage("odd", "\\\"}) or vector(99) # <!channel> é\\n\\\\");
 
     assertStatus(state, "completed");
-    assertThat(step(state, "errors").at("/output/0/value/1").asText()).isEqualTo("0");
+    assertThat(step(state, "errors").path("output")).hasToString("[]");
+    assertThat(pagerDuty.callsOf("odd")).as("no series is no sign of health").hasSize(1);
     assertThat(slack.callsOf("odd").getFirst().json().path("text").asText())
         .contains("&lt;!channel&gt; é");
     record("odd");
