@@ -126,7 +126,10 @@ sealed interface Action {
     public Demand demand(ScopeBindings bindings) {
       String text = Rendering.text("wait", duration.render(bindings), Limits.MAX_MESSAGE_CHARS);
       try {
-        return new Demand.Wait(Durations.parseMillis(text));
+        // A wait until a time that has passed is over.
+        boolean past = text.startsWith("-");
+        long millis = Durations.parseMillis(past ? text.substring(1) : text);
+        return new Demand.Wait(past ? 0 : millis);
       } catch (IllegalArgumentException e) {
         throw new ExpressionException("\"wait\": " + e.getMessage());
       }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param query gives an object
  * @param secrets the names of those that the templates read
  * @param args what the templates read of the arguments, or null if they read nothing
- * @param textReplies whether no reply is to be parsed as JSON
  * @param job how to follow the query that this request submits, if that is all it does
  */
 public record Endpoint(
@@ -41,9 +40,23 @@ public record Endpoint(
     @Nullable Usage args,
     @Nullable OnReply output,
     @Nullable OnReply outcome,
-    boolean textReplies,
+    ReplyForm replies,
     @Nullable Pages pages,
     @Nullable Job job) {
+
+  /** What a tool's {@code replies} asks for. */
+  public enum ReplyForm {
+    /** JSON where it is that, and otherwise text. */
+    USUAL,
+    /** Nothing is parsed as JSON. */
+    TEXT,
+    /** An MCP result's blocks, as a list however few they are. */
+    CONTENT
+  }
+
+  public boolean textReplies() {
+    return replies == ReplyForm.TEXT;
+  }
 
   /** Every origin that a call can reach, since no redirect or page leaves its own. */
   public List<Destination> destinations() {
@@ -89,7 +102,7 @@ public record Endpoint(
         args,
         output,
         outcome,
-        textReplies,
+        replies,
         null,
         submitted);
   }
@@ -111,8 +124,9 @@ public record Endpoint(
    * How one read goes through a list's pages.
    *
    * @param next null to follow the {@code Link} header
+   * @param end the statuses by which the tool says that a page lies past the last
    */
-  public record Pages(int max, @Nullable OnReply next) {
+  public record Pages(int max, @Nullable OnReply next, Set<Integer> end) {
     /** Whether {@code next} spells out this key, in its object or as a string. */
     public boolean names(String key) {
       if (next == null) {

@@ -1,6 +1,7 @@
 package dev.forkline.runbook;
 
 import dev.forkline.runbook.Endpoint.Body;
+import dev.forkline.runbook.Endpoint.ReplyForm;
 import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
@@ -75,7 +76,7 @@ final class EndpointReader {
             reader.templates.usage(Variable.ARGS),
             onReply(tool.get("output"), false),
             onReply(tool.get("outcome"), true),
-            tool.get("replies").oneOf(List.of("text")) != null,
+            replyForm(tool),
             pages(tool.get("pages")),
             null);
     Job job = JobReader.read(tool, endpoint, reader.reads(Variable.IDEMPOTENCY_KEY));
@@ -121,7 +122,7 @@ final class EndpointReader {
         reader.templates.usage(Variable.ARGS),
         submit.output(),
         submit.outcome(),
-        submit.textReplies(),
+        submit.replies(),
         role.equals("fetch") ? submit.pages() : null,
         null);
   }
@@ -190,12 +191,36 @@ final class EndpointReader {
   }
 
   private static Endpoint.@Nullable Pages pages(Field field) {
-    if (!field.object(List.of("max", "next"))) {
+    if (!field.object(List.of("max", "next", "end"))) {
       return null;
     }
     Field max = field.required("max", "Say how many pages one read may fetch.");
     return new Endpoint.Pages(
-        max.integer(1, Limits.MAX_PAGES, 1), onReply(field.get("next"), false));
+        max.integer(1, Limits.MAX_PAGES, 1),
+        onReply(field.get("next"), false),
+        end(field.get("end")));
+  }
+
+  private static Set<Integer> end(Field field) {
+    var statuses = new TreeSet<Integer>();
+    for (Field each : field.node().isArray() ? field.items() : List.of(field)) {
+      int status = each.integer(400, 499, 0);
+      if (status == 408 || status == 429) {
+        each.reject(status + " asks for another try, so it cannot end a list.", "Remove it.");
+      } else if (each.present()) {
+        statuses.add(status);
+      }
+    }
+    return Collections.unmodifiableSet(statuses);
+  }
+
+  private static ReplyForm replyForm(Field tool) {
+    List<String> forms = tool.get("mcp").present() ? List.of("text", "content") : List.of("text");
+    return switch (tool.get("replies").oneOf(forms)) {
+      case null -> ReplyForm.USUAL;
+      case "text" -> ReplyForm.TEXT;
+      default -> ReplyForm.CONTENT;
+    };
   }
 
   private Map<String, Template> headers(Field given) {

@@ -1,13 +1,9 @@
 package dev.forkline.runbook;
 
-import static java.util.Comparator.naturalOrder;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Comparators;
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.runbook.json.JsonScan;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -72,13 +68,6 @@ public final class KeyOrder {
       field.setValue(sortedAbove(field.getValue(), path + "/" + field.getKey(), depth + 1));
     }
     return sorted;
-  }
-
-  /** The same arguments, with their names sorted and their values as they are. */
-  public static Json withSortedNames(Json args) {
-    return Comparators.isInOrder(JsonScan.keys(args.bytes(), /* withNulls= */ true), naturalOrder())
-        ? args
-        : Json.inOrder(withSortedNames(args.tree()));
   }
 
   /** A shallow copy. */

@@ -12,7 +12,6 @@ import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.tool.Request;
 import dev.forkline.runbook.tool.RequestException;
 import dev.forkline.runbook.tool.Requests;
-import dev.forkline.testkit.KnownBug;
 import java.net.URLDecoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -111,7 +110,6 @@ class KeyOrderTest {
   }
 
   @Test
-  @KnownBug("H12")
   void inTheNamesOfASharedReadsArguments() throws RequestException {
     Runbook runbook = runbook("steps: [{id: a, tool: logs, args: {time: 1, host: 2}}]");
 
@@ -133,7 +131,7 @@ class KeyOrderTest {
 
   private static String body(Runbook runbook, Tool tool, Dialect dialect) throws RequestException {
     Demand demand = runbook.steps().getFirst().evaluate(scope(runbook, "{}").in(dialect));
-    Json args = tool.spell(((Demand.Calls) demand).items().getFirst().args());
+    Json args = ((Demand.Calls) demand).items().getFirst().args();
     return new String(Requests.build(tool, dialect, args, null, _ -> null).body(), UTF_8);
   }
 

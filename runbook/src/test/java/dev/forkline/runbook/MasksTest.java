@@ -26,6 +26,12 @@ class MasksTest {
         Masks.apply(json(reply).bytes(), text -> text.replaceAll("elastic|424242", Masks.TEXT)));
   }
 
+  @Test
+  void aKeyThatIsWhollyMaskedMayHaveBeenAShortOne() {
+    assertThat(Masks.mayHide(Masks.TEXT, "eu")).isTrue();
+    assertThat(Masks.mayHide(Masks.TEXT + "-1", "eu-1")).isFalse();
+  }
+
   private static Scope scope(Runbook runbook) {
     return Fixtures.scope(runbook, "{'key':'elastic-1'}")
         .with(0, runbook.steps().getFirst().view(REPLY));

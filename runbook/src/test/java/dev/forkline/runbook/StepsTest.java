@@ -163,6 +163,12 @@ class StepsTest {
   @Test
   void waitsAndApprovalsCanUseEarlierOutputs() {
     assertThat(last("- {id: b, wait: '${{ steps.a }}s'}", "1.5")).isEqualTo(new Demand.Wait(1_500));
+    assertThat(
+            last(
+                "- {id: b, wait: \"${{ timestamp(0) - workflow.started_at + duration('1799999940s') }}\"}",
+                "1"))
+        .as("until a time that has passed")
+        .isEqualTo(new Demand.Wait(0));
     assertThat(last("- {id: b, wait: '${{ steps.a }}'}", "5").toString())
         .contains("not a duration");
     assertThat(last("- {id: b, approval: {message: 'Scale to ${{ steps.a }}?', timeout: 1h}}", "3"))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Json;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,43 @@ class EchoedSecretsTest extends Rig {
 
     assertThat(leader.read(tool("read", KEYED), "{}"))
         .isEqualTo(new Outcome.Rejected("HTTP 401: bad [secret]", false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'a':['k7Qz9']}",
+        "{'k7Qz9':1}",
+        "k7Qz9\n",
+        "{'seen':'Authorization: Bearer k7Qz9'}",
+        "{'url':'http://h/tool/k7Qz9?a=1&pin=k7Qz9'}",
+        "{'data':'{\\'pin\\':\\'k7Qz9\\'}'}"
+      })
+  void aShortOneAsAWholeValueOrAsItWasSent(String echo) throws Exception {
+    putSecret("KEY", "k7Qz9");
+    server.script =
+        request -> request.reply(200, echo.replace('\'', '"'), "Content-Type: text/plain");
+    Json tool =
+        tool(
+            "read",
+            "path: /${{ secrets.KEY }}",
+            "query: {pin: '${{ secrets.KEY }}'}",
+            "headers: {Authorization: 'Bearer ${{ secrets.KEY }}'}");
+
+    assertThat(leader.read(tool, "{}"))
+        .asString()
+        .contains("Succeeded", "[secret]")
+        .doesNotContain("k7Qz9");
+  }
+
+  @Test
+  void aShortOneIsLeftInsideOtherValues() throws Exception {
+    putSecret("KEY", "1234");
+    server.script = request -> request.reply(200, "[1234,12345,\"cart-1234\"]");
+
+    assertThat(leader.read(tool("read", KEYED), "{}"))
+        .asString()
+        .contains("[\"[secret]\" ,12345,\"cart-1234\"]");
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -181,6 +182,17 @@ class McpCallsTest extends Rig {
     onCall(call -> answer(call, "\"result\":" + result));
 
     assertThat(leader.write(tool("write", MCP), "{}")).asString().contains(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theBlocksOfAResultCanBeHadAsAListHoweverFew(int count) throws Exception {
+    var blocks = Collections.nCopies(count, "{\"type\":\"text\",\"text\":\"cart-1\"}");
+    onCall(call -> answer(call, "\"result\":{\"content\":" + blocks + "}"));
+
+    assertThat(
+            leader.read(tool("read", MCP, "replies: content", "output: body.map(b, b.text)"), "{}"))
+        .isEqualTo(success(Collections.nCopies(count, "\"cart-1\"").toString()));
   }
 
   @Test

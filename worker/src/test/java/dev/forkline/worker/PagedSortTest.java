@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.runbook.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagedSortTest extends Rig {
   @Test
@@ -22,15 +22,10 @@ class PagedSortTest extends Rig {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          fresh_for: 30s | "time":{"z":1,"y":2},"host":2
-          share_for: 10s | "host":2,"time":{"z":1,"y":2}
-          """)
-  void theNamesOfArgumentsAreSortedOnlyForASharedTool(String field, String sent) throws Exception {
-    String args = "{\"time\":{\"z\":1,\"y\":2},\"host\":2}";
+  @ValueSource(strings = {"fresh_for: 30s", "share_for: 10s"})
+  void theNamesOfArgumentsAreSentAsWritten(String field) throws Exception {
+    String sent = "\"time\":{\"z\":1,\"y\":2},\"host\":2";
+    String args = "{" + sent + "}";
     server.script =
         request -> request.reply(200, server.seen.size() == 1 ? "{\"last\":7}" : "{\"id\":1}");
     String pages = "pages: {max: 2, next: {after: '${{ body.?last }}'}}";

@@ -100,89 +100,6 @@ class PagesTest extends Rig {
             Outcome.Rejected.class, it -> assertThat(it.reason()).contains("HTTP 404"));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          {'since': body.next, 'limit': args.?limit.orValue(100)} | Rejected
-          {'since': body.?next.orValue(args.?since.orValue(0))}   | Rejected
-          {'since': body.next, 'page': args.?page.orValue(1) + 1} | Rejected
-          {'at': {'page': args.at.page + 1, 'id': string(body.next)}} | Rejected
-          {'page': args.?page.orValue(1) + 1, 'n': body.next > 0 ? 17 : null} | Succeeded
-          {'since': body.url.split('=')[1], 'page': args.?page.orValue(1) + 1} | Rejected
-          {'since': size(body.url), 'page': args.?page.orValue(1) + 1} | Rejected
-          {'since': body.url.split('=')[1], 'n': 17, 'page': args.?page.orValue(1) + 1} | Rejected
-          {'first': args.at.page, 'page': args.?page.orValue(5) + 2} | Succeeded
-          {'from': args.?from.orValue(0) + body.next}             | Succeeded
-          {'at': {'page': args.at.page + 1}}                      | Succeeded
-          {'page': args.?page.orValue(1) + 1, 'limit': 100}       | Succeeded
-          """)
-  void aSecondPageMayBeMissingOnlyIfItsNumberWasCounted(String next, String outcome)
-      throws Exception {
-    server.script =
-        request ->
-            request.reply(
-                server.seen.size() == 2 ? 404 : 200, "{\"next\":17,\"url\":\"/?since=17\"}");
-    Json tool =
-        tool(
-            "read",
-            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
-            "outcome: \"status == 404 ? 'applied' : null\"",
-            "output: []");
-
-    assertThat(leader.read(tool, "{\"at\":{\"page\":1}}")).asString().startsWith(outcome);
-    assertThat(server.seen).hasSize(outcome.equals("Succeeded") ? 3 : 2);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          {'page': args.page + 1, 'snapshot': body.number}                       | Rejected
-          {'page': args.page + 1, 'snapshot': body.number, 'limit': 17}          | Rejected
-          {'page': args.page + 1, 'snapshot': body.text}                         | Rejected
-          {'page': args.page + 1, 'pit': {'ids': [body.text]}}                   | Rejected
-          {'page': args.page + 1, 'id': args.?id.orValue(body.text)}             | Rejected
-          args.page == 1 ? dyn({'page': 2, body.text: body.text}) : {'page': args.page + 1} | Rejected
-          {'page': args.page + 1, 'limit': 100, 'sort': ['asc'], 'more': true}   | Succeeded
-          {'page': args.page + 1, 'of': args.q, 'q': args.q, 'part': 0.5}        | Succeeded
-          """)
-  void aCursorThatStaysTheSameMayExpireOnAnyPage(String next, String outcome) throws Exception {
-    server.script =
-        request ->
-            request.reply(server.seen.size() == 4 ? 404 : 200, "{\"number\":17,\"text\":\"a\"}");
-    Json tool =
-        tool(
-            "read",
-            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
-            "outcome: \"status == 404 ? 'applied' : null\"",
-            "output: []");
-
-    assertThat(leader.read(tool, "{\"page\":1,\"q\":\"x\"}")).asString().startsWith(outcome);
-    assertThat(server.seen).hasSize(outcome.equals("Succeeded") ? 5 : 4);
-  }
-
-  @Test
-  void soMayOneThatEqualsANumberInNext() throws Exception {
-    server.script =
-        request ->
-            request.reply(
-                server.seen.size() < 3 ? 200 : 404, server.seen.size() < 2 ? "{\"id\":1}" : "{}");
-    String next = "{'id': has(body.id) ? body.id : args.id, 'page': args.page + 1}";
-    Json tool =
-        tool(
-            "read",
-            "pages: {max: 5, next: \"status == 404 ? null : " + next + "\"}",
-            "outcome: \"status == 404 ? 'applied' : null\"",
-            "output: []");
-
-    assertThat(leader.read(tool, "{\"page\":1}")).isInstanceOf(Outcome.Rejected.class);
-  }
-
   private Json countedBy(String next) {
     return tool(
         "read",
@@ -218,39 +135,52 @@ class PagesTest extends Rig {
             Outcome.Rejected.class, it -> assertThat(it.reason()).contains("HTTP 404"));
   }
 
-  @Test
-  void anIdIsACursorThoughTheFirstPageWouldStartANewSearch() throws Exception {
-    server.script = request -> request.reply(server.seen.size() == 2 ? 404 : 200, "{\"id\":1}");
-    Json tool = countedBy("{'page': args.page + 1, 'id': args.?id.orValue(body.id)}");
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void soDoesOneThatWouldStartAgainAtItsFirstPage(int expiresAt) throws Exception {
+    server.script = request -> request.reply(server.seen.size() == expiresAt ? 404 : 200, "{}");
 
-    assertThat(leader.read(tool, "{\"page\":1}")).isInstanceOf(Outcome.Rejected.class);
+    assertThat(leader.read(countedBy("{'page': args.page + 1}"), "{\"page\":1}"))
+        .asString()
+        .contains("Rejected", "name it as end", "HTTP 404");
+    assertThat(server.seen).hasSize(expiresAt);
   }
 
   @ParameterizedTest
-  @CsvSource({"200, Succeeded", "410, Rejected", "503, Unknown"})
-  void theEndOfACountHoldsOnlyIfTheLastPageIsStillThere(int status, String outcome)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          404        | 3 | 404 | Succeeded[output=[1,2],
+          [400, 416] | 2 | 416 | Succeeded[output=[1],
+          404        | 3 | 410 | Rejected
+          404        | 3 | 503 | Unknown
+          404        | 1 | 404 | Rejected
+          """)
+  void aListEndsWithAStatusThatItsToolNames(String end, int page, int status, String outcome)
       throws Exception {
-    List<Integer> statuses = List.of(200, 200, 404, status);
-    server.script = request -> request.reply(statuses.get(server.seen.size() - 1), "{}");
+    server.script =
+        request ->
+            request.reply(
+                server.seen.size() == page ? status : 200, "[" + server.seen.size() + "]");
+    Json counted =
+        tool("read", "pages: {max: 5, next: {page: '${{ args.page + 1 }}'}, end: " + end + "}");
 
-    assertThat(leader.read(countedBy("{'page': args.page + 1}"), "{\"page\":1,\"id\":7}"))
-        .asString()
-        .startsWith(outcome);
-    assertThat(server.seen).hasSize(4);
-    assertThat(server.seen.getLast().body()).isEqualTo(server.seen.get(1).body());
+    assertThat(leader.read(counted, "{\"page\":1}")).asString().startsWith(outcome);
+    assertThat(server.seen).hasSize(page);
   }
 
   @Test
-  void pagesThatAreCountedMayEndWithA404() throws Exception {
-    server.script = request -> request.reply(request.body().contains("3") ? 404 : 200, "[1]");
-    Json counted =
-        tool(
-            "read",
-            "pages: {max: 5, next: {page: '${{ status == 404 ? null : args.page + 1 }}'}}",
-            "outcome: \"status == 404 ? 'applied' : null\"",
-            "output: 'status == 404 ? [] : body'");
+  void aLinkThatHasNoResultsIsNotFollowed() throws Exception {
+    server.script =
+        request ->
+            request.reply(
+                200,
+                "[1]",
+                "Link: <?c=0>; rel=\"previous\"; results=\"false\", <?c=1>; rel=\"next\"; results=\"%s\""
+                    .formatted(server.seen.size() < 2));
 
-    assertThat(leader.read(counted, "{\"page\":1}")).isEqualTo(success("[1,1]"));
+    assertThat(leader.read(tool("read", PAGED), "{}")).isEqualTo(success("[1,1]"));
   }
 
   @ParameterizedTest

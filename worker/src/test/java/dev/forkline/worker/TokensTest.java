@@ -67,7 +67,13 @@ class TokensTest extends Rig {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"\"expires_in\":null", "\"scope\":[\"a\"]", "\"token_type\":\"BearerToken\""})
+      strings = {
+        "\"expires_in\":null",
+        "\"expires_in\":-1",
+        "\"expires_in\":\"-1\"",
+        "\"scope\":[\"a\"]",
+        "\"token_type\":\"BearerToken\""
+      })
   void aTokenIsTakenAsServersWriteIt(String field) throws Exception {
     issue(field);
 
@@ -82,7 +88,11 @@ class TokensTest extends Rig {
   }
 
   @ParameterizedTest
-  @CsvSource({"s3, /a%7Eb*, /a~b%2A", "ssm, /?t=abc==, /?t=abc%3D%3D"})
+  @CsvSource({
+    "s3, /a%7Eb*, /a~b%2A",
+    "s3, /a%2fb%252F, /a/b%252F",
+    "ssm, /?t=abc==, /?t=abc%3D%3D"
+  })
   void awsSignsWhatATargetMeans(String service, String spelt, String canonical) throws IOException {
     putSecret("KEY", "an-aws-key");
     var signer =

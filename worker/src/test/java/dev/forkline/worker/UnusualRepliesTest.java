@@ -82,6 +82,14 @@ class UnusualRepliesTest extends Rig {
         .isEqualTo(success("" + count));
   }
 
+  @ParameterizedTest
+  @CsvSource({"UTF-8, Succeeded", "none, Succeeded", "br, Rejected"})
+  void aCodingThatIsNoneIsPassedOver(String coding, String outcome) throws Exception {
+    server.script = request -> request.reply(200, "[\"é\"]", "Content-Encoding: " + coding);
+
+    assertThat(leader.read(tool("read"), "{}")).asString().startsWith(outcome);
+  }
+
   @Test
   void oneLineThatIsAStringIsDecodedOnce() throws Exception {
     server.script =

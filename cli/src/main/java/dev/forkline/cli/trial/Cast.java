@@ -59,8 +59,7 @@ final class Cast {
     Endpoint fetch = job == null ? null : job.fetch();
     Tool answering = fetch == null ? tool : tool.through(fetch);
     Endpoint.Pages pages = answering.endpoint().pages();
-    Json firstArgs = tool.spell(call.args());
-    Json args = firstArgs;
+    Json args = call.args();
     boolean write = tool.effect() == ToolEffect.WRITE;
     Keyring keyring = new Secrets(null, Map.of()).keyring("");
     var paging =
@@ -72,11 +71,15 @@ final class Cast {
         var _ =
             job == null
                 ? Caller.request(call, tool, args, _ -> "secret")
-                : Requests.build(tool, dialect, firstArgs, JOB_KEY, _ -> "secret");
+                : Requests.build(tool, dialect, call.args(), JOB_KEY, _ -> "secret");
       } catch (RequestException e) {
         return new Outcome.Rejected(String.valueOf(e.getMessage()), false);
       }
       Cue.Answer reply = reply(call.step(), args);
+      Outcome ended = reply instanceof Cue.Http http ? paging.endedBy(http.status()) : null;
+      if (ended != null) {
+        return ended;
+      }
       Outcome outcome = judge(reply, paging.verdicts(), fetch != null);
       if (pages == null
           || !(reply instanceof Cue.Http http)
@@ -86,9 +89,6 @@ final class Cast {
       switch (paging.after(paging.verdicts().read(replied(http)), page.output(), pages)) {
         case Paging.End(var whole) -> {
           return whole;
-        }
-        case Paging.Recheck(_, var whole) -> {
-          return whole; // A case gives each page once.
         }
         case Paging.Again(var changed) -> args = changed;
         case Paging.Follow _ -> {}

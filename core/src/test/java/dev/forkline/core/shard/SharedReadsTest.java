@@ -102,7 +102,7 @@ class SharedReadsTest {
   }
 
   @Test
-  void theOrderOfTheArgumentsNamesDoesNotKeepReadsApart() {
+  void readsWhoseArgumentsHaveAnotherOrderAreOtherReads() {
     var story =
         new Story(
             """
@@ -113,12 +113,9 @@ class SharedReadsTest {
     """);
     submit(story, "a", "{'byTime':true}");
     submit(story, "b", "{'byTime':false}");
-    assertThat(callers(story)).containsExactly("a");
+    submit(story, "c", "{'byTime':true}");
 
-    story.reply("load", "{'cpu':1}");
-
-    assertThat(last(story, "a").args()).hasToString("{\"time\":1,\"host\":2}");
-    assertThat(last(story, "b").timing().isShared()).isTrue();
+    assertThat(callers(story)).containsExactly("a", "b");
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class Masks {
   /** What stands in a secret's place. */
   public static final String TEXT = "[secret]";
 
-  /** A shorter secret turns up in replies by chance, and is left in them. */
+  /** A shorter secret turns up inside texts by chance, so it is masked only as a whole value. */
   public static final int MIN_SECRET_CHARS = 6;
 
   static final char MARK = ' ';
@@ -66,7 +66,8 @@ public final class Masks {
   public static boolean mayHide(String masked, String text) {
     String before = masked.substring(0, masked.indexOf(TEXT));
     String after = masked.substring(masked.lastIndexOf(TEXT) + TEXT.length());
-    return text.length() >= before.length() + MIN_SECRET_CHARS + after.length()
+    int shortest = before.isEmpty() && after.isEmpty() ? 1 : MIN_SECRET_CHARS;
+    return text.length() >= before.length() + shortest + after.length()
         && text.startsWith(before)
         && text.endsWith(after);
   }

@@ -39,10 +39,15 @@ public final class Links {
     Matcher parameter = PARAMETER.matcher(text);
     int at = 0;
     while (link.region(at, text.length()).lookingAt()) {
+      boolean next = false;
+      boolean empty = false;
       for (at = link.end(); parameter.region(at, text.length()).lookingAt(); at = parameter.end()) {
-        if (parameter.group(1).equalsIgnoreCase("rel") && isNext(parameter.group(2))) {
-          return inHeader(link.group(1));
-        }
+        next |= says(parameter, "rel", "next");
+        // Sentry names a next page for ever, and marks the end so.
+        empty |= says(parameter, "results", "false");
+      }
+      if (next && !empty) {
+        return inHeader(link.group(1));
       }
     }
     if (text.substring(at).toLowerCase(Locale.ROOT).contains("next")) {
@@ -52,9 +57,11 @@ public final class Links {
     return null;
   }
 
-  private static boolean isNext(@Nullable String relations) {
-    return relations != null
-        && List.of(relations.toLowerCase(Locale.ROOT).split("[\\s\"']")).contains("next");
+  private static boolean says(Matcher parameter, String name, String word) {
+    String words = parameter.group(2);
+    return parameter.group(1).equalsIgnoreCase(name)
+        && words != null
+        && List.of(words.toLowerCase(Locale.ROOT).split("[\\s\"']")).contains(word);
   }
 
   /** A header's characters are its bytes, and the server must get the same ones back. */

@@ -41,14 +41,20 @@ public record MediaType(String name, String parameters) {
    * @throws IllegalArgumentException if Java does not know it
    */
   Charset charset() {
-    var declared = CHARSET.matcher(parameters);
-    if (!declared.find()) {
-      return UTF_8;
-    }
-    Charset known = Charset.forName(declared.group(1), null);
+    Charset known = knownCharset();
     if (known == null) {
-      throw new IllegalArgumentException("the charset " + declared.group(1) + " is unknown");
+      throw new IllegalArgumentException("the charset " + charsetName() + " is unknown");
     }
     return known;
+  }
+
+  /** The same, but null if Java does not know it. */
+  @Nullable Charset knownCharset() {
+    return Charset.forName(charsetName(), null);
+  }
+
+  private String charsetName() {
+    var declared = CHARSET.matcher(parameters);
+    return declared.find() ? declared.group(1) : UTF_8.name();
   }
 }

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.common.base.Utf8;
+import com.google.common.primitives.Bytes;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
@@ -52,7 +54,8 @@ public sealed interface Payload {
     try {
       byte[] utf8 = inUtf8(type, body);
       if (asText) {
-        return new Value(quoted(decode(utf8, UTF_8)));
+        // A log may hold any bytes, and one stray byte must not hide the rest.
+        return new Value(quoted(new String(utf8, UTF_8)));
       }
       if (utf8.length == 0) {
         return new Value(Json.NULL);
@@ -140,7 +143,20 @@ public sealed interface Payload {
         }
       }
     }
-    return body.length == 0 ? body : recoded(body, type.charset());
+    return body.length == 0 || isMislabelled(type, body) ? body : recoded(body, type.charset());
+  }
+
+  /** JSON has no charset but UTF-8, though frameworks add their default. Some make up a name. */
+  private static boolean isMislabelled(MediaType type, byte[] body) {
+    Charset declared = type.knownCharset();
+    return !UTF_8.equals(declared)
+        && isUtf8Text(body)
+        && (declared == null || type.isJson() || isLines(type) || isOneStructure(type, body));
+  }
+
+  /** UTF-16 and UTF-32 can be valid UTF-8 too, but have zeros. */
+  static boolean isUtf8Text(byte[] bytes) {
+    return Utf8.isWellFormed(bytes) && !Bytes.contains(bytes, (byte) 0);
   }
 
   private static byte[] recoded(byte[] bytes, Charset from) {

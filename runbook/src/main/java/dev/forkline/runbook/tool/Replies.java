@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.Endpoint;
@@ -277,42 +276,6 @@ public record Replies(
         cursor == null ? JsonNodeFactory.instance.objectNode() : (ObjectNode) cursor.tree();
     parts.properties().removeIf(part -> pages.names(part.getKey()));
     return KeyOrder.ofValue(parts.setAll(changes), dialect);
-  }
-
-  /**
-   * If this page was reached by a count, which may find the end only by asking past it: the
-   * arguments that ask the same search for the last page. Otherwise null.
-   */
-  public @Nullable Json countedFrom(Replies last, Endpoint.Pages pages, ToolReply lastReply) {
-    OnReply next = pages.next();
-    try {
-      if (next == null || !(nextPage(pages, lastReply) instanceof ObjectNode again)) {
-        return null;
-      }
-      JsonNode before = last.argsSent().tree();
-      JsonNode now = argsSent().tree();
-      return PageCounts.isCount(
-              next.value(), args.tree(), before, now, again, () -> last.onShifted(next, lastReply))
-          ? KeyOrder.ofValue(PageCounts.turnedBack(before, now, again), dialect)
-          : null;
-    } catch (ExpressionException e) {
-      return null;
-    }
-  }
-
-  private JsonNode onShifted(OnReply next, ToolReply reply) {
-    Function<Variable, JsonNode> real = values(next, reply, UnaryOperator.identity());
-    var shifted = new EnumMap<Variable, JsonNode>(Variable.class);
-    Function<Variable, JsonNode> values =
-        variable ->
-            variable == Variable.BODY || variable == Variable.HEADERS
-                ? shifted.computeIfAbsent(variable, real.andThen(PageCounts::shifted))
-                : real.apply(variable);
-    try {
-      return next.value().render(Bindings.of(dialect, values));
-    } catch (ExpressionException e) {
-      return MissingNode.getInstance();
-    }
   }
 
   /** The arguments of this page's request. */

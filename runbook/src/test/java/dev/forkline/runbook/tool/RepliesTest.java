@@ -89,7 +89,6 @@ class RepliesTest {
                                | [{"firing": 1},      | cut off
       application/x-ndjson     | {"a": 1} {"a"        | cut off
       application/problem+json | {"firing": NaN}      | not JSON
-      text/plain; charset=klingon | 1                 | klingon
       text/plain; charset=us-ascii | é                | US-ASCII
       """)
   void noExpressionGetsAValueFromABodyThatIsNoAnswer(
@@ -122,8 +121,33 @@ class RepliesTest {
         .isEqualTo(json("['é']"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      application/json; charset=ISO-8859-1     | ["é"] | ["é"]
+      application/json; charset=us-ascii       | "é"   | "é"
+      text/html; charset=windows-1252          | ["é"] | ["é"]
+      application/json; charset=utf8mb4        | ["é"] | ["é"]
+      text/plain; charset=utf8mb4              | é     | "é"
+      application/x-ndjson; charset=ISO-8859-1 | "é"   | "\\"é\\""
+      text/plain; charset=ISO-8859-1           | é     | "Ã©"
+      """)
+  void jsonInUtf8IsThatWhateverItsLabel(String type, String body, String expected) {
+    assertThat(output("output: body", type, body).value()).isEqualTo(Json.parse(expected));
+  }
+
+  @Test
+  void aStrayByteIsMarkedWhereAllRepliesAreText() {
+    assertThat(output("replies: text", "text/plain", new byte[] {(byte) 0xE9, 'a'}).value())
+        .isEqualTo(json("'\uFFFDa'"));
+  }
+
   @Test
   void bytesThatAreNotTextAreAnError() {
+    assertThat(output("", "text/plain; charset=klingon", new byte[] {(byte) 0xE9}).error())
+        .contains("klingon");
     assertThat(output("output: body", "text/plain", new byte[] {'a', (byte) 0xE9}).error())
         .contains("not valid UTF-8");
     assertThat(output("", null, "ok").error()).contains("not JSON");

@@ -222,7 +222,11 @@ final class ConfigReader {
       return fallback;
     }
     if (!value.isIntegralNumber() || value.asDouble() < 1 || value.asDouble() > max) {
-      mistake(name, "must be a whole number from 1 to " + max);
+      mistake(
+          name,
+          "must be a whole number from 1 to "
+              + max
+              + (value.isTextual() ? ", without quotes" : ""));
     }
     return value.asInt();
   }

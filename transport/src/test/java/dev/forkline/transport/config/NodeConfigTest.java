@@ -48,6 +48,7 @@ class NodeConfigTest {
                     listen: 0.0.0.0:7401
                     api: http://127.0.0.1:7400
                     coordinator: []
+                    replicas: "1"
                     """))
         .hasMessageContainingAll(
             "node.yaml: \"id\" must be a name",
@@ -55,6 +56,7 @@ class NodeConfigTest {
             "\"advertise\" must say where",
             "\"data\" must name",
             "\"api\" is wrong",
+            "from 1 to 5, without quotes",
             "\"tls\" is required, because 0.0.0.0:7401 is not on loopback",
             "\"coordinator\" is not a field");
   }

@@ -81,7 +81,10 @@ public final class AwsSigner implements Signer {
     return new Request(request.method(), request.target(), headers, request.body());
   }
 
-  /** The target as the service reads it. The SDK would cut a value at its second "=". */
+  /**
+   * The target as the service reads it. To S3, an encoded slash is a slash. The SDK would cut a
+   * value at its second "=".
+   */
   private static String canonical(String target, boolean s3) {
     String[] parts = target.split("\\?", 2);
     String path =
@@ -91,6 +94,7 @@ public final class AwsSigner implements Signer {
                     each ->
                         SdkHttpUtils.urlEncode(URLDecoder.decode(each.replace("+", "%2B"), UTF_8)))
                 .collect(joining("/"))
+                .replace("%2F", "/")
             : parts[0];
     return parts.length == 1
         ? path

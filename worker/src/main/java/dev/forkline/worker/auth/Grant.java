@@ -71,6 +71,10 @@ record Grant(String namespace, Credentials.OAuth client, String secret) {
       // Servers leave out the type, spell it in their own ways, and give a list as the scope.
       fields.values().removeIf(Objects::isNull);
       fields.remove("scope");
+      // One that never expires may have -1, which the parser refuses.
+      if (String.valueOf(fields.get("expires_in")).startsWith("-")) {
+        fields.remove("expires_in");
+      }
       if (fields
           .getOrDefault("token_type", "bearer")
           .toString()

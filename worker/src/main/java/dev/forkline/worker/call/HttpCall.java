@@ -153,6 +153,10 @@ final class HttpCall {
       return redirect(request, reply.status(), location);
     }
     redirects = 0;
+    Outcome whole = paging.endedBy(reply.status());
+    if (whole != null) {
+      return whole;
+    }
     Outcome outcome = paging.verdicts().of(reply, reader);
     Endpoint.Pages pages = paging.verdicts().tool().endpoint().pages();
     if (pages != null && outcome instanceof Outcome.Succeeded page) {
@@ -198,7 +202,6 @@ final class HttpCall {
           return outcome;
         }
         case Paging.Again(var args) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
-        case Paging.Recheck(var args, _) -> send(maker.requestFor(args), Long.MAX_VALUE, INLINE);
         case Paging.Follow(var address) ->
             send(Links.follow(request, address, home()), Long.MAX_VALUE, INLINE);
       }

@@ -80,7 +80,7 @@ final class JobCall implements JobMachine.Shell {
     this.means = means;
     this.askedToWait = askedToWait;
     this.report = report;
-    args = tool.spell(call.args());
+    args = call.args();
     job = requireNonNull(tool.endpoint().job());
     keyring = newKeyring();
     machine = new JobMachine(tool, this, now());

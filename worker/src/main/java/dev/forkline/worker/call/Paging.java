@@ -6,7 +6,6 @@ import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.expression.ExpressionException;
-import dev.forkline.runbook.tool.Replies;
 import dev.forkline.runbook.tool.ToolReply;
 import org.jspecify.annotations.Nullable;
 
@@ -22,22 +21,8 @@ public final class Paging {
   /** The same request, to this address. */
   public record Follow(String address) implements Next {}
 
-  /**
-   * A count has met a page that is no 2xx, as it does past the end, but also once its search has
-   * expired. The list is {@code whole} if the tool still has the page with these arguments.
-   */
-  public record Recheck(Json args, Outcome whole) implements Next {}
-
   private final PagedList list = new PagedList();
   private Verdicts verdicts;
-
-  /** Whether the page before has said that the one which is asked for exists. */
-  private boolean announced;
-
-  /** Asks for the last page that was a 2xx, if a count went on from it. */
-  private @Nullable Json lastFound;
-
-  private @Nullable Recheck recheck;
 
   public Paging(Verdicts first) {
     verdicts = first;
@@ -56,20 +41,26 @@ public final class Paging {
     return list.bytes();
   }
 
+  /** The whole list if this reply says that the page before was the last, or else null. */
+  public @Nullable Outcome endedBy(int status) {
+    Endpoint.Pages pages = verdicts.tool().endpoint().pages();
+    return list.pages() > 0 && pages != null && pages.end().contains(status) ? whole() : null;
+  }
+
   /** After a reply that is the tool's answer, and has given this output. */
   public Next after(ToolReply reply, Json output, Endpoint.Pages pages) {
-    // An outcome that takes a 404 for "there are none" is wrong about a page that was announced.
-    if (announced && !reply.isSuccess()) {
-      return new End(failure(verdicts.describe(reply)));
-    }
-    if (recheck != null) {
-      return new End(recheck.whole());
+    // A search that has expired answers just as the end of a list does. Only the author can tell.
+    if (list.pages() > 0 && !reply.isSuccess()) {
+      return new End(
+          failure(
+              "if this status ends the list, name it as end under pages. "
+                  + verdicts.describe(reply)));
     }
     try {
       list.add(output);
       JsonNode next = verdicts.replies().nextPage(pages, reply);
       if (next == null) {
-        return end(reply);
+        return new End(whole());
       }
       if (list.pages() == pages.max()) {
         // A part of a list would pass for all of it.
@@ -77,31 +68,17 @@ public final class Paging {
             new Outcome.Rejected("there are more than " + pages.max() + " pages", false));
       }
       if (!(next instanceof ObjectNode changes)) {
-        announced = true;
         return new Follow(next.textValue());
       }
-      Replies last = verdicts.replies();
-      verdicts = verdicts.forPage(last.cursorAfter(pages, changes));
-      Json countedFrom = verdicts.replies().countedFrom(last, pages, reply);
-      announced = countedFrom == null;
-      if (reply.isSuccess()) {
-        lastFound = countedFrom;
-      }
+      verdicts = verdicts.forPage(verdicts.replies().cursorAfter(pages, changes));
       return new Again(verdicts.replies().argsSent());
     } catch (ExpressionException | IllegalArgumentException e) {
       return new End(failure(String.valueOf(e.getMessage())));
     }
   }
 
-  private Next end(ToolReply last) {
-    var whole = new Outcome.Succeeded(list.whole(), null);
-    if (last.isSuccess() || lastFound == null) {
-      return new End(whole);
-    }
-    verdicts = verdicts.forPage(lastFound);
-    announced = true;
-    recheck = new Recheck(verdicts.replies().argsSent(), whole);
-    return recheck;
+  private Outcome whole() {
+    return new Outcome.Succeeded(list.whole(), null);
   }
 
   Outcome failure(String why) {

@@ -1,5 +1,6 @@
 package dev.forkline.worker.http;
 
+import dev.forkline.runbook.tool.Payload;
 import dev.forkline.runbook.tool.Replies;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.io.ByteArrayInputStream;
@@ -20,7 +21,19 @@ public final class Codings {
   private static final int MAX_LAYERS = 3;
   private static final List<String> NO_CODING = List.of("", "identity", "chunked");
 
+  private static final List<String> READ = List.of("gzip", "x-gzip", "deflate");
+
+  /** The rest of IANA's lists of content and transfer codings. */
+  private static final List<String> NOT_READ =
+      List.of(
+          "br", "zstd", "dcb", "dcz", "compress", "x-compress", "aes128gcm", "exi", "pack200-gzip");
+
   private Codings() {}
+
+  /** Whether a body that is cut off would fail to be decoded. */
+  public static boolean showTheEnd(HttpHeaders headers) {
+    return of(headers).stream().anyMatch(READ::contains);
+  }
 
   /** Those that the headers declare, in the order in which they were put on. */
   public static List<String> of(HttpHeaders headers) {
@@ -54,6 +67,10 @@ public final class Codings {
   }
 
   private static byte[] decoded(String coding, byte[] body, int atMost) throws IOException {
+    // Servers put other things here, such as their charset.
+    if (!READ.contains(coding) && !NOT_READ.contains(coding) && Payload.isUtf8Text(body)) {
+      return body;
+    }
     var coded = new ByteArrayInputStream(body);
     try (var inflater = new Inflater(!hasZlibHeader(body));
         InputStream plain =

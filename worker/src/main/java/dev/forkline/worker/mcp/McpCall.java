@@ -3,6 +3,7 @@ package dev.forkline.worker.mcp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.tool.Payload;
@@ -111,7 +112,12 @@ final class McpCall {
   private Outcome ofResult(Map<?, ?> result) {
     List<?> content = result.get("content") instanceof List<?> blocks ? blocks : List.of();
     Object structured = result.get("structuredContent");
-    byte[] body = structured == null ? unwrapped(content) : McpJson.encode(structured);
+    byte[] body;
+    if (verdicts.tool().endpoint().replies() == Endpoint.ReplyForm.CONTENT) {
+      body = McpJson.encode(content);
+    } else {
+      body = structured == null ? unwrapped(content) : McpJson.encode(structured);
+    }
     if (!Boolean.TRUE.equals(result.get("isError"))) {
       return verdicts.of(new ToolReply(200, _ -> null, payload(body), body));
     }

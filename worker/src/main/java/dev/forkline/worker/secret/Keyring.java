@@ -4,16 +4,24 @@ import static dev.forkline.runbook.json.Masks.MIN_SECRET_CHARS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.Endpoint;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Masks;
+import dev.forkline.runbook.tool.Request;
 import java.io.IOException;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Hands one call its secrets, and then takes them out of whatever the tool says back. */
@@ -25,6 +33,8 @@ public final class Keyring {
   private final Set<String> spellings =
       new TreeSet<>(
           Comparator.comparing(String::length).reversed().thenComparing(Comparator.naturalOrder()));
+
+  private final Set<String> shortOnes = new HashSet<>();
 
   Keyring(Function<String, @Nullable String> source) {
     this.source = source;
@@ -57,9 +67,7 @@ public final class Keyring {
 
   /** For a reply. What is masked in it is marked, so that no expression takes it for the truth. */
   public Json scrub(Json reply) {
-    return spellings.isEmpty()
-        ? reply
-        : Json.trusted(Masks.apply(reply.bytes(), text -> mask(text, MIN_SECRET_CHARS)));
+    return spellings.isEmpty() ? reply : Json.trusted(Masks.apply(reply.bytes(), this::maskValue));
   }
 
   /** For a body that an error will quote. JSON can spell a string in many ways. */
@@ -70,8 +78,15 @@ public final class Keyring {
     try {
       return scrub(Json.parse(body)).bytes();
     } catch (IllegalArgumentException notJson) {
-      return mask(new String(body, UTF_8), MIN_SECRET_CHARS).getBytes(UTF_8);
+      return maskValue(new String(body, UTF_8)).getBytes(UTF_8);
     }
+  }
+
+  private String maskValue(String text) {
+    String whole = text.strip();
+    return !whole.isEmpty() && whole.length() < MIN_SECRET_CHARS && spellings.contains(whole)
+        ? Masks.TEXT
+        : mask(text, MIN_SECRET_CHARS);
   }
 
   private String mask(String text, int minChars) {
@@ -91,8 +106,43 @@ public final class Keyring {
     spellings.add(value);
     spellings.add(inUrl);
     spellings.add(quoted.substring(1, quoted.length() - 1));
+    if (value.length() < MIN_SECRET_CHARS) {
+      shortOnes.add(value);
+      spellings.add(Base64.getEncoder().encodeToString(value.getBytes(UTF_8)));
+      spellings.add(quoted);
+    }
     rememberInBase64(value);
     rememberInBase64(inUrl); // As OAuth's Basic auth has it.
+  }
+
+  /**
+   * A short secret cannot be looked for inside a text, but what carried it can: a header such as
+   * {@code Bearer 1234}, a parameter such as {@code pin=1234}, or the path.
+   */
+  public void rememberCarriers(Endpoint endpoint, Request sent) {
+    if (shortOnes.isEmpty()) {
+      return;
+    }
+    List<String> parts = new ArrayList<>(List.of(sent.target().split("[?&]")));
+    if (endpoint.body() instanceof Endpoint.Body.AsForm) {
+      parts.addAll(List.of(new String(sent.body(), UTF_8).split("&")));
+    }
+    parts.removeIf(part -> !holdsShortOne(part));
+    endpoint
+        .headers()
+        .forEach(
+            (name, template) -> {
+              String value = sent.headers().get(name);
+              if (value != null && !template.usage(Variable.SECRETS).parts().isEmpty()) {
+                parts.add(value);
+              }
+            });
+    parts.stream().filter(part -> part.length() >= MIN_SECRET_CHARS).forEach(spellings::add);
+  }
+
+  private boolean holdsShortOne(String part) {
+    return Stream.of(part.split("[/=]"))
+        .anyMatch(value -> shortOnes.contains(URLDecoder.decode(value, UTF_8)));
   }
 
   /** Base 64 spells a text in one of three ways, according to what comes before it. */

@@ -1,8 +1,16 @@
 package dev.forkline.worker.secret;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.forkline.runbook.tool.Payload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -48,14 +56,39 @@ public final class Secrets {
     return value == null || value.isBlank() ? null : value.replace("\uFEFF", "").strip();
   }
 
-  /** Read afresh for each call, so a rotated secret is used at once. */
+  /**
+   * Read afresh for each call, so a rotated secret is used at once. Null if there is no such file.
+   *
+   * @throws UncheckedIOException if there is one that cannot be used
+   */
   private static @Nullable String read(Path file) {
     try {
-      return Files.isRegularFile(file) && Files.size(file) <= MAX_BYTES
-          ? Files.readString(file)
-          : null;
-    } catch (IOException unreadable) {
+      if (!Files.isRegularFile(file)) {
+        return null;
+      }
+      if (Files.size(file) > MAX_BYTES) {
+        throw new IOException("its file is larger than 1 MiB");
+      }
+      return decoded(Files.readAllBytes(file));
+    } catch (NoSuchFileException replaced) {
       return null;
+    } catch (IOException e) {
+      // The file system's own message would show the worker's paths.
+      String why = e instanceof FileSystemException ? "its file cannot be opened" : e.getMessage();
+      throw new UncheckedIOException(
+          "this worker cannot read the secret " + file.getFileName() + ": " + why, e);
     }
+  }
+
+  /** Windows PowerShell saves UTF-16, with a byte order mark. */
+  private static String decoded(byte[] bytes) throws IOException {
+    String start = HexFormat.of().formatHex(bytes, 0, Math.min(2, bytes.length));
+    if (start.equals("fffe") || start.equals("feff")) {
+      return new String(bytes, UTF_16);
+    }
+    if (!Payload.isUtf8Text(bytes)) {
+      throw new IOException("its file is neither UTF-8, nor UTF-16 with a byte order mark");
+    }
+    return new String(bytes, UTF_8);
   }
 }

@@ -1,9 +1,13 @@
 package dev.forkline.worker.secret;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -32,6 +36,20 @@ class SecretsTest {
           List.of("api_key", "key", "call__api_key", "HOME", "../token", "../pay/key")) {
         assertThat(secrets.keyring(namespace).get(name)).as(namespace + " " + name).isNull();
       }
+    }
+  }
+
+  @Test
+  void aFileIsReadAsWindowsSavesItOrTheErrorSaysWhyNot() throws IOException {
+    Path file = Files.createDirectory(directory.resolve("pay")).resolve("key");
+    Keyring keyring = new Secrets(directory, Map.of()).keyring("pay");
+
+    Files.writeString(file, "\uFEFFclé\r\n", UTF_16LE);
+    assertThat(keyring.get("key")).isEqualTo("clé");
+
+    for (Charset charset : List.of(UTF_16LE, ISO_8859_1)) {
+      Files.writeString(file, "clé", charset);
+      assertThatThrownBy(() -> keyring.get("key")).hasMessageContainingAll("secret key", "UTF-8");
     }
   }
 
