@@ -25,20 +25,24 @@
       <artifactId>forkline-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The rigs are not in forkline.jar's manifest, which is a node's class path. -->
     <dependency>
       <groupId>dev.forkline</groupId>
       <artifactId>forkline-bench</artifactId>
       <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.forkline</groupId>
       <artifactId>forkline-faults</artifactId>
       <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>dev.forkline</groupId>
       <artifactId>forkline-sim</artifactId>
       <version>${project.version}</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -91,6 +95,17 @@
                 </goals>
                 <configuration>
                   <includeScope>runtime</includeScope>
+                  <outputDirectory>${project.build.directory}/lib</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>rigs</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeScope>provided</includeScope>
                   <outputDirectory>${project.build.directory}/lib</outputDirectory>
                 </configuration>
               </execution>

@@ -82,15 +82,19 @@ public final class NodeJvm {
 
   /** The native libraries lie beside the jars. */
   private static Path libraries() {
-    return Path.of(ownClassPath().getFirst()).toAbsolutePath().resolveSibling("");
+    return serverJar().resolveSibling("");
   }
 
-  private static List<String> ownClassPath() {
-    return List.of(System.getProperty("java.class.path").split(File.pathSeparator));
+  /**
+   * Its manifest names all that a node needs. The rest of the command's class path has the rigs.
+   */
+  private static Path serverJar() {
+    return Path.of(System.getProperty("java.class.path").split(File.pathSeparator)[0])
+        .toAbsolutePath();
   }
 
   private static String classPath(Role role) {
-    var entries = new ArrayList<>(ownClassPath());
+    var entries = new ArrayList<>(List.of(serverJar().toString()));
     String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
     if (role == Role.COORDINATOR && !predictor.isEmpty()) {
       if (!Files.isRegularFile(Path.of(predictor))) {
