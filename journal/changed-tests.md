@@ -128,3 +128,4 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `ReroutedFiringTest`, an earlier firing that was refused | It runs under an id of its own, beside the later one. | The later one's workflow covers it. It still never takes that one's place while that is being delivered. |
 | `ReroutedFiringTest`, a mended route and an earlier start time | Only a delivery that is seen to fire still runs the mended runbook. | Any delivery of the span does, once, since the firing has paged nobody. |
 | `WebhookTest`, a delivery's age | The API tells the shard 305 s. | Removed with the estimate. |
+| `StoppedApplyTest`, three stories of `RareAnswersTest`, `UnusedArgumentTest`, `ClientCommandsTest`'s refused `apply` | They tested the undo of a stopped `apply`, and `allow_unused_args`. Both are gone. | Overturned by the atomic `apply`. `ApplyTest` demands that a refusal defines nothing, and `ApplyDuringUpgradeTest` that no tool changes singly with its caller. |

@@ -431,6 +431,24 @@ paths:
           description: Removed.
           content: {application/json: {schema: {$ref: "#/components/schemas/Quota"}}}
         default: {$ref: "#/components/responses/Refused"}
+  /v1/namespaces/{namespace}/apply:
+    parameters:
+      - {$ref: "#/components/parameters/namespace"}
+    post:
+      operationId: apply
+      summary: Define tools and runbooks together, all or none
+      tags: [definitions]
+      x-role: admin
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/Apply"}}}
+      responses:
+        "200":
+          description: All are defined. Every node uses them from now on.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Applied"}}}
+        "409":
+          description: The change would make another runbook invalid, or the catalog is full.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Refused"}
   /v1/namespaces/{namespace}/tools:
     parameters:
       - {$ref: "#/components/parameters/namespace"}
@@ -453,11 +471,6 @@ paths:
       summary: Define a tool, as JSON or YAML
       tags: [definitions]
       x-role: admin
-      parameters:
-        - name: allow_unused_args
-          in: query
-          description: Accept a GET or DELETE tool that stops using an argument which a runbook passes.
-          schema: {type: boolean}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
@@ -514,11 +527,6 @@ paths:
       summary: Define a runbook, as JSON or YAML
       tags: [definitions]
       x-role: admin
-      parameters:
-        - name: allow_unused_args
-          in: query
-          description: Accept a step that passes an argument which its tool does not use yet.
-          schema: {type: boolean}
       requestBody:
         content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
       responses:
@@ -1278,6 +1286,7 @@ components:
         status: {type: integer}
         detail: {type: string, description: "What is wrong, and what to do."}
         workflow_status: {$ref: "#/components/schemas/Status"}
+        runbooks: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a change of a tool does not fit.}
         errors:
           description: Every mistake in a tool or a runbook.
           type: array
@@ -1566,6 +1575,7 @@ components:
         name: {$ref: "#/components/schemas/Name"}
         tools: {type: integer}
         runbooks: {type: integer}
+        format: {type: integer, description: "The cluster's format. `POST /apply` needs 4."}
     Quota:
       type: object
       additionalProperties: false
@@ -1597,6 +1607,28 @@ components:
         effect: {enum: [read, live-read, write], description: Of a tool.}
         tools: {type: array, items: {$ref: "#/components/schemas/Name"}, description: Those that a runbook calls.}
         document: {type: object, description: Left out of lists.}
+    Apply:
+      type: object
+      required: [documents]
+      additionalProperties: false
+      properties:
+        documents: {type: array, items: {type: object}, description: "Tools and runbooks in any order, each with its `kind` and `name`."}
+    Applied:
+      type: object
+      required: [tools, runbooks, older]
+      properties:
+        tools: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+        runbooks: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+        older:
+          type: array
+          description: The runbooks whose older versions keep the request that a tool had, in any workflow that is open.
+          items:
+            type: object
+            required: [runbook, tools]
+            properties:
+              runbook: {$ref: "#/components/schemas/Name"}
+              tools: {type: array, items: {$ref: "#/components/schemas/Name"}}
+              before: {$ref: "#/components/schemas/Time", description: Those workflows began before then. Absent if the runbook is deleted.}
     Tools:
       type: object
       required: [tools]

@@ -1,5 +1,6 @@
 package dev.forkline.api;
 
+import dev.forkline.api.admin.Apply;
 import static dev.forkline.api.http.Access.ADMIN;
 import static dev.forkline.api.http.Access.ANY;
 import static dev.forkline.api.http.Access.APPROVE;
@@ -105,18 +106,17 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, NAMESPACE + "/quota", READ, blocking(Quotas::get)),
         Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::put)),
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::delete)),
+        Route.of(POST, NAMESPACE + "/apply", ADMIN, blocking(Apply::post)).takingTurns().withLargeBody(),
         Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)).takingTurns(),
         Route.of(GET, TOOL, READ, blocking(Tools::get)),
         Route.of(PUT, TOOL, ADMIN, blocking(Tools::put))
             .takingTurns()
-            .withQuery("allow_unused_args")
             .withLargeBody(),
         Route.of(DELETE, TOOL, ADMIN, blocking(Tools::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)).takingTurns(),
         Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)).withQuery("version"),
         Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put))
             .takingTurns()
-            .withQuery("allow_unused_args")
             .withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(Runbooks::delete)),
         Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)).takingTurns(),

@@ -327,8 +327,27 @@ class ClientCommandsTest {
     String narrowed = remove.formatted("labels", "").split("---", 2)[0];
     applyInItsNamespace(added + moved + narrowed).exits(Exit.REFUSED);
     assertThat(applyInItsNamespace(events + added).exits(0).out())
-        .contains("tool events is at version 3", "tool added is at version 1");
-    assertThat(client("audit", "-n", "applies").out()).contains("deleted tool added");
+        .contains("tool events is at version 1", "tool added is at version 1");
+    assertThat(client("audit", "-n", "applies").out()).doesNotContain("deleted tool added");
+  }
+
+  @Test
+  void applySaysHowManyOpenWorkflowsKeepAnOldRequest() throws IOException {
+    String files =
+        """
+        {kind: tool, name: purge, effect: write, method: DELETE, url: "http://a.test/", query: {q: "${{ args.%1$s }}"}}
+        ---
+        {kind: runbook, name: tidy, steps: [{id: ok, approval: {message: Sure}}, {id: b, tool: purge, args: {%1$s: x}}]}
+        """;
+    Path file = directory.resolve("tidy.yaml");
+    client("namespace", "create", "keeps").exits(0);
+    client("apply", "-n", "keeps", Files.writeString(file, files.formatted("a"))).exits(0);
+    assertThat(client("apply", "-n", "keeps", Files.writeString(file, files.formatted("b"))).err())
+        .isEmpty();
+
+    client("run", "-n", "keeps", "tidy");
+    assertThat(client("apply", "-n", "keeps", Files.writeString(file, files.formatted("c"))).err())
+        .contains("runbook tidy keep their old requests to purge. Their number is 1.");
   }
 
   private static Result applyInItsNamespace(String text) throws IOException {

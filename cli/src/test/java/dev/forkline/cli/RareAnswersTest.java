@@ -34,65 +34,6 @@ class RareAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a.test, is deleted again", "colleague.test, is left as it is"})
-  void anApplyUndoesItsOwnChangeEvenAsAnOlderNodeSortsIt(
-      String storedHost, String outcome, @TempDir Path directory) throws IOException {
-    assertThat(applyTwoTools(directory, storedHost, StandInNode.REFUSAL))
-        .contains("tool a " + outcome);
-  }
-
-  @Test
-  void anApplyThatGetsNoClearAnswerUndoesNothing(@TempDir Path directory) throws IOException {
-    assertThat(applyTwoTools(directory, "a.test", ""))
-        .contains("tool b may or may not be applied")
-        .contains("applied only in part. Applied: tool a.")
-        .doesNotContain("is deleted again");
-  }
-
-  @Test
-  void anUndoLeavesNoNewRunbookOnAnOldTool(@TempDir Path directory) throws IOException {
-    String tool = "{'kind': 'tool', 'name': 'a', 'effect': 'read', 'url': 'http://a.test/'}";
-    String runbook = "{'kind': 'runbook', 'name': '%s', 'steps': [{'id': 'x', 'tool': 'a'}]}";
-    var digests = new HashMap<String, String>();
-    for (var entry :
-        Map.of("a", tool, "r", runbook.formatted("r"), "s", runbook.formatted("s")).entrySet()) {
-      String text = entry.getValue().replace('\'', '"');
-      Files.writeString(directory.resolve(entry.getKey() + ".json"), text);
-      digests.put(entry.getKey(), Json.of(Json.parse(text).tree()).digest());
-    }
-    UnaryOperator<String> script =
-        request ->
-            request.endsWith("/runbooks/s")
-                ? StandInNode.REFUSAL
-                : "{'digest': '%s', 'allow': ['*']}"
-                    .formatted(digests.get(request.substring(request.lastIndexOf('/') + 1)));
-    try (var node = new StandInNode(script)) {
-      assertThat(forkline("apply", directory, "--address", node.address(), "--token", "t").err())
-          .containsSubsequence("runbook r is deleted again", "tool a is deleted again");
-    }
-  }
-
-  /** What the command says on its standard error. */
-  private static String applyTwoTools(Path directory, String storedHost, String secondAnswer)
-      throws IOException {
-    String tool =
-        "{\"kind\": \"tool\", \"name\": \"%s\", \"effect\": \"read\", \"url\": \"http://%s/\", \"body\": {\"z\": 1, \"a\": 2}}";
-    Files.writeString(directory.resolve("a.json"), tool.formatted("a", "a.test"));
-    Files.writeString(directory.resolve("b.json"), tool.formatted("b", "a.test"));
-    String sorted = Json.of(Json.parse(tool.formatted("a", storedHost)).tree()).digest();
-    UnaryOperator<String> script =
-        request ->
-            request.endsWith("/tools/b")
-                ? secondAnswer
-                : "{'digest': '%s', 'allow': ['*']}".formatted(sorted);
-    try (var node = new StandInNode(script)) {
-      return forkline(
-              "apply", directory, "--address", node.address(), "--token", "t", "--retry-for", "1ms")
-          .err();
-    }
-  }
-
-  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '"',

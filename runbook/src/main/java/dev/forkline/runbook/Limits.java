@@ -28,6 +28,7 @@ public final class Limits {
 
   public static final int MAX_FILE_BYTES = 16 * MIB;
   public static final int MAX_DOCUMENTS_PER_FILE = 10_000;
+  public static final int MAX_DOCUMENTS_PER_APPLY = 20_000;
   public static final int MAX_JSON_DEPTH = 200;
   public static final int MAX_STEPS = 2_000;
   public static final int MAX_FOR_EACH_ITEMS = 1_000;

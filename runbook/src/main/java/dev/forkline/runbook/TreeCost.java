@@ -49,6 +49,11 @@ public final class TreeCost {
     return Math.min(TREES_OF_A_DEFINITION * tree, MOST_OF_A_DEFINITION);
   }
 
+  /** For many definitions in one JSON text. */
+  public static long ofDefinitions(byte[] text) {
+    return TREES_OF_A_DEFINITION * ofJson(text);
+  }
+
   /** What a definition takes once it is compiled, with its strings and its expressions. */
   public static long ofCompiled(Json source) {
     long bytes = source.size() + ofJson(source.bytes());

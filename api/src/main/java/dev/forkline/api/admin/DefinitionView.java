@@ -1,5 +1,7 @@
 package dev.forkline.api.admin;
 
+import dev.forkline.runbook.file.Document;
+import java.util.Optional;
 import dev.forkline.api.http.Wire;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.Namespace;
@@ -18,6 +20,16 @@ record DefinitionView(
     @Nullable String effect,
     @Nullable List<String> tools,
     @Nullable Json document) {
+
+  /** Empty if it has been deleted. */
+  static Optional<DefinitionView> current(Document.Kind kind, String name, Namespace in) {
+    return switch (kind) {
+      case TOOL -> Optional.ofNullable(in.tools().get(name)).map(tool -> ofTool(name, tool));
+      case RUNBOOK ->
+          Optional.ofNullable(in.runbooks().get(name))
+              .map(runbook -> ofRunbook(name, runbook, runbook.current()));
+    };
+  }
 
   static DefinitionView ofTool(String name, Namespace.ToolEntry tool) {
     return of(name, tool.current(), Wire.word(tool.effect()).replace('_', '-'), null);

@@ -13,13 +13,15 @@ import dev.forkline.coordinator.catalog.Namespace;
 public final class Namespaces {
   private Namespaces() {}
 
-  private record View(String name, int tools, int runbooks) {
-    static View of(String name, CatalogState catalog) {
+  /** {@code format} is the cluster's, which a namespace's token has no other way to learn. */
+  private record View(String name, int tools, int runbooks, int format) {
+    static View of(String name, CatalogState catalog, Exchange exchange) {
       if (!catalog.namespaces().containsKey(name)) {
         throw ProblemException.missing("namespace " + name);
       }
       Namespace.Size size = catalog.volumes().sizeOf(name);
-      return new View(name, size.tools(), size.runbooks());
+      int format = exchange.coordinator().catalog().format();
+      return new View(name, size.tools(), size.runbooks(), format);
     }
   }
 
@@ -33,18 +35,18 @@ public final class Namespaces {
         after ->
             catalog.volumes().keySet().tailSet(after, false).stream()
                 .filter(name -> own == null || own.equals(name))
-                .map(name -> View.of(name, catalog)),
+                .map(name -> View.of(name, catalog, exchange)),
         View::name);
   }
 
   public static Answer get(Exchange exchange) {
-    return Answer.ok(View.of(exchange.namespace(), exchange.catalog()));
+    return Answer.ok(View.of(exchange.namespace(), exchange.catalog(), exchange));
   }
 
   public static Answer put(Exchange exchange) {
     exchange.body().only();
     boolean created = exchange.change(new Change.PutNamespace(exchange.namespace()));
-    return Answer.put(created, View.of(exchange.namespace(), exchange.catalog()));
+    return Answer.put(created, View.of(exchange.namespace(), exchange.catalog(), exchange));
   }
 
   public static Answer delete(Exchange exchange) {

@@ -43,15 +43,9 @@ public final class Runbooks {
   }
 
   public static Answer put(Exchange exchange) {
-    String name = exchange.path("name");
-    Namespace in = exchange.definitions();
-    Map<String, ToolEffect> effects = in.effects();
-    Json source = Sources.read(Document.Kind.RUNBOOK, name, exchange, in);
-    effects.keySet().retainAll(Runbook.of(source).tools());
-    ProgramSize.checkRunbook(in, source, effects.keySet());
-    boolean created =
-        exchange.change(new Change.PutRunbook(exchange.namespace(), name, source, effects));
-    return Answer.put(created, current(name, find(exchange)));
+    Change.Define change = Sources.readOne(Document.Kind.RUNBOOK, exchange);
+    boolean created = exchange.change(change.runbooks().getFirst());
+    return Answer.put(created, current(exchange.path("name"), find(exchange)));
   }
 
   public static Answer delete(Exchange exchange) {

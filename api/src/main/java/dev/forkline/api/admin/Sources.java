@@ -1,5 +1,7 @@
 package dev.forkline.api.admin;
 
+import dev.forkline.coordinator.catalog.Change;
+import java.util.function.Function;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ParsingTurns;
 import dev.forkline.api.http.ProblemException;
@@ -15,31 +17,37 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Reads the body of a definition, and refuses it with every mistake. */
+/** Reads a body of definitions, and refuses it with every mistake. */
 final class Sources {
   private Sources() {}
 
-  static Json read(Document.Kind kind, String name, Exchange exchange, Namespace in) {
+  /** Reads a PUT's document, and judges it with the rest of its namespace. */
+  static Change.Define readOne(Document.Kind kind, Exchange exchange) {
+    String name = exchange.path("name");
+    Namespace in = exchange.definitions();
     byte[] body = exchange.bodyBytes();
     exchange.holdForTree(TreeCost.ofDefinition(body));
+    List<Document> one =
+        read(exchange, room -> Documents.readBody(kind, name, body, in.effects(), in::tool, room));
+    return Proposal.judge(exchange.namespace(), in, one);
+  }
+
+  /** Reads the documents of an apply. */
+  static List<Document> readAll(Exchange exchange, Namespace in) {
+    byte[] body = exchange.bodyBytes();
+    exchange.holdForTree(TreeCost.ofDefinitions(body));
+    return read(exchange, room -> Documents.readList(body, in.effects(), in::tool, room));
+  }
+
+  private static List<Document> read(Exchange exchange, Function<Consumer<Json>, Reading> reader) {
+    byte[] body = exchange.bodyBytes();
     // Aliases and expressions can make it far larger. It is compiled to check it, and for use.
     Consumer<Json> makeRoom = source -> exchange.holdForTree(2 * TreeCost.ofCompiled(source));
-    boolean checksArgs = !exchange.query().flag("allow_unused_args", false);
-    Reading reading =
-        ParsingTurns.take(
-            body,
-            () ->
-                Documents.readBody(
-                    kind,
-                    name,
-                    body,
-                    in.effects(),
-                    tool -> checksArgs ? in.tool(tool) : null,
-                    makeRoom));
+    Reading reading = ParsingTurns.take(body, () -> reader.apply(makeRoom));
     if (!reading.ok()) {
       throw refusal(400, "", reading.problems());
     }
-    return reading.documents().getFirst().source();
+    return reading.documents();
   }
 
   static ProblemException refusal(int status, String introduction, List<Problem> problems) {

@@ -1,5 +1,10 @@
 package dev.forkline.cli.definition;
 
+import static java.util.Comparator.comparing;
+import dev.forkline.client.ForklineException;
+import dev.forkline.client.Request;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
@@ -19,8 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "apply",
     description = {
       "Define tools and runbooks in a cluster.",
-      "Nothing is sent unless every file is valid. Tools go first.",
-      "If the cluster refuses one all the same, those before it are put back where that is safe."
+      "All of them are defined together, or none is."
     })
 public final class ApplyCommand extends NamespaceCommand {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = DefinitionFiles.HELP)
@@ -33,16 +37,53 @@ public final class ApplyCommand extends NamespaceCommand {
     Reading reading = Documents.read(files, stored.effects());
     List<Problem> problems =
         reading.ok() ? stored.objections(reading.documents()) : reading.problems();
+    boolean together = stored.takesDocumentsTogether();
+    if (problems.isEmpty() && !together) {
+      problems = stored.changesOfToolWithCaller(reading.documents());
+    }
     if (!problems.isEmpty()) {
       problems.forEach(problem -> terminal.note(problem.toString()));
       return Exit.REFUSED;
     }
-    new Rollout(cluster, stored, terminal, reading.documents(), this::showApplied).run();
+    if (together) {
+      sendTogether(cluster, reading.documents());
+    } else {
+      sendSingly(cluster, reading.documents());
+    }
     return Exit.OK;
   }
 
-  private void showApplied(Document document, JsonNode applied) {
-    String label = StoredDefinitions.label(document);
+  private void sendTogether(Cluster cluster, List<Document> documents) throws InterruptedException {
+    ObjectNode body = object();
+    ArrayNode list = body.putArray("documents");
+    documents.forEach(document -> list.add(document.source().tree()));
+    JsonNode answer = cluster.send(route("apply").post(body).safeToRepeat());
+    for (Document.Kind kind : Document.Kind.values()) {
+      answer.path(kind.word() + "s").forEach(applied -> showApplied(kind, applied));
+    }
+    var workflows = new OlderWorkflows(cluster, route(), terminal);
+    for (JsonNode older : answer.path("older")) {
+      workflows.tell(older);
+    }
+  }
+
+  /** Tools go first. No document waits for a later one, so it is safe to stop at any. */
+  private void sendSingly(Cluster cluster, List<Document> documents) throws InterruptedException {
+    for (Document document : documents.stream().sorted(comparing(Document::kind)).toList()) {
+      Request place = route(document.kind().word() + "s", document.name());
+      try {
+        showApplied(document.kind(), cluster.send(place.put(document.source().tree())));
+      } catch (ForklineException e) {
+        terminal.note(
+            "%s:%d: stopped at %s. Those before it stay applied."
+                .formatted(document.file(), document.line(), StoredDefinitions.label(document)));
+        throw e;
+      }
+    }
+  }
+
+  private void showApplied(Document.Kind kind, JsonNode applied) {
+    String label = StoredDefinitions.label(kind, applied.path("name").asText());
     show(applied, () -> terminal.line(label + " is at version " + applied.path("version")));
   }
 }

@@ -1,5 +1,8 @@
 package dev.forkline.cli.definition;
 
+import static java.util.stream.Collectors.toSet;
+import dev.forkline.core.codec.Formats;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.ForklineException;
@@ -28,6 +31,9 @@ final class StoredDefinitions {
   /** By label. */
   private final Map<String, String> digests = new HashMap<>();
 
+  /** The tools of each runbook, by its label. */
+  private final Map<String, List<String>> calls = new HashMap<>();
+
   StoredDefinitions(Cluster cluster, Request namespace) throws InterruptedException {
     this.cluster = cluster;
     this.namespace = namespace;
@@ -39,6 +45,8 @@ final class StoredDefinitions {
         if (kind == Document.Kind.TOOL) {
           String effect = stored.path("effect").asText().replace('-', '_');
           effects.put(name, ToolEffect.valueOf(effect.toUpperCase(Locale.ROOT)));
+        } else {
+          calls.put(label(kind, name), stored.path("tools").valueStream().map(JsonNode::asText).toList());
         }
       }
     }
@@ -52,36 +60,35 @@ final class StoredDefinitions {
     return kind.word() + " " + name;
   }
 
-  /** Which tools the runbooks call now, and which runbooks anyone has changed since. */
-  Ties ties() throws InterruptedException {
-    var ties = new Ties();
-    for (JsonNode runbook : cluster.send(namespace.under("runbooks")).path("runbooks")) {
-      String name = runbook.path("name").asText();
-      List<String> tools = runbook.path("tools").valueStream().map(JsonNode::asText).toList();
-      String digest = digests.get(label(Document.Kind.RUNBOOK, name));
-      ties.addRunbook(name, tools, !runbook.path("digest").asText().equals(digest));
-    }
-    return ties;
+  /** False until an upgrade from release 0.2 has ended. */
+  boolean takesDocumentsTogether() throws InterruptedException {
+    return cluster.send(namespace).path("format").asInt() >= Formats.FOURTH;
   }
 
-  Request route(Document document) {
-    return namespace.under(document.kind().word() + "s", document.name());
+  /** Sent singly, these would leave a runbook for a time beside a tool that it does not fit. */
+  List<Problem> changesOfToolWithCaller(List<Document> documents) {
+    Set<String> replaced =
+        documents.stream().filter(this::replaces).map(StoredDefinitions::label).collect(toSet());
+    var problems = new ArrayList<Problem>();
+    for (Document runbook : documents.stream().filter(this::replaces).toList()) {
+      for (String tool : calls.getOrDefault(label(runbook), List.of())) {
+        if (replaced.contains(label(Document.Kind.TOOL, tool))) {
+          String change = "changing %s together with tool %s".formatted(label(runbook), tool);
+          problems.add(
+              new Problem(runbook.file(), runbook.line(), "", null, Formats.needsUpgrade(change), ""));
+        }
+      }
+    }
+    return problems;
   }
 
   Map<String, ToolEffect> effects() {
     return effects;
   }
 
-  /** Whether it is stored just as it is. */
-  boolean has(Document document) {
-    return document.source().digest().equals(digests.get(label(document)));
-  }
-
-  /** What this document would replace; null if there is none, or it is the same. */
-  @Nullable JsonNode documentUnlike(Document document) throws InterruptedException {
-    return has(document) || !digests.containsKey(label(document))
-        ? null
-        : cluster.send(route(document)).path("document");
+  private boolean replaces(Document document) {
+    String stored = digests.get(label(document));
+    return stored != null && !stored.equals(document.source().digest());
   }
 
   /** What the cluster would say of these tools' hosts, and of calls of tools that only it has. */
@@ -121,21 +128,9 @@ final class StoredDefinitions {
 
   /** Null if any is allowed. */
   private @Nullable HostLimit hosts() throws InterruptedException {
-    try {
-      List<String> allow =
-          cluster
-              .send(namespace.under("hosts"))
-              .path("allow")
-              .valueStream()
-              .map(JsonNode::asText)
-              .toList();
-      return allow.equals(List.of("*")) ? null : new HostLimit(allow);
-    } catch (ForklineException.Refused refused) {
-      if (refused.status() != 404) { // Release 0.1 has no such route.
-        throw refused;
-      }
-      return null;
-    }
+    List<String> allow =
+        cluster.send(namespace.under("hosts")).path("allow").valueStream().map(JsonNode::asText).toList();
+    return allow.equals(List.of("*")) ? null : new HostLimit(allow);
   }
 
   private static Problem placed(Problem problem, Document in) {

@@ -31,8 +31,21 @@ public record Authority(CatalogState catalog) {
     if (hasLostItsToken(command)) {
       return "Token %s has been revoked.".formatted(command.by());
     }
-    Stream<? extends Control> touched =
-        switch (command.change()) {
+    return touchedBy(command.change())
+        .filter(control -> !isTenants(control) && isByTenant(command))
+        .findFirst()
+        .map(
+            control ->
+                "The %s of %s was set by %s, so only an admin of the cluster can change it."
+                    .formatted(
+                        control instanceof Hold ? "hold" : "guessing setting",
+                        control.level(),
+                        control.by()))
+        .orElse(null);
+  }
+
+  private Stream<? extends Control> touchedBy(Change change) {
+    return switch (change) {
           case Change.HoldWrites(var level, _) -> holdsAt(level);
           case Change.ReleaseWrites(var level) -> holdsAt(level);
           case Change.SetGuessing(var level, var setting) ->
@@ -47,19 +60,10 @@ public record Authority(CatalogState catalog) {
           case Change.PutTool put when put.effect() != ToolEffect.WRITE -> holdsPassedBy(put);
           case Change.PutRunbook put when callsAnotherRead(put) ->
               holdsAt(Level.runbook(put.namespace(), put.name()));
+          case Change.Define all ->
+ Stream.<Change>concat(all.tools().stream(), all.runbooks().stream()).flatMap(this::touchedBy);
           default -> Stream.of();
         };
-    return touched
-        .filter(control -> !isTenants(control) && isByTenant(command))
-        .findFirst()
-        .map(
-            control ->
-                "The %s of %s was set by %s, so only an admin of the cluster can change it."
-                    .formatted(
-                        control instanceof Hold ? "hold" : "guessing setting",
-                        control.level(),
-                        control.by()))
-        .orElse(null);
   }
 
   /**

@@ -19,6 +19,14 @@ public final class CatalogLimits {
   /** Older versions of a runbook go first. A workflow has its own copy. */
   public static final int KEPT_VERSIONS = 20;
 
+  /**
+   * Of one namespace. Past either bound the version that was retired first is forgotten, and its
+   * workflows make the requests with which they began.
+   */
+  static final int KEPT_RETIRED_VERSIONS = 10_000;
+
+  static final long KEPT_FORMER_TOOL_BYTES = 16L << 20;
+
   public static final int KEPT_AUDIT_ENTRIES = 10_000;
 
   /** Past this count or this silence, the alert that was heard of longest ago is forgotten. */

@@ -45,6 +45,15 @@ public sealed interface Change {
   record PutRunbook(String namespace, String name, Json source, Map<String, ToolEffect> tools)
       implements Change {}
 
+  /**
+   * Defines all of these, or none.
+   *
+   * @param basis the {@link Namespace#basisOf} that the sender judged them with
+   */
+  @Since(Formats.FOURTH)
+  record Define(String namespace, List<PutTool> tools, List<PutRunbook> runbooks, String basis)
+      implements Change {}
+
   record DeleteRunbook(String namespace, String name) implements Change {}
 
   record PutAlertRoutes(String namespace, List<AlertRoute> routes) implements Change {}

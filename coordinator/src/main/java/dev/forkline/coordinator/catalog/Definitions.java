@@ -1,5 +1,8 @@
 package dev.forkline.coordinator.catalog;
 
+import static java.util.Collections.unmodifiableMap;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
 import dev.forkline.coordinator.catalog.Namespace.RunbookEntry;
 import dev.forkline.coordinator.catalog.Namespace.ToolEntry;
 import dev.forkline.runbook.Json;
@@ -10,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes to a namespace. After each, every runbook and alert route in it can still run. */
 final class Definitions {
+  private static final int MAX_NAMED = 20;
+
   private Definitions() {}
 
   static Namespace putTool(Namespace in, Change.PutTool put, Command command) {
     ToolEntry old = in.tools().get(put.name());
-    if (old == null) {
-      requireRoom(in.tools(), "tools");
-    } else if (old.current().source().equals(put.source())) {
-      return in;
-    } else if (old.effect() != put.effect()) {
+    if (old != null && old.effect() != put.effect()) {
       for (Definition caller : in.callersOf(put.name()).values()) {
         if (!put.checked().contains(caller.source().digest())) {
           throw new Refusal(
@@ -26,15 +27,53 @@ final class Definitions {
         }
       }
     }
-    var tool =
-        new ToolEntry(
-            next(old == null ? null : old.current(), put.source(), command), put.effect());
-    return new Namespace(
-        Copies.with(in.tools(), put.name(), tool),
-        in.runbooks(),
-        in.alertRoutes(),
-        in.hosts(),
-        in.quota());
+    return with(in, List.of(put), List.of(), command);
+  }
+
+  static Namespace putRunbook(Namespace in, Change.PutRunbook put, Command command) {
+    if (!in.effects().entrySet().containsAll(put.tools().entrySet())) {
+      throw new Refusal(Verdict.Cause.STALE, "A tool that this runbook calls has just changed.");
+    }
+    return with(in, List.of(), List.of(put), command);
+  }
+
+  static Namespace define(Namespace in, Change.Define all, Command command) {
+    if (!in.basisOf(all.tools(), all.runbooks()).equals(all.basis())) {
+      throw new Refusal(
+          Verdict.Cause.STALE, "A tool or a runbook that goes with these has just changed.");
+    }
+    return with(in, all.tools(), all.runbooks(), command);
+  }
+
+  /** What a change has defined anew, for the audit trail. */
+  static String describe(Change.Define all, Namespace before) {
+    List<String> changed =
+        Stream.concat(
+                all.tools().stream()
+                    .filter(put -> !put.source().equals(before.sourceOfTool(put.name())))
+                    .map(put -> "tool " + put.name()),
+                all.runbooks().stream()
+                    .filter(put -> !before.isCurrent(put.name(), put.source().digest()))
+                    .map(put -> "runbook " + put.name()))
+            .toList();
+    int named = Math.min(changed.size(), MAX_NAMED);
+    return "defined "
+        + String.join(", ", changed.subList(0, named))
+        + (named < changed.size() ? " and " + (changed.size() - named) + " more" : "");
+  }
+
+  private static Namespace with(
+      Namespace in,
+      List<Change.PutTool> newTools,
+      List<Change.PutRunbook> newRunbooks,
+      Command command) {
+    var tools = new LinkedHashMap<>(in.tools());
+    newTools.forEach(put -> tools.compute(put.name(), (_, old) -> next(old, put, command)));
+    requireRoom(tools, "tools");
+    var runbooks = new LinkedHashMap<>(in.runbooks());
+    newRunbooks.forEach(put -> runbooks.compute(put.name(), (_, old) -> next(old, put, command)));
+    requireRoom(runbooks, "runbooks");
+    return in.withDefinitions(unmodifiableMap(tools), unmodifiableMap(runbooks));
   }
 
   static Namespace deleteTool(Namespace in, String name) {
@@ -46,37 +85,7 @@ final class Definitions {
       throw Refusal.conflict(
           "Runbooks %s call tool %s. Change or delete them first.".formatted(callers, name));
     }
-    return new Namespace(
-        Copies.with(in.tools(), name, null),
-        in.runbooks(),
-        in.alertRoutes(),
-        in.hosts(),
-        in.quota());
-  }
-
-  static Namespace putRunbook(Namespace in, Change.PutRunbook put, Command command) {
-    if (!in.effects().entrySet().containsAll(put.tools().entrySet())) {
-      throw new Refusal(Verdict.Cause.STALE, "A tool that this runbook calls has just changed.");
-    }
-    RunbookEntry old = in.runbooks().get(put.name());
-    if (old == null) {
-      requireRoom(in.runbooks(), "runbooks");
-    } else if (old.current().source().equals(put.source())) {
-      return in;
-    }
-    var runbook =
-        new RunbookEntry(
-            Copies.appended(
-                old == null ? List.of() : old.versions(),
-                next(old == null ? null : old.current(), put.source(), command),
-                CatalogLimits.KEPT_VERSIONS),
-            put.tools().keySet().stream().sorted().toList());
-    return new Namespace(
-        in.tools(),
-        Copies.with(in.runbooks(), put.name(), runbook),
-        in.alertRoutes(),
-        in.hosts(),
-        in.quota());
+    return in.withDefinitions(Copies.with(in.tools(), name, null), in.runbooks());
   }
 
   static Namespace deleteRunbook(Namespace in, String name) {
@@ -87,12 +96,7 @@ final class Definitions {
       throw Refusal.conflict(
           "An alert route starts runbook %s. Remove the route first.".formatted(name));
     }
-    return new Namespace(
-        in.tools(),
-        Copies.with(in.runbooks(), name, null),
-        in.alertRoutes(),
-        in.hosts(),
-        in.quota());
+    return in.withDefinitions(in.tools(), Copies.with(in.runbooks(), name, null));
   }
 
   static Namespace putAlertRoutes(Namespace in, List<AlertRoute> routes) {
@@ -102,7 +106,27 @@ final class Definitions {
             "There is no runbook %s. Define it before its route.".formatted(route.runbook()));
       }
     }
-    return new Namespace(in.tools(), in.runbooks(), routes, in.hosts(), in.quota());
+    return in.withAlertRoutes(routes);
+  }
+
+  private static ToolEntry next(@Nullable ToolEntry old, Change.PutTool put, Command command) {
+    return old != null && old.current().source().equals(put.source())
+        ? old
+        : new ToolEntry(
+            next(old == null ? null : old.current(), put.source(), command), put.effect());
+  }
+
+  private static RunbookEntry next(
+      @Nullable RunbookEntry old, Change.PutRunbook put, Command command) {
+    if (old != null && old.current().source().equals(put.source())) {
+      return old;
+    }
+    return new RunbookEntry(
+        Copies.appended(
+            old == null ? List.of() : old.versions(),
+            next(old == null ? null : old.current(), put.source(), command),
+            CatalogLimits.KEPT_VERSIONS),
+        put.tools().keySet().stream().sorted().toList());
   }
 
   private static Definition next(@Nullable Definition old, Json source, Command command) {
@@ -110,7 +134,7 @@ final class Definitions {
   }
 
   private static void requireRoom(Map<String, ?> definitions, String what) {
-    if (definitions.size() >= CatalogLimits.MAX_DEFINITIONS) {
+    if (definitions.size() > CatalogLimits.MAX_DEFINITIONS) {
       throw Refusal.conflict(
           "A namespace holds at most %d %s. Delete some."
               .formatted(CatalogLimits.MAX_DEFINITIONS, what));

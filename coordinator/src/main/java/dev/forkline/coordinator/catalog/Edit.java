@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.WorkflowKey;
 import java.util.Collections;
@@ -85,6 +86,11 @@ final class Edit {
             put.namespace(),
             Definitions.putRunbook(in, put, command),
             "defined runbook " + put.name());
+      }
+      case Change.Define all -> {
+        Namespace in = namespace(all.namespace());
+        define(
+            all.namespace(), Definitions.define(in, all, command), Definitions.describe(all, in));
       }
       case Change.DeleteTool(var in, var name) ->
           delete(Level.tool(in, name), Definitions.deleteTool(namespace(in), name));
@@ -179,10 +185,12 @@ final class Edit {
   }
 
   private void define(String name, Namespace after, String action) {
-    if (after.equals(namespace(name))) {
+    Namespace in = namespace(name);
+    if (after.equals(in)) {
       return;
     }
-    var volume = new Volume(after);
+    boolean retires = command.follows(Formats.FOURTH) || in.retired() != null;
+    var volume = new Volume(retires ? after.withRetired(RetiredRunbooks.across(in, after)) : after);
     namespaces = namespaces.with(name, volume);
     if (volume.size.bytes() > CatalogLimits.MAX_NAMESPACE_BYTES) {
       throw Refusal.conflict(

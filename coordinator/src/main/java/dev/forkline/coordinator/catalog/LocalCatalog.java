@@ -113,6 +113,12 @@ public final class LocalCatalog implements Catalog {
     return in == null ? null : in.tool(name);
   }
 
+  @Override
+  public @Nullable Tool toolBeside(String namespace, String runbook, String source, String tool) {
+    OpenNamespace in = state().volumes().open(namespace);
+    return in == null ? null : in.toolBeside(runbook, source, tool);
+  }
+
   /** Why the namespace may not call the tool that has this source, or null if it may. */
   public @Nullable String whyBarred(String namespace, Json tool) {
     OpenNamespace in = state().volumes().open(namespace);

@@ -1,5 +1,12 @@
 package dev.forkline.coordinator.catalog;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+import java.util.function.BiConsumer;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.Set;
+import dev.forkline.runbook.Json;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.runbook.Tool;
@@ -16,15 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts null if its tools may call any
  * @param quota null if it has none
+ * @param retired null if none is kept
  */
 public record Namespace(
     Map<String, ToolEntry> tools,
     Map<String, RunbookEntry> runbooks,
     List<AlertRoute> alertRoutes,
     @Since(Formats.SECOND) @Nullable HostLimit hosts,
-    @Since(Formats.SECOND) @Nullable NamespaceQuota quota) {
+    @Since(Formats.SECOND) @Nullable NamespaceQuota quota,
+    @Since(Formats.FOURTH) @Nullable RetiredRunbooks retired) {
   public static final String DEFAULT = "default";
-  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null, null);
+  static final Namespace EMPTY = new Namespace(Map.of(), Map.of(), List.of(), null, null, null);
 
   /**
    * What is known of a namespace without reading it.
@@ -51,8 +60,13 @@ public record Namespace(
 
   /** Null if there is no such tool. */
   public @Nullable Tool tool(String name) {
+    Json source = sourceOfTool(name);
+    return source == null ? null : Tool.of(source);
+  }
+
+  public @Nullable Json sourceOfTool(String name) {
     ToolEntry tool = tools.get(name);
-    return tool == null ? null : Tool.of(tool.current().source());
+    return tool == null ? null : tool.current().source();
   }
 
   /** Those that call a host which is not allowed. */
@@ -66,12 +80,34 @@ public record Namespace(
   }
 
   Namespace limitedTo(@Nullable HostLimit limit) {
-    return new Namespace(tools, runbooks, alertRoutes, limit, quota);
+    return new Namespace(tools, runbooks, alertRoutes, limit, quota, retired);
   }
 
   Namespace withQuota(NamespaceQuota next) {
     return new Namespace(
-        tools, runbooks, alertRoutes, hosts, next.equals(NamespaceQuota.NONE) ? null : next);
+        tools, runbooks, alertRoutes, hosts, next.equals(NamespaceQuota.NONE) ? null : next, retired);
+  }
+
+  Namespace withDefinitions(Map<String, ToolEntry> newTools, Map<String, RunbookEntry> newRunbooks) {
+    return new Namespace(newTools, newRunbooks, alertRoutes, hosts, quota, retired);
+  }
+
+  Namespace withAlertRoutes(List<AlertRoute> routes) {
+    return new Namespace(tools, runbooks, routes, hosts, quota, retired);
+  }
+
+  Namespace withRetired(@Nullable RetiredRunbooks kept) {
+    return new Namespace(tools, runbooks, alertRoutes, hosts, quota, kept);
+  }
+
+  RetiredRunbooks retiredSoFar() {
+    return retired == null ? RetiredRunbooks.NONE : retired;
+  }
+
+  /** Whether the source with this digest is the runbook's current one. */
+  boolean isCurrent(String runbook, String source) {
+    RunbookEntry entry = runbooks.get(runbook);
+    return entry != null && entry.current().source().digest().equals(source);
   }
 
   /** All that a runbook's validity depends on, beside its own text. */
@@ -93,6 +129,43 @@ public record Namespace(
     return callers;
   }
 
+  /** Which of these tools each runbook may have called in a version that is not its current one. */
+  public Map<String, Set<String>> formerCallersOf(Set<String> called) {
+    var callers = new TreeMap<String, Set<String>>();
+    BiConsumer<String, Collection<String>> note =
+        (runbook, names) ->
+            names.stream()
+                .filter(called::contains)
+                .forEach(tool -> callers.computeIfAbsent(runbook, _ -> new TreeSet<>()).add(tool));
+    retiredSoFar().versions().forEach(old -> note.accept(old.runbook(), old.tools().keySet()));
+    // A version that an older release replaced has left no record.
+    runbooks.forEach(
+        (name, runbook) ->
+            note.accept(name, runbook.versions().size() > 1 ? runbook.tools() : List.of()));
+    return callers;
+  }
+
+  /**
+   * A digest of the definitions that these are judged with: the other runbooks that call the tools,
+   * and the other tools that the runbooks call.
+   */
+  public String basisOf(List<Change.PutTool> newTools, List<Change.PutRunbook> newRunbooks) {
+    Set<String> toolNames = newTools.stream().map(Change.PutTool::name).collect(toSet());
+    Set<String> runbookNames = newRunbooks.stream().map(Change.PutRunbook::name).collect(toSet());
+    Stream<Json> callers =
+        runbooks.entrySet().stream()
+            .filter(runbook -> !runbookNames.contains(runbook.getKey()))
+            .filter(runbook -> runbook.getValue().tools().stream().anyMatch(toolNames::contains))
+            .map(runbook -> runbook.getValue().current().source());
+    Stream<Json> called =
+        newRunbooks.stream()
+            .flatMap(runbook -> runbook.tools().keySet().stream())
+            .filter(tool -> !toolNames.contains(tool))
+            .flatMap(tool -> Stream.ofNullable(sourceOfTool(tool)));
+    return Token.hash(
+        Stream.concat(callers, called).map(Json::digest).distinct().sorted().collect(joining(" ")));
+  }
+
   Size size() {
     List<String> watched =
         alertRoutes.stream()
@@ -108,6 +181,6 @@ public record Namespace(
             tools.values().stream().map(ToolEntry::current),
             runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()))
         .mapToLong(definition -> definition.source().size())
-        .sum();
+        .sum() + retiredSoFar().formerTools().values().stream().mapToLong(Json::size).sum();
   }
 }

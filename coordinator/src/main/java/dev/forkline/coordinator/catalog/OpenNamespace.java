@@ -17,8 +17,12 @@ final class OpenNamespace {
   private final Map<String, Program> programs = new ConcurrentHashMap<>();
   private final Map<Json, Optional<String>> objections = new ConcurrentHashMap<>();
 
+  /** By the digest of their sources. */
+  private final Map<String, RetiredRunbooks.Retired> retired = new HashMap<>();
+
   OpenNamespace(Namespace namespace) {
     this.namespace = namespace;
+    namespace.retiredSoFar().versions().forEach(version -> retired.put(version.source(), version));
   }
 
   @Nullable Program program(String name) {
@@ -32,6 +36,15 @@ final class OpenNamespace {
       tools.put(tool, requireNonNull(namespace.tools().get(tool)).current().source());
     }
     return Program.of(runbook.current().source(), tools);
+  }
+
+  @Nullable Tool toolBeside(String runbook, String source, String tool) {
+    if (namespace.isCurrent(runbook, source)) {
+      return namespace.tool(tool);
+    }
+    RetiredRunbooks.Retired version = retired.get(source);
+    String digest = version == null ? null : version.tools().get(tool);
+    return digest == null ? null : Tool.of(RetiredRunbooks.toolIn(namespace, tool, digest));
   }
 
   @Nullable String whyBarred(Json tool) {

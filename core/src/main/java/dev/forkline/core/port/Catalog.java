@@ -17,6 +17,14 @@ public interface Catalog {
   /** The current definition of a tool. */
   @Nullable Tool tool(String namespace, String name);
 
+  /**
+   * The definition of a tool that stood beside a version of a runbook last, or null if that is no
+   * longer known. {@code source} is the digest of that version. By default it is the current one.
+   */
+  default @Nullable Tool toolBeside(String namespace, String runbook, String source, String tool) {
+    return tool(namespace, tool);
+  }
+
   /** The shortest {@code deadline} of the runbooks that call this tool, or the largest long. */
   default long shortestDeadlineMillis(String namespace, String tool) {
     return Long.MAX_VALUE;

@@ -64,6 +64,9 @@ final class Delivery {
   /** Until when its step's writes may wait for guesses, as far as its own workflow goes. */
   private long patientUntil = Alarms.NEVER;
 
+  /** The digest of a notice's runbook, once it has been looked up. */
+  private @Nullable String runbookOfNotice;
+
   private Supplier<Tool> currentTool = this::toolInCatalog;
   private long queuedAt;
   private int lateAttempts;
@@ -427,8 +430,11 @@ final class Delivery {
 
   /** A notice has no step to say which definition it would use. */
   private Tool toolInCatalog() {
-    Tool current = context.node.catalog().tool(namespace(), tool().name());
-    return current != null && current.effect() == ToolEffect.WRITE ? current : tool();
+    if (runbookOfNotice == null) {
+      runbookOfNotice = ToolChoice.runbookOf(context, order().id());
+    }
+    return ToolChoice.of(
+        context.node.catalog(), namespace(), order().runbook(), runbookOfNotice, tool());
   }
 
   private boolean isRedefined() {

@@ -190,23 +190,13 @@ final class Prefix {
     return tool(requireNonNull(step.tool()));
   }
 
-  /** The current definition, so that a fixed URL helps at once, with the effect that it had. */
   Tool tool(String name) {
-    Tool pinned = pinnedTool(name);
-    Tool current = context.node.catalog().tool(submission.key().namespace(), name);
-    if (current == null || current.effect() == pinned.effect()) {
-      return current == null ? pinned : current;
-    }
-    // Between a read and a write, the other fields do not carry over.
-    return current.effect() == ToolEffect.WRITE || pinned.effect() == ToolEffect.WRITE
-        ? pinned
-        : withEffect(current, pinned.effect());
-  }
-
-  private static Tool withEffect(Tool read, ToolEffect effect) {
-    var source = (ObjectNode) read.source().tree();
-    source.put("effect", effect.word()).remove("share_for"); // A live read is never shared.
-    return Tool.of(KeyOrder.ofDefinition(source));
+    return ToolChoice.of(
+        context.node.catalog(),
+        submission.key().namespace(),
+        submission.runbook(),
+        runbook.digest(),
+        pinnedTool(name));
   }
 
   /** The definition with which the workflow began. */

@@ -83,6 +83,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Nullable Outlook outlook;
 
   private final Map<String, Json> tools = new HashMap<>();
+  private Map<String, Json> besideRunbook = tools;
   private final List<Guess> guesses = new ArrayList<>();
   private final Json runbook;
   private final LongSupplier clock;
@@ -91,6 +92,16 @@ final class Stage implements Catalog, Workers, Planner, Admission {
     this.clock = clock;
     runbook = documents.getLast().source();
     documents.subList(0, documents.size() - 1).forEach(t -> tools.put(t.name(), t.source()));
+  }
+
+  /** From now on the tools change for a newer version of the runbook. */
+  void retireRunbook() {
+    besideRunbook = Map.copyOf(tools);
+  }
+
+  /** The same, and the catalog no longer knows what stood beside this one. */
+  void forgetRunbook() {
+    besideRunbook = Map.of();
   }
 
   /** Changes one field of a tool. */
@@ -152,6 +163,12 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   public @Nullable Tool tool(String namespace, String name) {
     Json source = tools.get(name);
     return source == null ? null : Tool.of(source);
+  }
+
+  @Override
+  public @Nullable Tool toolBeside(String namespace, String name, String source, String tool) {
+    Json beside = besideRunbook.get(tool);
+    return beside == null ? null : Tool.of(beside);
   }
 
   @Override

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads tools, runbooks and inputs. */
 public final class Documents {
   private static final String BODY = "body";
+  private static final String LIST = "documents";
 
   private final Catalog catalog;
   private final Consumer<Json> beforeCompiling;
@@ -47,7 +48,9 @@ public final class Documents {
    */
   public static Reading read(List<SourceFile> files, @Nullable Map<String, ToolEffect> knownTools) {
     List<Parsed> parsed = files.stream().map(Parsed::from).toList();
-    var reader = new Documents(catalog(parsed, knownTools), _ -> {});
+    List<Draft> all = parsed.stream().flatMap(file -> drafts(file).stream()).toList();
+    boolean whole = parsed.stream().allMatch(file -> file.stop() == null);
+    var reader = new Documents(catalog(all, knownTools, whole), _ -> {});
     for (Parsed file : parsed) {
       List<Draft> drafts = drafts(file);
       drafts.forEach(reader::check);
@@ -59,12 +62,64 @@ public final class Documents {
                 file.file(), 1, "", null, "the file is empty.", "Define a tool or a runbook."));
       }
     }
-    Map<String, Json> tools =
-        reader.documents.stream()
+    reader.checkArgs(reader.toolsOr(_ -> null));
+    return reader.reading();
+  }
+
+  /**
+   * Reads the body of an apply, whose runbooks may use its own tools and those that are stored.
+   * {@code beforeCompiling} may refuse a document by throwing.
+   */
+  public static Reading readList(
+      byte[] body,
+      Map<String, ToolEffect> knownTools,
+      Function<String, @Nullable Tool> storedTools,
+      Consumer<Json> beforeCompiling) {
+    var problems = new ArrayList<Problem>();
+    Draft whole = only(Parsed.fromJson(new SourceFile(BODY, body)), problems);
+    List<Draft> drafts = whole == null ? List.of() : listedIn(whole, problems);
+    if (!problems.isEmpty()) {
+      return new Reading(List.of(), problems.stream().limit(Limits.MAX_PROBLEMS).toList());
+    }
+    var reader = new Documents(catalog(drafts, knownTools, true), beforeCompiling);
+    drafts.forEach(reader::check);
+    reader.checkArgs(reader.toolsOr(storedTools));
+    return reader.reading();
+  }
+
+  private static List<Draft> listedIn(Draft body, List<Problem> problems) {
+    var mistakes = new ArrayList<Mistake>();
+    Field root = Field.root(body.tree().root(), "the body", mistakes);
+    root.object(List.of(LIST));
+    Field list = root.required(LIST, "List the tools and runbooks.");
+    int count = list.items().size();
+    if (count > Limits.MAX_DOCUMENTS_PER_APPLY) {
+      list.reject(
+          "there are over " + Limits.MAX_DOCUMENTS_PER_APPLY + " documents.",
+          "Apply them in parts, each tool with the runbooks that it changes for.");
+    }
+    mistakes.forEach(mistake -> problems.add(body.problem(mistake)));
+    body.slips().stream()
+        .filter(slip -> !slip.pointer().startsWith("/" + LIST + "/"))
+        .forEach(problems::add);
+    Tree listed = body.tree().member(LIST);
+    return IntStream.range(0, problems.isEmpty() ? count : 0)
+        .mapToObj(index -> new Draft(LIST + "[" + index + "]", listed.item(index)))
+        .toList();
+  }
+
+  /** The valid tools that have been read, and else those that none of the documents replaces. */
+  private Function<String, @Nullable Tool> toolsOr(Function<String, @Nullable Tool> stored) {
+    Map<String, Json> own =
+        documents.stream()
             .filter(document -> document.kind() == Document.Kind.TOOL)
             .collect(Collectors.toMap(Document::name, Document::source));
-    reader.checkArgs(name -> tools.containsKey(name) ? Tool.of(tools.get(name)) : null);
-    return reader.reading();
+    return name -> {
+      if (own.containsKey(name)) {
+        return Tool.of(own.get(name));
+      }
+      return defined.containsKey(label(Document.Kind.TOOL, name)) ? null : stored.apply(name);
+    };
   }
 
   /** Reads a PUT's body: one document, whose kind and name may be left out. */
@@ -190,11 +245,10 @@ public final class Documents {
    * A tool with mistakes still counts as defined, so that they are not echoed by each step that
    * calls it.
    */
-  private static Catalog catalog(List<Parsed> files, @Nullable Map<String, ToolEffect> knownTools) {
+  private static Catalog catalog(List<Draft> drafts, @Nullable Map<String, ToolEffect> knownTools, boolean whole) {
     var effects = new HashMap<String, ToolEffect>(knownTools == null ? Map.of() : knownTools);
     var names = new HashSet<>(effects.keySet());
-    files.stream()
-        .flatMap(file -> drafts(file).stream())
+    drafts.stream()
         .filter(draft -> draft.kind() == Document.Kind.TOOL)
         .forEach(
             tool -> {
@@ -202,7 +256,7 @@ public final class Documents {
               effects.compute(tool.text("name"), (_, _) -> ToolEffect.named(tool.text("effect")));
             });
     return new Catalog(
-        effects, names, knownTools != null && files.stream().allMatch(file -> file.stop() == null));
+        effects, names, knownTools != null && whole);
   }
 
   private void takeFromPath(Draft draft, String field, String value) {

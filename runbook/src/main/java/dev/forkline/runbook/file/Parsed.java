@@ -63,6 +63,15 @@ record Parsed(String file, List<Tree> trees, @Nullable Problem stop) {
         body, text -> LOOKS_LIKE_JSON.matcher(text).lookingAt(), false, Limits.MAX_DOCUMENT_BYTES);
   }
 
+  /** A body that must be JSON, and may be as large as a file. */
+  static Parsed fromJson(SourceFile body) {
+    try {
+      return parse(body.name(), decode(body.bytes()), Limits.MAX_FILE_BYTES, JsonSyntax::read);
+    } catch (UnreadableException e) {
+      return new Parsed(body.name(), List.of(), e.in(body.name()));
+    }
+  }
+
   private static Parsed parse(
       String file, String text, int maxBytes, BiConsumer<String, TreeBuilder> syntax) {
     var builder = new TreeBuilder(maxBytes);

@@ -36,11 +36,20 @@ record Tree(
 
   /** One item of a root that is a list, as a tree of its own. */
   Tree item(int index) {
+    return part(JsonPointer.empty().appendIndex(index));
+  }
+
+  /** One member of a root that is an object, as a tree of its own. */
+  Tree member(String name) {
+    return part(JsonPointer.empty().appendProperty(name));
+  }
+
+  private Tree part(JsonPointer step) {
     List<Slip> own =
         slips.stream()
-            .filter(slip -> slip.at().matchesElement(index))
+            .filter(slip -> slip.at().matchesProperty(step.getMatchingProperty()))
             .map(slip -> new Slip(slip.at().tail(), slip.line(), slip.cause(), slip.fix()))
             .toList();
-    return new Tree(root.get(index), lineOf(JsonPointer.empty().appendIndex(index)), lines, own);
+    return new Tree(root.at(step), lineOf(step), lines, own);
   }
 }

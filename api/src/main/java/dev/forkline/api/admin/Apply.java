@@ -1,0 +1,80 @@
+package dev.forkline.api.admin;
+
+import dev.forkline.api.http.Answer;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Namespace;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.runbook.RequestShape;
+import dev.forkline.runbook.Tool;
+import dev.forkline.runbook.file.Document;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Defines tools and runbooks together: all of them, or none. */
+public final class Apply {
+  private Apply() {}
+
+  private record View(
+      List<DefinitionView> tools, List<DefinitionView> runbooks, List<OlderRequests> older) {}
+
+  /**
+   * The workflows of a runbook that go on making the old requests of these tools, if any are open.
+   *
+   * @param before they began before then; null if the runbook is deleted, and it is all of them
+   */
+  private record OlderRequests(String runbook, @Nullable Instant before, Set<String> tools) {}
+
+  public static Answer post(Exchange exchange) {
+    if (exchange.coordinator().format() < Formats.FOURTH) {
+      throw new ProblemException(503, Formats.needsUpgrade("Applying documents together"));
+    }
+    Namespace before = exchange.definitions();
+    List<Document> documents = Sources.readAll(exchange, before);
+    exchange.change(Proposal.judge(exchange.namespace(), before, documents));
+
+    Namespace after = exchange.definitions();
+    return Answer.ok(
+        new View(
+            views(documents, Document.Kind.TOOL, after),
+            views(documents, Document.Kind.RUNBOOK, after),
+            olderRequests(reshaped(documents, before), after)));
+  }
+
+  private static List<DefinitionView> views(
+      List<Document> documents, Document.Kind kind, Namespace in) {
+    return documents.stream()
+        .filter(document -> document.kind() == kind)
+        .map(document -> DefinitionView.current(kind, document.name(), in))
+        .flatMap(view -> view.map(DefinitionView::withoutDocument).stream())
+        .toList();
+  }
+
+  private static Set<String> reshaped(List<Document> documents, Namespace before) {
+    return documents.stream()
+        .filter(document -> document.kind() == Document.Kind.TOOL)
+        .filter(
+            document -> {
+              Tool stored = before.tool(document.name());
+              return stored != null && RequestShape.differs(stored, Tool.of(document.source()));
+            })
+        .map(Document::name)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<OlderRequests> olderRequests(Set<String> reshaped, Namespace in) {
+    Map<String, Set<String>> callers = in.formerCallersOf(reshaped);
+    return callers.entrySet().stream()
+        .map(
+            caller -> {
+              Namespace.RunbookEntry now = in.runbooks().get(caller.getKey());
+              Instant before = now == null ? null : Instant.ofEpochMilli(now.current().at());
+              return new OlderRequests(caller.getKey(), before, caller.getValue());
+            })
+        .toList();
+  }
+}
