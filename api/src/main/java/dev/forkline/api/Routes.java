@@ -1,6 +1,5 @@
 package dev.forkline.api;
 
-import dev.forkline.api.admin.Apply;
 import static dev.forkline.api.http.Access.ADMIN;
 import static dev.forkline.api.http.Access.ANY;
 import static dev.forkline.api.http.Access.APPROVE;
@@ -16,6 +15,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import dev.forkline.api.admin.Apply;
 import dev.forkline.api.admin.Audit;
 import dev.forkline.api.admin.Cluster;
 import dev.forkline.api.admin.Controls;
@@ -106,18 +106,16 @@ record Routes(Workflows workflows, Webhook webhook, Statistics statistics, Metri
         Route.of(GET, NAMESPACE + "/quota", READ, blocking(Quotas::get)),
         Route.of(PUT, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::put)),
         Route.of(DELETE, NAMESPACE + "/quota", CLUSTER_ADMIN, blocking(Quotas::delete)),
-        Route.of(POST, NAMESPACE + "/apply", ADMIN, blocking(Apply::post)).takingTurns().withLargeBody(),
-        Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)).takingTurns(),
-        Route.of(GET, TOOL, READ, blocking(Tools::get)),
-        Route.of(PUT, TOOL, ADMIN, blocking(Tools::put))
+        Route.of(POST, NAMESPACE + "/apply", ADMIN, blocking(Apply::post))
             .takingTurns()
             .withLargeBody(),
+        Route.of(GET, NAMESPACE + "/tools", READ, blocking(Tools::list)).takingTurns(),
+        Route.of(GET, TOOL, READ, blocking(Tools::get)),
+        Route.of(PUT, TOOL, ADMIN, blocking(Tools::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, TOOL, ADMIN, blocking(Tools::delete)),
         Route.of(GET, NAMESPACE + "/runbooks", READ, blocking(Runbooks::list)).takingTurns(),
         Route.of(GET, RUNBOOK, READ, blocking(Runbooks::get)).withQuery("version"),
-        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put))
-            .takingTurns()
-            .withLargeBody(),
+        Route.of(PUT, RUNBOOK, ADMIN, blocking(Runbooks::put)).takingTurns().withLargeBody(),
         Route.of(DELETE, RUNBOOK, ADMIN, blocking(Runbooks::delete)),
         Route.of(GET, NAMESPACE + "/alert-routes", READ, blocking(AlertRoutes::get)).takingTurns(),
         Route.of(PUT, NAMESPACE + "/alert-routes", ADMIN, blocking(AlertRoutes::put)),

@@ -4,17 +4,10 @@ import static dev.forkline.cli.Shell.forkline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.cli.terminal.Exit;
-import dev.forkline.runbook.Json;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

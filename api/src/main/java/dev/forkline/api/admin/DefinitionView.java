@@ -1,13 +1,13 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.runbook.file.Document;
-import java.util.Optional;
 import dev.forkline.api.http.Wire;
 import dev.forkline.coordinator.catalog.Definition;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
+import dev.forkline.runbook.file.Document;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A version of a tool or a runbook, as clients see it. */

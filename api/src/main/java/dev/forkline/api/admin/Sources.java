@@ -1,10 +1,9 @@
 package dev.forkline.api.admin;
 
-import dev.forkline.coordinator.catalog.Change;
-import java.util.function.Function;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ParsingTurns;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.TreeCost;
@@ -15,6 +14,7 @@ import dev.forkline.runbook.file.Reading;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads a body of definitions, and refuses it with every mistake. */

@@ -5,19 +5,9 @@ import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
-import dev.forkline.runbook.Json;
-import dev.forkline.runbook.Mistake;
-import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
-import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.file.Document;
-import dev.forkline.runbook.file.Documents;
-import dev.forkline.runbook.file.Problem;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** Defines, shows and deletes tools. */
 public final class Tools {

@@ -1,14 +1,15 @@
 package dev.forkline.cli.definition;
 
 import static java.util.Comparator.comparing;
-import dev.forkline.client.ForklineException;
-import dev.forkline.client.Request;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.client.Cluster;
+import dev.forkline.client.ForklineException;
+import dev.forkline.client.Request;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.Problem;
@@ -32,7 +33,7 @@ public final class ApplyCommand extends NamespaceCommand {
 
   @Override
   protected int run(Cluster cluster) throws IOException, InterruptedException {
-    List<SourceFile> files = DefinitionFiles.read(paths);
+    List<SourceFile> files = DefinitionFiles.read(paths, terminal::note);
     var stored = new StoredDefinitions(cluster, route());
     Reading reading = Documents.read(files, stored.effects());
     List<Problem> problems =

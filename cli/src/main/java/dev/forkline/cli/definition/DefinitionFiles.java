@@ -15,8 +15,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Finds the files that a command line names. */
 public final class DefinitionFiles {
@@ -30,7 +33,7 @@ public final class DefinitionFiles {
    * @throws IllegalArgumentException if they have a mistake, or no such runbook
    */
   public static Program program(List<Path> paths, String runbook) throws IOException {
-    Reading reading = Documents.read(read(paths), Map.of());
+    Reading reading = Documents.read(read(paths, _ -> {}), Map.of());
     if (!reading.ok()) {
       throw new InvalidFileException(reading.problems());
     }
@@ -54,34 +57,26 @@ public final class DefinitionFiles {
     return sources;
   }
 
-  /** Whether a file's name marks it as a runbook's test. */
-  public static boolean isTest(Path file) {
-    return file.getFileName().toString().matches("[^.].*[._]test\\.(ya?ml|json)");
-  }
-
   /** A directory stands for the YAML and JSON files directly in it, except runbooks' tests. */
-  static List<SourceFile> read(List<Path> paths) throws IOException {
+  static List<SourceFile> read(List<Path> paths, Consumer<String> notes) throws IOException {
+    Set<Path> named = paths.stream().map(DefinitionFiles::plain).collect(Collectors.toSet());
+    BiConsumer<Path, String> leftOut =
+        (entry, why) -> {
+          if (!named.contains(plain(entry))) {
+            notes.accept(Folders.note(entry, why));
+          }
+        };
     var files = new ArrayList<SourceFile>();
     for (Path path : paths) {
-      for (Path file : Files.isDirectory(path) ? within(path) : List.of(path)) {
+      for (Path file :
+          Files.isDirectory(path) ? Folders.definitionsIn(path, leftOut) : List.of(path)) {
         files.add(Inputs.read(file));
       }
     }
     return files;
   }
 
-  private static List<Path> within(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      List<Path> files =
-          entries
-              .filter(file -> file.getFileName().toString().matches("[^.].*\\.(ya?ml|json)"))
-              .filter(file -> !isTest(file))
-              .sorted()
-              .toList();
-      if (files.isEmpty()) {
-        throw new IOException(directory + " holds no YAML or JSON file.");
-      }
-      return files;
-    }
+  private static Path plain(Path path) {
+    return path.toAbsolutePath().normalize();
   }
 }

@@ -1,13 +1,12 @@
 package dev.forkline.cli.definition;
 
 import static java.util.stream.Collectors.toSet;
-import dev.forkline.core.codec.Formats;
-import java.util.Set;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.client.Cluster;
-import dev.forkline.client.ForklineException;
 import dev.forkline.client.Request;
 import dev.forkline.coordinator.catalog.HostLimit;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a namespace has defined when an {@code apply} begins. */
@@ -46,7 +46,8 @@ final class StoredDefinitions {
           String effect = stored.path("effect").asText().replace('-', '_');
           effects.put(name, ToolEffect.valueOf(effect.toUpperCase(Locale.ROOT)));
         } else {
-          calls.put(label(kind, name), stored.path("tools").valueStream().map(JsonNode::asText).toList());
+          calls.put(
+              label(kind, name), stored.path("tools").valueStream().map(JsonNode::asText).toList());
         }
       }
     }
@@ -75,7 +76,8 @@ final class StoredDefinitions {
         if (replaced.contains(label(Document.Kind.TOOL, tool))) {
           String change = "changing %s together with tool %s".formatted(label(runbook), tool);
           problems.add(
-              new Problem(runbook.file(), runbook.line(), "", null, Formats.needsUpgrade(change), ""));
+              new Problem(
+                  runbook.file(), runbook.line(), "", null, Formats.needsUpgrade(change), ""));
         }
       }
     }
@@ -129,7 +131,12 @@ final class StoredDefinitions {
   /** Null if any is allowed. */
   private @Nullable HostLimit hosts() throws InterruptedException {
     List<String> allow =
-        cluster.send(namespace.under("hosts")).path("allow").valueStream().map(JsonNode::asText).toList();
+        cluster
+            .send(namespace.under("hosts"))
+            .path("allow")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList();
     return allow.equals(List.of("*")) ? null : new HostLimit(allow);
   }
 

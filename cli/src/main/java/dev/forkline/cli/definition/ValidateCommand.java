@@ -34,7 +34,7 @@ public final class ValidateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<SourceFile> files = DefinitionFiles.read(paths);
+    List<SourceFile> files = DefinitionFiles.read(paths, terminal::note);
     Reading reading = Documents.read(files, Map.of());
     if (!reading.ok()) {
       Reading trusting = Documents.read(files, null);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.forkline.cli.definition.DefinitionFiles;
+import dev.forkline.cli.definition.Folders;
 import dev.forkline.cli.remote.Inputs;
 import dev.forkline.cli.remote.NamespaceCommand;
 import dev.forkline.cli.terminal.Exit;
@@ -19,7 +20,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -115,19 +115,10 @@ public final class TestCommand extends NamespaceCommand {
   private List<Path> files() throws IOException {
     var files = new ArrayList<Path>();
     for (Path path : paths) {
-      files.addAll(Files.isDirectory(path) ? within(path) : List.of(path));
+      files.addAll(
+          Files.isDirectory(path) ? Folders.testsUnder(path, terminal::note) : List.of(path));
     }
     return files;
-  }
-
-  private static List<Path> within(Path directory) throws IOException {
-    try (Stream<Path> all = Files.walk(directory)) {
-      List<Path> tests = all.filter(DefinitionFiles::isTest).sorted().toList();
-      if (tests.isEmpty()) {
-        throw new IOException(directory + " holds no file named *.test.yaml.");
-      }
-      return tests;
-    }
   }
 
   private static Path directoryOf(Path file) {

@@ -46,24 +46,25 @@ public record Authority(CatalogState catalog) {
 
   private Stream<? extends Control> touchedBy(Change change) {
     return switch (change) {
-          case Change.HoldWrites(var level, _) -> holdsAt(level);
-          case Change.ReleaseWrites(var level) -> holdsAt(level);
-          case Change.SetGuessing(var level, var setting) ->
-              catalog.guessing().stream()
-                  .filter(
-                      rule ->
-                          rule.level().equals(level)
-                              || (setting != null && loosens(rule, level, setting)));
-          case Change.DeleteRunbook(var in, var name) -> allAt(Level.runbook(in, name));
-          case Change.DeleteTool(var in, var name) -> allAt(Level.tool(in, name));
-          // No hold stops a read, and a tool is a read only because its definition says so.
-          case Change.PutTool put when put.effect() != ToolEffect.WRITE -> holdsPassedBy(put);
-          case Change.PutRunbook put when callsAnotherRead(put) ->
-              holdsAt(Level.runbook(put.namespace(), put.name()));
-          case Change.Define all ->
- Stream.<Change>concat(all.tools().stream(), all.runbooks().stream()).flatMap(this::touchedBy);
-          default -> Stream.of();
-        };
+      case Change.HoldWrites(var level, _) -> holdsAt(level);
+      case Change.ReleaseWrites(var level) -> holdsAt(level);
+      case Change.SetGuessing(var level, var setting) ->
+          catalog.guessing().stream()
+              .filter(
+                  rule ->
+                      rule.level().equals(level)
+                          || (setting != null && loosens(rule, level, setting)));
+      case Change.DeleteRunbook(var in, var name) -> allAt(Level.runbook(in, name));
+      case Change.DeleteTool(var in, var name) -> allAt(Level.tool(in, name));
+      // No hold stops a read, and a tool is a read only because its definition says so.
+      case Change.PutTool put when put.effect() != ToolEffect.WRITE -> holdsPassedBy(put);
+      case Change.PutRunbook put when callsAnotherRead(put) ->
+          holdsAt(Level.runbook(put.namespace(), put.name()));
+      case Change.Define all ->
+          Stream.<Change>concat(all.tools().stream(), all.runbooks().stream())
+              .flatMap(this::touchedBy);
+      default -> Stream.of();
+    };
   }
 
   /**

@@ -59,7 +59,9 @@ public record Command(
 
   /** The same, by the newest rules that every replica of a cluster of this format knows. */
   public Command in(int format) {
-    return format < Formats.THIRD ? this : new Command(id, by, at, change, byTenant, Math.min(format, Formats.FOURTH), expectedHold);
+    return format < Formats.THIRD
+        ? this
+        : new Command(id, by, at, change, byTenant, Math.min(format, Formats.FOURTH), expectedHold);
   }
 
   boolean follows(int format) {

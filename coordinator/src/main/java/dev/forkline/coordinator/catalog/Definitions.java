@@ -1,14 +1,15 @@
 package dev.forkline.coordinator.catalog;
 
 import static java.util.Collections.unmodifiableMap;
-import java.util.stream.Stream;
-import java.util.LinkedHashMap;
+
 import dev.forkline.coordinator.catalog.Namespace.RunbookEntry;
 import dev.forkline.coordinator.catalog.Namespace.ToolEntry;
 import dev.forkline.runbook.Json;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes to a namespace. After each, every runbook and alert route in it can still run. */

@@ -2,19 +2,20 @@ package dev.forkline.coordinator.catalog;
 
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
-import java.util.function.BiConsumer;
-import java.util.Collection;
-import java.util.TreeSet;
-import java.util.Set;
-import dev.forkline.runbook.Json;
+
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +86,16 @@ public record Namespace(
 
   Namespace withQuota(NamespaceQuota next) {
     return new Namespace(
-        tools, runbooks, alertRoutes, hosts, next.equals(NamespaceQuota.NONE) ? null : next, retired);
+        tools,
+        runbooks,
+        alertRoutes,
+        hosts,
+        next.equals(NamespaceQuota.NONE) ? null : next,
+        retired);
   }
 
-  Namespace withDefinitions(Map<String, ToolEntry> newTools, Map<String, RunbookEntry> newRunbooks) {
+  Namespace withDefinitions(
+      Map<String, ToolEntry> newTools, Map<String, RunbookEntry> newRunbooks) {
     return new Namespace(newTools, newRunbooks, alertRoutes, hosts, quota, retired);
   }
 
@@ -178,9 +185,10 @@ public record Namespace(
 
   private long bytes() {
     return Stream.concat(
-            tools.values().stream().map(ToolEntry::current),
-            runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()))
-        .mapToLong(definition -> definition.source().size())
-        .sum() + retiredSoFar().formerTools().values().stream().mapToLong(Json::size).sum();
+                tools.values().stream().map(ToolEntry::current),
+                runbooks.values().stream().flatMap(runbook -> runbook.versions().stream()))
+            .mapToLong(definition -> definition.source().size())
+            .sum()
+        + retiredSoFar().formerTools().values().stream().mapToLong(Json::size).sum();
   }
 }

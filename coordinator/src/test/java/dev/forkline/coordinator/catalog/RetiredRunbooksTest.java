@@ -105,9 +105,14 @@ class RetiredRunbooksTest {
   }
 
   private static Change.PutTool tool(String description) {
-    String source = "{'kind':'tool','name':'t','effect':'write','url':'http://a/','description':'%s'}";
+    String source =
+        "{'kind':'tool','name':'t','effect':'write','url':'http://a/','description':'%s'}";
     return new Change.PutTool(
-        NS, "t", Json.parse(source.replace('\'', '"').formatted(description)), ToolEffect.WRITE, List.of());
+        NS,
+        "t",
+        Json.parse(source.replace('\'', '"').formatted(description)),
+        ToolEffect.WRITE,
+        List.of());
   }
 
   private static Change.PutRunbook runbook(int text) {

@@ -23,7 +23,6 @@ import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
 import dev.forkline.runbook.Tool;
-import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
 import dev.forkline.runbook.expression.Dialect;
 import java.util.function.Consumer;

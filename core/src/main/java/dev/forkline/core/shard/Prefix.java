@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.Version;
@@ -17,7 +16,6 @@ import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
 import dev.forkline.runbook.Json;
-import dev.forkline.runbook.KeyOrder;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Scope;
 import dev.forkline.runbook.Step;

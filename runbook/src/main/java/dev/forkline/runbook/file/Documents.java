@@ -245,7 +245,8 @@ public final class Documents {
    * A tool with mistakes still counts as defined, so that they are not echoed by each step that
    * calls it.
    */
-  private static Catalog catalog(List<Draft> drafts, @Nullable Map<String, ToolEffect> knownTools, boolean whole) {
+  private static Catalog catalog(
+      List<Draft> drafts, @Nullable Map<String, ToolEffect> knownTools, boolean whole) {
     var effects = new HashMap<String, ToolEffect>(knownTools == null ? Map.of() : knownTools);
     var names = new HashSet<>(effects.keySet());
     drafts.stream()
@@ -255,8 +256,7 @@ public final class Documents {
               names.add(tool.text("name"));
               effects.compute(tool.text("name"), (_, _) -> ToolEffect.named(tool.text("effect")));
             });
-    return new Catalog(
-        effects, names, knownTools != null && whole);
+    return new Catalog(effects, names, knownTools != null && whole);
   }
 
   private void takeFromPath(Draft draft, String field, String value) {

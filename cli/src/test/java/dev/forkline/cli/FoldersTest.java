@@ -1,0 +1,82 @@
+package dev.forkline.cli;
+
+import static dev.forkline.cli.Shell.forkline;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.cli.terminal.Exit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No definition or test under a directory is passed over in silence. */
+class FoldersTest {
+  private static final String RUNBOOK =
+      "{kind: runbook, name: %s, steps: [{id: done, end: completed, output: 1}]}";
+
+  @TempDir Path root;
+  private Path books;
+
+  @BeforeEach
+  void writeOneRunbook() throws IOException {
+    books = write("books/good.yaml", RUNBOOK.formatted("good"));
+  }
+
+  @Test
+  void anEndingInCapitalsIsRead() throws IOException {
+    write("books/payments.YAML", "kind: runbook");
+
+    assertThat(forkline("validate", books).exits(Exit.REFUSED).err()).contains("payments.YAML:1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "payments/eu/refund.yaml, payments is left out: it is a folder",
+    "payments.yaml.txt, payments.yaml.txt is left out",
+    "load_test.yaml, load_test.yaml is left out"
+  })
+  void whatIsNotReadIsNamed(String file, String note) throws IOException {
+    write("books/" + file, RUNBOOK.formatted("other"));
+
+    assertThat(forkline("validate", books).exits(Exit.OK).err()).contains(note);
+  }
+
+  @Test
+  void nothingIsSaidOfTestsOrOfAFolderThatIsGivenToo() throws IOException {
+    write("books/tests/good.test.yaml", test(1));
+    write("books/good.test.yaml", test(1));
+    write("books/.git/config.json", "{}");
+    write("books/README.md", "");
+    Path more = write("books/more/a.yaml", RUNBOOK.formatted("other"));
+
+    assertThat(forkline("validate", books, more).exits(Exit.OK).err()).doesNotContain("left out");
+  }
+
+  @Test
+  void aTestIsFoundThroughALinkAndRunsOnce() throws IOException {
+    write("books/good.TEST.yaml", test(1));
+    Path elsewhere = write("elsewhere/refund.test.yaml", test(2));
+    Files.createSymbolicLink(books.resolve("payments"), elsewhere);
+    Files.createSymbolicLink(elsewhere.resolve("back"), books);
+
+    assertThat(forkline("test", books).exits(Exit.REFUSED).out()).contains("1 passed, 1 failed");
+  }
+
+  private String test(int output) {
+    return "{runbook: good, definitions: ['%s'], tests: [{name: a, expect: {output: %d}}]}"
+        .formatted(books.resolve("good.yaml"), output);
+  }
+
+  /** Returns its folder. */
+  private Path write(String name, String text) throws IOException {
+    Path file = root.resolve(name);
+    Path folder = Files.createDirectories(requireNonNull(file.getParent()));
+    Files.writeString(file, text);
+    return folder;
+  }
+}
