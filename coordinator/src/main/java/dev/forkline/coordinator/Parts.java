@@ -59,6 +59,7 @@ import dev.forkline.coordinator.workers.GoBetween;
 import dev.forkline.coordinator.workers.Hearing;
 import dev.forkline.coordinator.workers.ReplyIntake;
 import dev.forkline.coordinator.workers.WorkerPool;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.Catalog;
 import dev.forkline.core.speculation.Speculator;
 import dev.forkline.core.speculation.Tactics;
@@ -71,6 +72,7 @@ import dev.forkline.replication.host.Hosts;
 import dev.forkline.store.Archive;
 import dev.forkline.store.Retention;
 import dev.forkline.store.Stores;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
@@ -103,6 +105,7 @@ final class Parts {
   private static final long STATUS_MILLIS = 1_500;
 
   final NodeConfig config;
+  private final List<String> digestKeys;
   private final Network network;
   private final Deque<AutoCloseable> started;
   private final long startedAt = ClusterClock.monotonicMillis();
@@ -152,6 +155,7 @@ final class Parts {
       throws IOException {
     this.config = config;
     this.started = started;
+    digestKeys = new ClusterTokens(config.token()).keysFor("digests of writes");
     data = own(new DataDirectory(duties.data()));
     dataSize = new DataSize(data.root());
     Metadata founding = data.founding();
@@ -304,7 +308,6 @@ final class Parts {
     pulse.every(Pulse.MILLIS, this::paceBulkWork);
     pulse.every(Mesh.BEAT_MILLIS, mesh::findDetours);
     pulse.every(GoBetween.EVERY_MILLIS, shards.workers().goBetween()::search);
-    pulse.every(GoBetween.EVERY_MILLIS, shards.workers()::copyFingerprints);
     pulse.every(Health.TELL_EVERY_MILLIS, health::tell);
   }
 
@@ -390,6 +393,9 @@ final class Parts {
   private void take(Metadata copy) {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
+    if (copy.format() >= Formats.FOURTH) {
+      shards.workers().shareDigestKeys(digestKeys);
+    }
     quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
     door.closeFor(
         copy.catalog().awaitsRestoreDate()

@@ -23,7 +23,8 @@ class StoredWritesTest extends StoreFixture {
 
   private static Write.State state(Write.Stage stage, boolean detached) {
     return new Write.State(
-        stage, 1, List.of(), true, true, detached, detached, 0, 0, null, 1, null, null, null, null);
+        stage, 1, List.of(), true, true, detached, detached, 0, 0, null, 1, null, null, null, null,
+        null);
   }
 
   private void begin(Json args) {

@@ -1,5 +1,8 @@
 package dev.forkline.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.List;
 
 /**
@@ -23,5 +26,15 @@ public final class ClusterTokens {
 
   public List<String> accepted() {
     return accepted;
+  }
+
+  /**
+   * A key from each token, the presented one's first. It reveals neither that nor any other key.
+   */
+  public List<String> keysFor(String purpose) {
+    byte[] label = ("key for " + purpose).getBytes(UTF_8);
+    return accepted.stream()
+        .map(token -> Hashing.hmacSha256(token.getBytes(UTF_8)).hashBytes(label).toString())
+        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package dev.forkline.worker;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Address;
@@ -98,30 +97,18 @@ final class Coordinators {
     }
   }
 
-  /** Each time to the next that can answer, since any one of them may be cut off. */
+  /** Each time to the next, since any one of them may be cut off. */
   void askOne(List<? extends Uplink> questions) {
-    List<Link> able =
-        links.values().stream().filter(link -> link.peer().format() >= Formats.THIRD).toList();
+    List<Link> able = List.copyOf(links.values());
     if (!able.isEmpty()) {
       Link link = able.get(Math.floorMod(asked++, able.size()));
       questions.forEach(question -> link.send(Codec.encode(question)));
     }
   }
 
-  boolean allRead(int format) {
-    return links.values().stream().allMatch(link -> link.peer().format() >= format);
-  }
-
   void tellAll(Uplink message) {
-    tellAll(message, Formats.FIRST);
-  }
-
-  /** Leaves out those that cannot read it. */
-  void tellAll(Uplink message, int format) {
     byte[] bytes = Codec.encode(message);
-    links.values().stream()
-        .filter(link -> link.peer().format() >= format)
-        .forEach(link -> link.send(bytes));
+    links.values().forEach(link -> link.send(bytes));
   }
 
   private void dial(Address address) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
@@ -16,7 +15,6 @@ import dev.forkline.core.worker.Uplink;
 import dev.forkline.transport.Link;
 import dev.forkline.transport.Parcel;
 import dev.forkline.worker.call.Caller;
-import dev.forkline.worker.call.Originals;
 import dev.forkline.worker.http.ReplyRoom;
 import dev.forkline.worker.http.Sending;
 import io.netty.channel.EventLoop;
@@ -25,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -57,7 +54,6 @@ final class OpenCalls {
   private record Shipment(Link link, CallId call) {}
 
   private final Caller caller;
-  private final Originals originals;
   private final EventLoop loop;
   private final LongSupplier clock;
   private final Stalls stalls;
@@ -66,14 +62,8 @@ final class OpenCalls {
   private final Set<Shipment> largeOutcomesOnTheirWay = new HashSet<>();
 
   OpenCalls(
-      Caller caller,
-      Originals originals,
-      EventLoop loop,
-      LongSupplier clock,
-      Stalls stalls,
-      Consumer<DeskEvent> desk) {
+      Caller caller, EventLoop loop, LongSupplier clock, Stalls stalls, Consumer<DeskEvent> desk) {
     this.caller = caller;
-    this.originals = originals;
     this.loop = loop;
     this.clock = clock;
     this.stalls = stalls;
@@ -126,11 +116,6 @@ final class OpenCalls {
     }
   }
 
-  /** The attempts whose bytes the open writes must have. */
-  List<CallId> originals() {
-    return calls.values().stream().map(open -> open.original).filter(Objects::nonNull).toList();
-  }
-
   /** A write that waits for a late reply is open, and would hold up a drain. */
   void stopLingering() {
     List.copyOf(calls.values()).forEach(open -> open.sending.stopLingering());
@@ -172,11 +157,6 @@ final class OpenCalls {
       case FromWorker.ReadEnded ended -> reportRead(link, ended);
       case FromWorker.WriteEnded ended when link != null && isLarge(ended.outcome()) ->
           reportLargeWrite(link, ended);
-      case FromWorker.ReadsDelayed _
-          when link != null && link.peer().format() < Formats.SECOND -> {}
-      case FromWorker.ReadOverdue overdue
-          when link != null && link.peer().format() < Formats.THIRD ->
-          link.send(encode(new FromWorker.ReadOverdue(overdue.call())));
       default -> {
         if (link != null) {
           link.send(encode(report));
@@ -242,7 +222,6 @@ final class OpenCalls {
 
   private final class OpenCall implements Sending.Watcher {
     final CallId id;
-    final @Nullable CallId original;
     final boolean write;
     final ReplyRoom room;
     final Sending sending;
@@ -258,7 +237,6 @@ final class OpenCalls {
     /** Each coordinator has lines of its own, so that a slow one holds up no other's replies. */
     OpenCall(ToolCall call, boolean write, String coordinator) {
       id = call.id();
-      original = call.original();
       this.write = write;
       room =
           new ReplyRoom(
@@ -303,9 +281,6 @@ final class OpenCalls {
         sending.cut(); // Its leader takes this report for the end of its sender.
       }
       heldUntilEnd.forEach(Room.Portion::close);
-      if (original != null) {
-        originals.onEnded(original, outcome);
-      }
       desk.accept(new DeskEvent.CallEnded(id, outcome));
       if (write && outcome instanceof Outcome.Unknown) {
         var _ = loop.schedule(this::close, Desk.LATE_REPLY_MILLIS, MILLISECONDS);

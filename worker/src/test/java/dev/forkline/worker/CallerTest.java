@@ -19,6 +19,7 @@ import dev.forkline.worker.mcp.McpCarrier;
 import dev.forkline.worker.secret.Secrets;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,7 +47,7 @@ class CallerTest {
   private Caller caller(Map<String, String> environment) {
     EventLoop loop = network.bootstrap().config().group().next();
     var http = new Http(network.bootstrap(), new Proxies(environment), loop, clock::get);
-    var originals = new Originals(StandInLeader.TOKEN, _ -> {});
+    var originals = new Originals(List.of(StandInLeader.TOKEN), _ -> {});
     return new Caller(http, new Secrets(null, Map.of()), new McpCarrier(), originals, loop);
   }
 

@@ -3,13 +3,11 @@ package dev.forkline.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
 import dev.forkline.worker.secret.Secrets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -144,7 +142,7 @@ class RotatedSecretTest extends Rig {
   }
 
   @Test
-  void aFingerprintIsToldAgainWithAResendAndToACoordinatorThatLinks() throws Exception {
+  void aFingerprintIsToldAgainWithAResend() throws Exception {
     putSecret("KEY", "first-key");
     Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
     server.script = request -> request.reply(502, "");
@@ -152,45 +150,31 @@ class RotatedSecretTest extends Rig {
     leader.outcomeOf(fingerprint.original());
 
     leader.release(tool, "{}", call -> call.asResend().like(fingerprint.original()));
-    assertThat(nextFingerprint(leader)).isEqualTo(fingerprint);
 
-    try (var other = new StandInLeader("c1")) {
-      var both =
-          new Downlink.Coordinators(
-              1, List.of(leader.address.toString(), other.address.toString()));
-      leader.send(both);
-      other.send(both);
-      assertThat(nextFingerprint(other)).isEqualTo(fingerprint);
-    }
+    assertThat(nextFingerprint(leader)).isEqualTo(fingerprint);
   }
 
   @Test
-  void aCoordinatorThatLinksIsToldThoseOfEndedWritesThatDidNotSucceed() throws Exception {
+  void itIsKeyedByWhatTheCoordinatorsGiveAndNotByTheWorkersToken() throws Exception {
     putSecret("KEY", "first-key");
     Json tool = tool("write", "deduplicates: 1h", "body: {key: '${{ secrets.KEY }}'}");
     server.script = request -> request.reply(502, "");
-    var failed = new ArrayList<Uplink.Fingerprint>();
-    for (int i = 0; i < 3; i++) {
-      failed.add(sendOriginal(tool));
-      leader.outcomeOf(failed.getLast().original());
-    }
-    server.script = request -> request.reply(200, "{}");
-    assertThat(resend(tool, failed.remove(1).original())).isInstanceOf(Outcome.Succeeded.class);
+    leader.send(new Downlink.DigestKeys(List.of("shared")));
+    Uplink.Fingerprint fingerprint = sendOriginal(tool);
+    leader.outcomeOf(fingerprint.original());
+    worker.close();
+    leader.close();
+    leader = new StandInLeader("c1", "another-token");
+    worker = leader.startWorker(new Secrets(directory, Map.of()), "another-token");
+    leader.read(tool("read"), "{}"); // It takes the original's number.
+    leader.send(new Downlink.Compare(fingerprint));
+    assertThat(resend(tool, fingerprint.original())).isInstanceOf(Outcome.Rejected.class);
 
-    try (var other = new StandInLeader("c1")) {
-      var both =
-          new Downlink.Coordinators(
-              1, List.of(leader.address.toString(), other.address.toString()));
-      leader.send(both);
-      other.send(both);
-      other.order(new ToWorker.Adopt(0, 2)); // Its answer bounds the wait.
+    leader.send(new Downlink.DigestKeys(List.of("shared")));
+    leader.send(new Downlink.DigestKeys(List.of("next")));
 
-      assertThat(
-              other.await(
-                  Uplink.class,
-                  it -> it instanceof Uplink.EarlierFingerprints || it instanceof Uplink.Report))
-          .isEqualTo(new Uplink.EarlierFingerprints(failed.reversed()));
-    }
+    assertThat(resend(tool, fingerprint.original())).isInstanceOf(Outcome.Unknown.class);
+    assertThat(server.seen).filteredOn(seen -> seen.body().contains("first-key")).hasSize(2);
   }
 
   /** Heartbeats keep coming, so their clock bounds the wait. */

@@ -155,7 +155,7 @@ final class Trial {
       case Effect.Show show -> reply = show.plan().readWhole(store);
       case Effect.Send send -> work(send.message());
       case Effect.Tell tell -> events.add(new Event.Told(tell.message()));
-      case Effect.Observe _ -> {}
+      case Effect.Observe _, Effect.Advise _ -> {}
       case Effect.NoticeLost lost -> throw new Cast.Stuck("a notice was lost: " + lost.reason());
     }
   }

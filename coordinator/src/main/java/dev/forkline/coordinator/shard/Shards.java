@@ -23,6 +23,7 @@ import dev.forkline.core.state.Store;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.replication.Log;
 import dev.forkline.replication.Machine;
 import dev.forkline.runbook.Json;
@@ -196,6 +197,11 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
     } else {
       term.post(new Event.Reported(worker, message), namespace, done);
     }
+  }
+
+  @Override
+  public void digested(WorkerId worker, Uplink.Fingerprint fingerprint) {
+    post(fingerprint.original().shard(), new Event.Digested(worker, fingerprint));
   }
 
   @Override

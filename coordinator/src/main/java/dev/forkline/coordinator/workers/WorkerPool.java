@@ -6,14 +6,12 @@ import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.room.Room;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -43,6 +41,8 @@ public final class WorkerPool implements Workers, Link.Handler {
       reported(worker, message);
       done.run();
     }
+
+    void digested(WorkerId worker, Uplink.Fingerprint fingerprint);
 
     void joined(WorkerId worker);
 
@@ -76,9 +76,9 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
   private final Departed departed = new Departed();
-  private final Fingerprints fingerprints;
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
+  private Downlink.@Nullable DigestKeys digestKeys;
   private volatile boolean cutOff;
   private volatile long usualLateMillis;
 
@@ -86,7 +86,6 @@ public final class WorkerPool implements Workers, Link.Handler {
     this.listener = listener;
     self = peers.self();
     roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
-    fingerprints = new Fingerprints(peers);
     goBetween = new GoBetween(peers, this, listener);
   }
 
@@ -143,16 +142,6 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
-  public boolean hasFingerprint(CallId original) {
-    return fingerprints.has(original);
-  }
-
-  @Override
-  public boolean recall(WorkerId worker, CallId original) {
-    return !hears(worker) && fingerprints.recall(worker, original);
-  }
-
-  @Override
   public ReadRoom readRoom() {
     return intake.reads;
   }
@@ -182,12 +171,25 @@ public final class WorkerPool implements Workers, Link.Handler {
       goBetween.send(worker, message);
     }
     WorkerLink link = byId.get(worker);
-    if (link == null || link.link.peer().format() >= Formats.THIRD) {
-      fingerprints.onOrder(worker, message);
-    }
     if (link != null) {
-      fingerprints.aheadOf(message).ifPresent(link::send);
       link.order(message, mayLeave);
+    }
+  }
+
+  /** Like an order, it may be lost. */
+  public void advise(WorkerId worker, Downlink message) {
+    WorkerLink link = byId.get(worker);
+    if (link != null) {
+      link.send(message);
+    }
+  }
+
+  /** Gives them to every worker, now and when it connects. All must read the fourth format. */
+  public synchronized void shareDigestKeys(List<String> keys) {
+    if (digestKeys == null) {
+      var message = new Downlink.DigestKeys(keys);
+      digestKeys = message;
+      byId.values().forEach(worker -> worker.send(message));
     }
   }
 
@@ -198,15 +200,8 @@ public final class WorkerPool implements Workers, Link.Handler {
         || !coordinators.addresses().equals(addresses)
         || !Objects.equals(coordinators.cluster(), next.cluster())) {
       coordinators = next;
-      byId.values().forEach(worker -> introduce(next, worker));
+      byId.values().forEach(worker -> worker.send(next));
     }
-  }
-
-  private static void introduce(Downlink.Coordinators list, WorkerLink worker) {
-    worker.send(
-        worker.link.peer().format() >= Formats.THIRD
-            ? list
-            : new Downlink.Coordinators(list.revision(), list.addresses()));
   }
 
   public List<NodeStatus.Worker> status() {
@@ -238,12 +233,6 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
     usualLateMillis = medianLateMillis();
     departed.takeToCheck().forEach(this::checkExit);
-    fingerprints.search();
-  }
-
-  /** Copies each peer's fingerprints, once. Every node must read the third format. */
-  public void copyFingerprints() {
-    fingerprints.copyFromPeers();
   }
 
   @Override
@@ -256,7 +245,10 @@ public final class WorkerPool implements Workers, Link.Handler {
       replaced.link.close();
     }
     if (coordinators != null) {
-      introduce(coordinators, worker);
+      worker.send(coordinators);
+    }
+    if (digestKeys != null) {
+      worker.send(digestKeys);
     }
   }
 
@@ -268,9 +260,8 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
-      case Uplink.Fingerprint fingerprint ->
-          fingerprints.onTold(worker.id, fingerprint).ifPresent(worker::send);
-      case Uplink.EarlierFingerprints(var earlier) -> fingerprints.inherit(earlier);
+      case Uplink.Fingerprint fingerprint -> listener.digested(worker.id, fingerprint);
+      case Uplink.EarlierFingerprints _ -> {}
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,9 @@ final class Leaders implements WorkerPool.Listener {
   public void reported(WorkerId worker, FromWorker message) {
     reports.add(message);
   }
+
+  @Override
+  public void digested(WorkerId worker, Uplink.Fingerprint fingerprint) {}
 
   @Override
   public void joined(WorkerId worker) {}

@@ -1,7 +1,6 @@
 package dev.forkline.core.port;
 
 import dev.forkline.core.room.ReadRoom;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,22 +32,6 @@ public interface Workers {
   /** The same for their steps' evaluated arguments. */
   default ArgsRoom argsRoom() {
     return ArgsRoom.unlimited();
-  }
-
-  /**
-   * Whether this node can let any worker compare a resend's bytes with this attempt's. Asking may
-   * start a search.
-   */
-  default boolean hasFingerprint(CallId original) {
-    return false;
-  }
-
-  /**
-   * Takes back an original whose worker was lost before it told its fingerprint. True only if it
-   * has certainly not been sent, and now never will be.
-   */
-  default boolean recall(WorkerId worker, CallId original) {
-    return false;
   }
 
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */

@@ -19,6 +19,8 @@ import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Step;
@@ -33,13 +35,14 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
   private static final long SILENT_SENDER_MILLIS = 24 * 3_600_000L;
 
-  /** Long enough for a link to be dialled again, or a fingerprint to be found at a peer. */
+  /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
   private static final long FORMAT_RECHECK_MILLIS = 10_000;
 
   private final Context context;
   private final KeptOrder kept;
+  private final DigestWaits digestWaits;
   private final Runnable onForgotten;
   private final Alarms.Alarm alarm;
 
@@ -75,7 +78,9 @@ final class Delivery {
   private boolean recorded;
   private boolean forgotten;
 
-  Delivery(Context context, Write write, boolean stored, Runnable onForgotten) {
+  Delivery(
+      Context context, Write write, boolean stored, DigestWaits digestWaits, Runnable onForgotten) {
+    this.digestWaits = digestWaits;
     this.context = context;
     this.onForgotten = onForgotten;
     kept = new KeptOrder(context, write.order(), stored);
@@ -183,6 +188,22 @@ final class Delivery {
         });
   }
 
+  /** Once the log has it, any worker can make a resend, and so the original may leave. */
+  void onDigest(WorkerId worker, Uplink.Fingerprint told) {
+    Write.Attempt original = state.original();
+    if (original == null
+        || !original.call().equals(told.original())
+        || state.senders().stream().noneMatch(sender -> sender.worker().equals(worker))) {
+      return;
+    }
+    boolean waiting = original.equals(machine().awaitingGoAhead());
+    change(machine -> machine.onDigest(told.digest()));
+    if (waiting) {
+      var goAhead = new Effect.Advise(original.worker(), new Downlink.GoAhead(original.call()));
+      context.journal.then(namespace(), () -> context.emit(goAhead));
+    }
+  }
+
   Senders senders() {
     return senders;
   }
@@ -240,7 +261,8 @@ final class Delivery {
   }
 
   void log() {
-    kept.log(state);
+    kept.log(
+        context.hasFormat(Formats.FOURTH) ? state : machine().stateWithoutDigest(state.revision()));
   }
 
   private void wake() {
@@ -291,13 +313,20 @@ final class Delivery {
     change(machine -> machine.date(Math.min(leftAt, context.now())));
   }
 
-  private void checkOnSenders() {
-    Write.Attempt original = state.original();
+  /**
+   * With no go-ahead it was not sent, and its digest may have been lost with a worker or leader.
+   */
+  private void takeBackStrandedOriginal() {
+    Write.Attempt original = machine().awaitingGoAhead();
     if (original != null
-        && state.senders().contains(original)
-        && context.node.workers().recall(original.worker(), original.call())) {
+        && (original.call().term() != context.seat.term()
+            || !context.node.workers().takesCalls(original.worker()))) {
       onOutcome(original.call(), new Outcome.NotSent(), 0, 0);
     }
+  }
+
+  private void checkOnSenders() {
+    takeBackStrandedOriginal();
     for (Write.Attempt sender : state.senders()) {
       switch (senders.check(sender, alarm)) {
         case ANSWERING -> {}
@@ -399,9 +428,8 @@ final class Delivery {
   /** A resend prefers its original's worker, since another may have a newer secret. */
   private @Nullable WorkerId boundWorker() {
     Write.Attempt original = machine().toEqual();
-    Workers workers = context.node.workers();
-    return original == null
-            || (!workers.takesCalls(original.worker()) && workers.hasFingerprint(original.call()))
+    boolean comparable = state.digest() instanceof Write.OriginalDigest.Known;
+    return original == null || (comparable && !context.node.workers().takesCalls(original.worker()))
         ? null
         : original.worker();
   }
@@ -505,8 +533,20 @@ final class Delivery {
     } else if (machine().isFirstToLeave() && isRedefined()) {
       withhold(call);
     } else {
+      prepareForDigest(worker, release.call().original());
       context.send(worker, release);
       senders.onDispatched(call);
+    }
+  }
+
+  private void prepareForDigest(WorkerId worker, @Nullable CallId original) {
+    if (original == null) {
+      return;
+    }
+    digestWaits.expect(order().id(), original);
+    if (state.digest() instanceof Write.OriginalDigest.Known(String value)) {
+      var compare = new Downlink.Compare(new Uplink.Fingerprint(original, value));
+      context.emit(new Effect.Advise(worker, compare));
     }
   }
 

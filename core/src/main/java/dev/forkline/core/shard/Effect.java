@@ -9,6 +9,7 @@ import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.core.worker.Downlink;
 import org.jspecify.annotations.Nullable;
 
 /** An order from a leader to its shell. */
@@ -21,6 +22,9 @@ public sealed interface Effect {
 
   /** Send to a worker, or drop it if there is no link. */
   record Send(WorkerId worker, ToWorker message) implements Effect {}
+
+  /** Like {@link Send}, and in order with those, for what concerns no worker's desk. */
+  record Advise(WorkerId worker, Downlink message) implements Effect {}
 
   /** Send to a shard's leader, or drop it if none is known. */
   record Tell(int shard, KeyMessage message) implements Effect {}

@@ -5,6 +5,7 @@ import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.worker.Uplink;
 
 /** Something that happened to a leader. */
 public sealed interface Event {
@@ -22,6 +23,9 @@ public sealed interface Event {
 
   /** A worker sent a message. */
   record Reported(WorkerId worker, FromWorker message) implements Event {}
+
+  /** A worker told the digest of a write with a secret in its bytes. */
+  record Digested(WorkerId worker, Uplink.Fingerprint fingerprint) implements Event {}
 
   /** A shard's leader, maybe this one, sent a message. */
   record Told(KeyMessage message) implements Event {}

@@ -105,6 +105,7 @@ public final class Leader {
       case Event.Committed() -> context.journal.committed();
       case Event.TimePassed() -> context.alarms.takeDue(context.now()).forEach(context::soon);
       case Event.Reported(var worker, var message) -> onReport(worker, message);
+      case Event.Digested(var worker, var fingerprint) -> writes.onDigest(worker, fingerprint);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);
       case Event.GuardAsked() -> keepersLog.serve();

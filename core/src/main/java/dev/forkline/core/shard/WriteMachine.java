@@ -64,6 +64,7 @@ final class WriteMachine {
   private @Nullable Long lastSentAt;
   private Write.@Nullable Attempt original;
   private @Nullable Boolean firstToLeave;
+  private Write.@Nullable OriginalDigest digest;
 
   /** {@code skewMillis} is how far this clock may be from the one that timed the first attempt. */
   WriteMachine(
@@ -87,6 +88,7 @@ final class WriteMachine {
     lastSentAt = state.lastSentAt();
     original = state.original();
     firstToLeave = state.firstToLeave();
+    digest = state.digest();
   }
 
   static Write.State fresh(boolean detached, @Nullable String clearedFor) {
@@ -104,6 +106,7 @@ final class WriteMachine {
         null,
         0,
         clearedFor,
+        null,
         null,
         null,
         null);
@@ -125,7 +128,14 @@ final class WriteMachine {
         clearedFor,
         lastSentAt,
         original,
-        firstToLeave);
+        firstToLeave,
+        digest);
+  }
+
+  /** As the third format can store it. The next leader then has no proof either way. */
+  Write.State stateWithoutDigest(int revision) {
+    digest = null;
+    return state(revision);
   }
 
   static boolean isSettled(Write.Stage stage) {
@@ -267,6 +277,7 @@ final class WriteMachine {
     }
     if (!isUnsure()) {
       original = dated && tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
+      digest = original == null ? null : new Write.OriginalDigest.Awaited();
     }
     lastSentAt = dated ? Long.valueOf(now) : null;
     attempts++;
@@ -277,6 +288,18 @@ final class WriteMachine {
   /** The attempt whose bytes the next must be known to have, or null if any worker may send it. */
   Write.@Nullable Attempt toEqual() {
     return isUnsure() ? original : null;
+  }
+
+  /** The original, while it is open and certainly has had no go-ahead. */
+  Write.@Nullable Attempt awaitingGoAhead() {
+    return digest instanceof Write.OriginalDigest.Awaited && senders.contains(original)
+        ? original
+        : null;
+  }
+
+  /** A resend tells it again, since the key of the earlier one may be on its way out. */
+  void onDigest(String value) {
+    digest = new Write.OriginalDigest.Known(value);
   }
 
   void onBoundWorkerGone() {

@@ -14,6 +14,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
 import dev.forkline.core.state.WriteId;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Writes {
   private final Context context;
   private final Map<WriteId, Delivery> deliveries = new LinkedHashMap<>();
+  private final DigestWaits digestWaits = new DigestWaits();
   private final Map<WorkflowKey, List<Delivery>> byWorkflow = new HashMap<>();
 
   /**
@@ -100,7 +102,7 @@ final class Writes {
 
   private Delivery add(Write write, boolean stored) {
     WriteId id = write.order().id();
-    var delivery = new Delivery(context, write, stored, () -> onForgotten(id));
+    var delivery = new Delivery(context, write, stored, digestWaits, () -> onForgotten(id));
     deliveries.put(id, delivery);
     byWorkflow.computeIfAbsent(id.workflow(), _ -> new ArrayList<>(1)).add(delivery);
     return delivery;
@@ -108,6 +110,7 @@ final class Writes {
 
   private void onForgotten(WriteId id) {
     Delivery forgotten = requireNonNull(deliveries.remove(id));
+    digestWaits.forget(id);
     byWorkflow.computeIfPresent(
         id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
     Write.Stage stage = forgotten.state().stage();
@@ -180,6 +183,13 @@ final class Writes {
     Delivery delivery = deliveries.get(open.write());
     if (delivery != null) {
       delivery.senders().onOpen(open.call(), open.toolMillis());
+    }
+  }
+
+  void onDigest(WorkerId worker, Uplink.Fingerprint told) {
+    Delivery delivery = deliveries.get(digestWaits.writeOf(told.original()));
+    if (delivery != null) {
+      delivery.onDigest(worker, told);
     }
   }
 

@@ -90,9 +90,9 @@ public record Write(Order order, State state) {
    * @param revision grows with each change
    * @param clearedFor the id of the {@link Restore} after which it needs no person's word
    * @param lastSentAt when its latest attempt was released; for one of an earlier format, by when
-   * @param original if a secret is part of its bytes, the attempt that a resend must equal. Only
-   *     that attempt's worker can tell whether it does.
+   * @param original if a secret is part of its bytes, the attempt that a resend must equal
    * @param firstToLeave set if its latest attempt follows others, none of which has left
+   * @param digest of that original; null if there is none, or an earlier format has logged it
    */
   public record State(
       Stage stage,
@@ -109,7 +109,21 @@ public record Write(Order order, State state) {
       @Since(Formats.SECOND) @Nullable String clearedFor,
       @Since(Formats.THIRD) @Nullable Long lastSentAt,
       @Since(Formats.THIRD) @Nullable Attempt original,
-      @Since(Formats.THIRD) @Nullable Boolean firstToLeave) {}
+      @Since(Formats.THIRD) @Nullable Boolean firstToLeave,
+      @Since(Formats.FOURTH) @Nullable OriginalDigest digest) {}
+
+  /**
+   * An original leaves its worker only on a go-ahead, which waits until its digest is committed.
+   */
+  public sealed interface OriginalDigest {
+    /** Proves that no leader has given the go-ahead. */
+    @Since(Formats.FOURTH)
+    record Awaited() implements OriginalDigest {}
+
+    /** Keyed by a secret that no backup holds, so that nobody can test guesses against it. */
+    @Since(Formats.FOURTH)
+    record Known(String value) implements OriginalDigest {}
+  }
 
   /** The intent that one worker sends the write once, before {@code deadline} on its own clock. */
   public record Attempt(CallId call, WorkerId worker, long deadline) {}

@@ -62,7 +62,21 @@ public sealed interface Downlink {
   @Since(Formats.THIRD)
   record Compare(Uplink.Fingerprint fingerprint) implements Downlink {}
 
-  /** From the node that ordered it, which now has its fingerprint. It leaves only after this. */
+  /**
+   * From the leader that ordered it, whose log now has its fingerprint. It leaves only after this.
+   */
   @Since(Formats.THIRD)
   record GoAhead(CallId original) implements Downlink {}
+
+  /**
+   * For the fingerprints of writes: the first makes them, and any may have made an earlier one. It
+   * precedes every order on a link. No token can be had from a key, and no backup holds one.
+   */
+  @Since(Formats.FOURTH)
+  record DigestKeys(List<String> keys) implements Downlink {
+    @Override
+    public String toString() {
+      return "the keys of digests";
+    }
+  }
 }

@@ -49,11 +49,10 @@ public sealed interface Uplink {
   record Calling(String namespace, Json tool) implements Uplink {}
 
   /**
-   * To every coordinator, before each attempt at a write with a secret in its bytes, and to one
-   * that links while that is open. With it, another worker can tell whether a resend is the same.
-   * It must never be stored or shown.
+   * Precedes each attempt at a write with a secret in its bytes. Its leader logs it, so that
+   * another worker can tell whether a resend is the same. It must never be shown.
    *
-   * @param digest of the request, under a key that is derived from the cluster's token
+   * @param digest of the request, under one of the {@link Downlink.DigestKeys}
    */
   @Since(Formats.THIRD)
   record Fingerprint(CallId original, String digest) implements Uplink {
@@ -63,7 +62,7 @@ public sealed interface Uplink {
     }
   }
 
-  /** To a coordinator that links: those of ended attempts that may yet be resent, newest first. */
+  /** Only a worker of the third format sends it, and it is ignored. */
   @Since(Formats.THIRD)
   record EarlierFingerprints(List<Fingerprint> fingerprints) implements Uplink {}
 }

@@ -206,6 +206,7 @@ class OlderDoubtsTest {
             now.clearedFor(),
             null,
             null,
+            null,
             null);
     story.log(new Fact.WriteMoved(write.order().id(), then));
   }

@@ -2,10 +2,14 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Codec;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Downlink;
+import dev.forkline.core.worker.Uplink;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,7 +84,7 @@ class SecretInBytesTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anotherResendsItByItsFingerprintOnceThatWorkerHasDied(boolean withItsLeader) {
-    story.stage.fingerprints.add(attempt(0));
+    tellDigest(Story.WORKER, "d");
     story.stage.away.add(Story.WORKER);
     story.stage.workerStopped = true;
     if (withItsLeader) {
@@ -92,22 +96,91 @@ class SecretInBytesTest {
 
     assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
     assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(0));
+    assertThat(story.advice).containsExactly(goAhead(), compare(OTHER, "d"));
   }
 
   @Test
-  void aNewLeaderWaitsForAPeerToTellItThatFingerprint() {
-    story.stage.gaveTheOrders = false;
+  void theGoAheadWaitsUntilTheDigestIsCommitted() {
+    story.replicating = false;
+    tellDigest(Story.WORKER, "d");
+    story.pass(100);
+    assertThat(story.advice).isEmpty();
+
+    story.replicating = true;
+    story.pass(1);
+
+    assertThat(story.advice).containsExactly(goAhead());
+  }
+
+  @Test
+  void aNewLeaderThatFindsNoDigestKnowsThatItNeverLeft() {
+    story.replicating = false;
+    tellDigest(Story.WORKER, "d");
     story.stage.away.add(Story.WORKER);
     story.stage.workerStopped = true;
-    story.failOver();
-    story.pass(3000);
-    assertThat(story.writes).hasSize(1);
 
-    story.stage.fingerprints.add(attempt(0));
-    story.pass(500);
+    story.failOver();
 
     assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
-    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(0));
+    assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(1));
+    story.endWrite(new Outcome.Rejected("HTTP 400", false));
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @Test
+  void oneThatIsTakenBackNeverGetsItsGoAhead() {
+    story.stage.away.add(Story.WORKER);
+    story.pass(2500);
+    story.stage.away.clear();
+
+    tellDigest(Story.WORKER, "d");
+
+    assertThat(story.advice).isEmpty();
+  }
+
+  @Test
+  void noOtherWorkerCanTellItsDigest() {
+    tellDigest(OTHER, "forged");
+
+    assertThat(story.advice).isEmpty();
+  }
+
+  @Test
+  void aResendRenewsTheDigestUnderANewKey() {
+    tellDigest(Story.WORKER, "old");
+    story.endWrite(UNKNOWN);
+    story.pass(1000);
+    tellDigest(Story.WORKER, "new");
+    story.endWrite(UNKNOWN);
+    story.stage.away.add(Story.WORKER);
+
+    story.failOver();
+    story.pass(3000);
+
+    assertThat(story.advice)
+        .containsExactly(goAhead(), compare(Story.WORKER, "old"), compare(OTHER, "new"));
+  }
+
+  @Test
+  void duringAnUpgradeALogWithNoDigestProvesNothing() {
+    var older = new Story("steps: [{id: act, tool: ticket}]");
+    older.stage.format = Formats.THIRD;
+    older.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
+    older.submit("a");
+    CallId original = older.writes.getFirst().call().id();
+    older.on(new Event.Digested(Story.WORKER, new Uplink.Fingerprint(original, "d")));
+    assertThat(older.advice).hasSize(1);
+    assertThat(older.batches).allMatch(b -> Codec.formatOf(Codec.encode(b)) <= Formats.THIRD);
+
+    older.stage.format = Formats.FOURTH;
+    older.stage.picked = OTHER;
+    older.stage.away.add(Story.WORKER);
+    older.stage.workerStopped = true;
+    older.failOver();
+    older.pass(15_000);
+
+    assertThat(older.writes).hasSize(1);
+    assertThat(older.status("a")).isEqualTo(Status.IN_DOUBT);
   }
 
   @Test
@@ -126,7 +199,7 @@ class SecretInBytesTest {
   }
 
   @Test
-  void anOriginalThatIsRecalledBindsNothingAndLeavesNoDoubt() {
+  void anOriginalThatIsTakenBackBindsNothingAndLeavesNoDoubt() {
     story.stage.away.add(Story.WORKER);
     story.pass(2500);
 
@@ -137,8 +210,8 @@ class SecretInBytesTest {
   }
 
   @Test
-  void orDrainsButNotBefore() {
-    story.stage.fingerprints.add(attempt(0));
+  void anotherResendsItOnceThatWorkerDrainsButNotBefore() {
+    tellDigest(Story.WORKER, "d");
     story.endWrite(UNKNOWN);
     story.pass(1000);
     story.stage.away.add(Story.WORKER);
@@ -169,6 +242,18 @@ class SecretInBytesTest {
 
     assertThat(story.writers).containsExactly(Story.WORKER, OTHER);
     assertThat(story.writes.getLast().call().original()).isEqualTo(attempt(1));
+  }
+
+  private void tellDigest(WorkerId from, String digest) {
+    story.on(new Event.Digested(from, new Uplink.Fingerprint(attempt(0), digest)));
+  }
+
+  private Effect.Advise goAhead() {
+    return new Effect.Advise(Story.WORKER, new Downlink.GoAhead(attempt(0)));
+  }
+
+  private Effect.Advise compare(WorkerId to, String digest) {
+    return new Effect.Advise(to, new Downlink.Compare(new Uplink.Fingerprint(attempt(0), digest)));
   }
 
   private CallId attempt(int index) {

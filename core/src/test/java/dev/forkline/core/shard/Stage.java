@@ -12,7 +12,6 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
-import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
@@ -47,14 +46,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
 
   /** Workers that take no calls. */
   final Set<WorkerId> away = new HashSet<>();
-
-  /** The attempts whose workers have told this node a digest of their bytes. */
-  final Set<CallId> fingerprints = new HashSet<>();
-
-  /**
-   * Whether the orders so far left from this node, which so knows that it gave them no go-ahead.
-   */
-  boolean gaveTheOrders = true;
 
   /** While true, the planner says that its reads rest on no guess. */
   boolean sure;
@@ -237,16 +228,6 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean isCutOff() {
     return cutOff;
-  }
-
-  @Override
-  public boolean hasFingerprint(CallId original) {
-    return fingerprints.contains(original);
-  }
-
-  @Override
-  public boolean recall(WorkerId worker, CallId original) {
-    return gaveTheOrders && away.contains(worker) && !fingerprints.contains(original);
   }
 
   @Override

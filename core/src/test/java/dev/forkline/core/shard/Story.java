@@ -80,6 +80,7 @@ final class Story {
   final List<ToWorker.Release> writes = new ArrayList<>();
   final List<WorkerId> writers = new ArrayList<>();
   final List<ToWorker> otherOrders = new ArrayList<>();
+  final List<Effect.Advise> advice = new ArrayList<>();
   final List<Effect> forOperators = new ArrayList<>();
   final List<Batch> batches = new ArrayList<>();
   final Map<Long, Reply> answers = new HashMap<>();
@@ -301,7 +302,10 @@ final class Story {
   void end(ToWorker.Release write, Outcome outcome) {
     CallId call = write.call().id();
     long took = outcome instanceof Outcome.NotSent ? 0 : now - releasedAt.getOrDefault(call, now);
-    report(new FromWorker.WriteEnded(call, write.write(), outcome, took));
+    int order = writes.indexOf(write);
+    report(
+        order < 0 ? WORKER : writers.get(order),
+        new FromWorker.WriteEnded(call, write.write(), outcome, took));
   }
 
   void endWrite(Outcome outcome) {
@@ -313,7 +317,11 @@ final class Story {
   }
 
   void report(FromWorker message) {
-    on(new Event.Reported(WORKER, wire(message, FromWorker.class)));
+    report(WORKER, message);
+  }
+
+  void report(WorkerId worker, FromWorker message) {
+    on(new Event.Reported(worker, wire(message, FromWorker.class)));
   }
 
   void pass(long millis) {
@@ -382,6 +390,7 @@ final class Story {
         case Effect.Show(long id, var plan) ->
             assertThat(answers.put(id, wire(plan.readWhole(store), Reply.class))).isNull();
         case Effect.Send(var worker, var message) -> take(worker, wire(message, ToWorker.class));
+        case Effect.Advise each -> advice.add(each);
         case Effect.Tell(_, var message) -> keyMail.add(wire(message, KeyMessage.class));
         case Effect.Observe _, Effect.NoticeLost _ -> forOperators.add(effect);
       }

@@ -3,8 +3,6 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
-import dev.forkline.core.state.WorkerId;
-import dev.forkline.testkit.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,37 +47,6 @@ class WriteAsGivenTest {
     story.ask(Story.submission("a", "{'assignee':null}"));
 
     assertThat(story.writtenArgs()).containsExactly("{'to':null}");
-  }
-
-  @Test
-  void aWriteWithASecretIsResentThoughItsWorkerDiedBeforeItToldItsFingerprint() {
-    var story = new Story("steps: [{id: act, tool: ticket}]");
-    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
-    story.submit("a");
-
-    story.stage.picked = new WorkerId("w1", "first");
-    story.stage.away.add(Story.WORKER);
-    story.stage.workerStopped = true;
-    story.pass(4000);
-
-    assertThat(story.writers).contains(story.stage.picked);
-  }
-
-  @Test
-  @KnownBug("F25")
-  void aWriteWithASecretIsResentThoughItsLeaderDiedWithThatWorker() {
-    var story = new Story("steps: [{id: act, tool: ticket}]");
-    story.stage.redefine("ticket", "body", Map.of("key", "${{ secrets.ROUTING }}"));
-    story.submit("a");
-
-    story.stage.picked = new WorkerId("w1", "first");
-    story.stage.away.add(Story.WORKER);
-    story.stage.workerStopped = true;
-    story.stage.gaveTheOrders = false;
-    story.failOver();
-    story.pass(15_000);
-
-    assertThat(story.writers).contains(story.stage.picked);
   }
 
   @Test
