@@ -1,77 +1,99 @@
 package dev.forkline.runbook.tool;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Suppliers;
 import dev.forkline.runbook.expression.Access;
 import dev.forkline.runbook.expression.Bindings;
 import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.expression.Expression;
+import dev.forkline.runbook.expression.Optionality;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
+import java.util.ArrayList;
 import java.util.function.Supplier;
 
 /**
  * Keeps a write from losing a parameter or a header that its tool does not call optional. Without
  * its filter, "delete these" is "delete all".
  *
- * <p>A null is the author's own if it is written in the tool, or is read with {@code ?}. To tell,
- * the field is rendered again with text in the place of every other null: the author's remain.
+ * <p>Two things must hold. The expression {@linkplain Optionality says} that it may have no value.
+ * And it also has none with text in the place of each null that it reads without a {@code ?}, so
+ * that it is the author's null that came out, and not the arguments'.
+ *
+ * <p>Each refusal is an IllegalArgumentException.
  */
 final class Omissions {
   private static final JsonNode FILLER = TextNode.valueOf("?");
 
   private Omissions() {}
 
-  /**
-   * @param parameters what the template gives on these bindings
-   * @throws IllegalArgumentException if one of them would be lost
-   */
+  /** {@code parameters} is what the template gives on these bindings. */
   static void checkParameters(
       String field, Template template, JsonNode parameters, Bindings bindings) {
-    var filled = new Filled(bindings);
-    Supplier<JsonNode> allMeant = Suppliers.memoize(() -> template.render(filled));
-    for (var parameter : parameters.properties()) {
-      String name = parameter.getKey();
-      JsonNode value = parameter.getValue();
-      if (value.isArray() && nullsIn(value) == value.size()) {
-        throw new IllegalArgumentException(
-            "a list in \"" + field + "\" is empty, and would be left out. Skip the step then");
-      }
-      if (nullsIn(value) > 0) {
-        JsonNode meant =
-            template instanceof Template.Members(var members)
-                ? requireNonNull(members.get(name)).render(filled)
-                : allMeant.get().path(name);
-        if (nullsIn(value) > nullsIn(meant)) {
-          throw lost("\"" + name + "\" in \"" + field + "\"");
-        }
+    if (parameters.valueStream().anyMatch(it -> it.isArray() && absentIn(it) == it.size())) {
+      throw new IllegalArgumentException(
+          "a list in \"" + field + "\" is empty, and would be left out. Skip the step then");
+    }
+    if (template instanceof Template.Members(var members)) {
+      members.forEach((name, member) -> check(place(name, field), member, bindings));
+    } else if (template instanceof Template.Value(var expression) && parameters.isObject()) {
+      checkObject(field, expression, parameters, bindings);
+    }
+  }
+
+  /** For one parameter or header. */
+  static void check(String place, Template template, Bindings bindings) {
+    if (template instanceof Template.Items(var items)) {
+      items.forEach(item -> check(place, item, bindings));
+    } else if (template instanceof Template.Value(var expression)) {
+      long absent = absentIn(expression.evaluate(bindings));
+      if (absent > 0
+          && !(new Optionality(expression).ofValue()
+              && absent <= absentIn(expression.evaluate(new Filled(bindings))))) {
+        throw lost(place);
       }
     }
   }
 
-  /** The same for a header whose template gives null. */
-  static void checkNullHeader(String name, Template template, Bindings bindings) {
-    if (!template.render(new Filled(bindings)).isNull()) {
-      throw lost("the header " + name);
+  private static void checkObject(
+      String field, Expression expression, JsonNode parameters, Bindings bindings) {
+    var declared = new Optionality(expression);
+    if (field.equals("query") && parameters.isEmpty() && !declared.spellsAnObject()) {
+      throw new IllegalArgumentException(
+          "\"query\" is empty. If the write may leave without one, let the tool say so, as in"
+              + " args.?params.orValue({})");
+    }
+    Supplier<JsonNode> meant = Suppliers.memoize(() -> expression.evaluate(new Filled(bindings)));
+    var names = new ArrayList<>(declared.members());
+    parameters.fieldNames().forEachRemaining(names::add);
+    for (String name : names) {
+      long absent = absentIn(parameters.path(name));
+      if (absent > 0 && !(declared.ofMember(name) && absent <= absentIn(meant.get().path(name)))) {
+        throw lost(place(name, field));
+      }
     }
   }
 
-  private static IllegalArgumentException lost(String what) {
+  private static String place(String name, String field) {
+    return "\"" + name + "\" in \"" + field + "\"";
+  }
+
+  private static IllegalArgumentException lost(String place) {
     return new IllegalArgumentException(
-        what
-            + " has a null, which would be left out. If the write may leave without it, let the"
-            + " tool read it as args.?NAME");
+        place
+            + " has a null or no value, and would be left out. If the write may leave without it,"
+            + " let the tool say so, as in args.?NAME");
   }
 
-  private static long nullsIn(JsonNode value) {
+  private static long absentIn(JsonNode value) {
     if (value.isArray()) {
       return value.valueStream().filter(JsonNode::isNull).count();
     }
-    return value.isNull() ? 1 : 0;
+    return value.isNull() || value.isMissingNode() ? 1 : 0;
   }
 
   /** The same values, but for the nulls that the tool has not allowed for. */
@@ -90,9 +112,10 @@ final class Omissions {
     public JsonNode follow(Access access) {
       JsonNode value = real.follow(access);
       boolean optional = access.hops().stream().anyMatch(Access.Hop::optional);
-      return access.purpose() != Access.Purpose.VALUE || (optional && value.isNull())
-          ? value
-          : filled(value);
+      if (access.purpose() != Access.Purpose.VALUE) {
+        return value;
+      }
+      return optional && value.isNull() ? MissingNode.getInstance() : filled(value);
     }
 
     private static JsonNode filled(JsonNode value) {

@@ -158,8 +158,8 @@ public final class Requests {
         .forEach(
             (name, template) -> {
               JsonNode value = template.render(bindings);
-              if (value.isNull() && keepsFilters) {
-                Omissions.checkNullHeader(name, template, bindings);
+              if (keepsFilters) {
+                Omissions.check("the header " + name, template, bindings);
               }
               if (!value.isNull() && !value.isMissingNode()) {
                 headers.put(name, Escaping.header(name, value));

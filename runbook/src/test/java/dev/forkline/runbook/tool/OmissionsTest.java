@@ -8,13 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.expression.Dialect;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write leaves without a parameter or a header only if its tool says that it may. */
 class OmissionsTest {
   private static final Json ARGS =
-      json("{'none':null,'all':true,'filter':{'app':null},'names':['a',null]}");
+      json("{'empty':{},'none':null,'all':true,'filter':{'app':null},'names':['a',null]}");
 
   private static Tool of(String effect, String fields) {
     return tool("url: http://h\neffect: " + effect + "\n" + fields);
@@ -33,6 +34,13 @@ class OmissionsTest {
         "query: ${{ args.filter }}",
         "query: ${{ args.?filter.orValue({}) }}",
         "query: \"${{ {'app': args.none} }}\"",
+        "query: {app: '${{ args.?none.orValue(1) }}'}",
+        "query: {app: '${{ args.?none.or(args.?all) }}'}",
+        "query: {app: \"${{ regex.extract('a', 'b') }}\"}",
+        "query: {app: \"${{ json.decode('null') }}\"}",
+        "query: {app: '${{ args.names.slice(0, 0).first() }}'}",
+        "query: \"${{ {'app': [].first(), 'b': 1} }}\"",
+        "headers: {If-Match: '${{ [].first() }}'}",
         "headers: {If-Match: '${{ args.none }}'}"
       })
   void aNullFromTheArgumentsStopsAWriteButNoReadOrNotice(String fields) throws RequestException {
@@ -57,6 +65,12 @@ class OmissionsTest {
         "query: {app: '${{ args.?none }}'}",
         "query: {app: '${{ args.filter.?app }}'}",
         "query: {app: null}",
+        "query: {app: '${{ args.?absent.optMap(it, it + 1) }}'}",
+        "query: {app: '${{ args.?absent.or(args.?none) }}'}",
+        "query: {app: '${{ optional.ofNonZeroValue(0) }}'}",
+        "query: {app: '${{ [].first().orValue(null) }}'}",
+        "query: ${{ args.?absent.orValue({}) }}",
+        "query: \"${{ {?'app': args.?absent} }}\"",
         "query: {app: '${{ args.?absent.orValue(null) }}'}",
         "query: {app: '${{ args.all ? null : args.none }}'}",
         "query: {app: '${{ args.none != null ? args.none : null }}'}",
@@ -68,5 +82,13 @@ class OmissionsTest {
 
     assertThat(sent.target()).isEqualTo("/");
     assertThat(sent.headers()).doesNotContainKey("If-Match");
+  }
+
+  @Test
+  void aQueryThatTheArgumentsLeaveEmptyStopsAWrite() {
+    Tool write = of("write", "query: ${{ args.empty }}");
+
+    assertThatThrownBy(() -> Requests.build(write, Dialect.REVISED, ARGS, "k", _ -> null))
+        .hasMessageContaining("is empty");
   }
 }
