@@ -11,7 +11,7 @@ So nodes now roll only from the last release. Older data must still open whole.
 | --- | --- |
 | Migrate the files before the node starts | Reasoned only. The format is replicated state, so each replica would have to reach the same result from a different log. |
 | Keep the usual rise, and lead no shard until then | Reasoned only. It waits for every member, a worker and 10 s, and the API would need a gate of its own. |
-| The metadata leader raises the format to 3 before it gives any node a copy | Chosen. A node without a copy already serves and leads nothing, so one condition guards all. The rise to 4 is the usual one. |
+| The metadata leader raises the format before it gives any node a copy | Chosen. A node without a copy already serves and leads nothing, so one condition guards all. It first rose to 3 only, but keys that 0.1 spelled need messages of format 4, so it goes straight there. |
 
 ## Refusing an older node
 

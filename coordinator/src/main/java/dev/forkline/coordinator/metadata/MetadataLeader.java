@@ -156,7 +156,7 @@ final class MetadataLeader {
       return;
     }
     if (isTooOld(state)) {
-      var raise = new Proposal.RaiseFormat(Formats.OLDEST_LINKED);
+      var raise = new Proposal.RaiseFormat(Formats.NEWEST);
       queue.addFirst(
           new Queued(now -> Decision.on(raise, now, seeds, clock), new CompletableFuture<>()));
     }
