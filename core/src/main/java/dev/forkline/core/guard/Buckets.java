@@ -44,12 +44,8 @@ final class Buckets {
     fullAt.putAll(lending.logged());
     fullAt.remove(Lending.EVERY);
     long every = lending.everyFullAt(quota, now);
-    // Nodes may have spent the last keeper's tokens until now, or for as long as a lease lasts.
-    restFullAt =
-        every == 0
-            ? 0
-            : Math.clamp(
-                now + quota.millisToEarn(quota.burst()), every, every + Pacing.LEASE_MILLIS);
+    // Nodes may have spent the last keeper's tokens until now, however long its log had stalled.
+    restFullAt = every == 0 ? 0 : Math.max(every, now + quota.millisToEarn(quota.burst()));
     fullAt.forEach((key, at) -> bucket(key).free = level(Math.max(at, restFullAt)));
   }
 

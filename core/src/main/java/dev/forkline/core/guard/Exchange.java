@@ -62,9 +62,7 @@ public final class Exchange {
       changed.add(grant.tool());
       guard.heardOfKeeper(grant.tool().shard(cluster.shards()), grant.serial().term());
       ToolGate gate = gate(grant.tool(), grant.quota());
-      if (guard.format() >= Formats.THIRD) {
-        gate.salvage(grant);
-      }
+      gate.salvage(grant);
       gate.obey(from, grant, now).forEach(Runnable::run);
     }
     for (Report report : mail.reports()) {
@@ -146,7 +144,7 @@ public final class Exchange {
   private void report(ToolGate gate, Sender self, Map<String, Mail> mail, long now) {
     gate.tick(now).forEach(Runnable::run);
     String keeper = cluster.leader(gate.id.shard(cluster.shards()));
-    Report report = gate.report(keeper, self, guard.format(), now);
+    Report report = gate.report(keeper, self, now);
     if (gate.isResting()) {
       resting.add(gate, now);
     }
@@ -168,9 +166,7 @@ public final class Exchange {
     Ledger known = ledgers.get(gate.id);
     if (known != null && (log == null || known.term != term)) {
       ledgers.remove(gate.id);
-      if (guard.format() >= Formats.THIRD) {
-        known.abandon();
-      }
+      known.abandon();
     }
     return log == null
         ? null

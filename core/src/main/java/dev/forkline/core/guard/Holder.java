@@ -98,6 +98,10 @@ final class Holder {
     leaseUntil = now + Pacing.LEASE_MILLIS;
   }
 
+  boolean hasTokens() {
+    return tokens.values().stream().anyMatch(held -> held > 0);
+  }
+
   boolean isInStep() {
     return report.obeyed().number() >= awaited;
   }

@@ -72,8 +72,12 @@ final class Lane {
     }
   }
 
-  void take(Mail.Transfer transfer, long now) {
-    leasedAt = now;
+  long leasedAt() {
+    return leasedAt;
+  }
+
+  void take(Mail.Transfer transfer, long date) {
+    leasedAt = date;
     int change = Math.max(transfer.tokens(), -tokens);
     tokens += change;
     returned += Math.max(0, -change);
@@ -89,7 +93,7 @@ final class Lane {
    * A token that a node holds is lost if the node dies. So {@code rare} ones are held ahead of need
    * only for guesses, which cannot wait for one.
    */
-  Mail.Tokens report(double weight, boolean rare, boolean withUnused, int format, long now) {
+  Mail.Tokens report(double weight, boolean rare, boolean withUnused, long now) {
     boolean wantsSpare = rare ? now - guessedAt <= RARE_SPARE_MILLIS : !isIdle(now);
     int[] tiers = new int[WaitingCalls.TIERS];
     waiting.count(waiting.size(), tiers, now);
@@ -99,7 +103,7 @@ final class Lane {
             waiting.size(),
             rank(now),
             wantsSpare ? weight : 0,
-            waiting.isEmpty() ? null : Need.ranks(tiers, format));
+            waiting.isEmpty() ? null : Need.ranks(tiers));
     toldOfUndispatched = undispatched > 0;
     var report =
         new Mail.Tokens(key, tokens + undispatched, returned, need, withUnused ? unused : null);

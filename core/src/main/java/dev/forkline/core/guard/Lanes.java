@@ -59,6 +59,7 @@ final class Lanes {
 
   void spend(Lane lane, Pass pass) {
     pass.paidFrom = metered ? lane.key : null;
+    pass.tokenLeasedAt = lane.leasedAt();
     lane.tokens = Math.max(0, lane.tokens - 1);
     if (metered) {
       pass.holdsIn = lane;
@@ -110,7 +111,7 @@ final class Lanes {
    *
    * @param ofOneNamespace false if other nodes' calls may be of others, which priority cannot pass
    */
-  Need need(int open, double weight, boolean ofOneNamespace, int format, long now) {
+  Need need(int open, double weight, boolean ofOneNamespace, long now) {
     int ready = 0;
     int[] tiers = new int[WaitingCalls.TIERS];
     for (Lane lane : lanes.values()) {
@@ -125,7 +126,7 @@ final class Lanes {
       return new Need(open, ready, Long.MAX_VALUE, weight, null);
     }
     long rank = ofOneNamespace ? first.rank(now) : first.waiting.first(now).workflowStartedAt;
-    return new Need(open, ready, rank, weight, ofOneNamespace ? Need.ranks(tiers, format) : null);
+    return new Need(open, ready, rank, weight, ofOneNamespace ? Need.ranks(tiers) : null);
   }
 
   Backlog ahead(String namespace, Priority priority) {
@@ -134,8 +135,8 @@ final class Lanes {
         .reduce(Backlog.NONE, Backlog::plus);
   }
 
-  void take(Mail.Transfer transfer, long now) {
-    lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer, now);
+  void take(Mail.Transfer transfer, long leasedAt) {
+    lanes.computeIfAbsent(transfer.key(), Lane::new).take(transfer, leasedAt);
   }
 
   /** Whether it holds any, or has yet to say that it has given some back. */
@@ -160,12 +161,10 @@ final class Lanes {
     lanes.values().forEach(Lane::dropTokens);
   }
 
-  List<Mail.Tokens> report(double weight, boolean rare, boolean withUnused, int format, long now) {
+  List<Mail.Tokens> report(double weight, boolean rare, boolean withUnused, long now) {
     var reports = new ArrayList<Mail.Tokens>();
     if (metered) {
-      lanes
-          .values()
-          .forEach(lane -> reports.add(lane.report(weight, rare, withUnused, format, now)));
+      lanes.values().forEach(lane -> reports.add(lane.report(weight, rare, withUnused, now)));
     }
     lanes.values().removeIf(lane -> lane.isIdle(now) && (!lane.hasTokens() || !metered));
     return reports;

@@ -53,7 +53,7 @@ final class Ledger {
     term = first.term();
     roll = new Roll(first, coverage, local.takeClosing(term), now);
     vouching = new Vouching(log, wake);
-    lending = new Lending(local.id, log, wake);
+    lending = new Lending(local.id, log, wake, now);
     buckets = new Buckets(local.fullAt(), lending, local.quota(), now);
   }
 
@@ -179,7 +179,9 @@ final class Ledger {
         new Lease(
             holder.sender.life(),
             holder.sender.revision(),
-            holder.leaseUntil,
+            holder.hasTokens()
+                ? lending.dateOfTokens(now) + Pacing.LEASE_MILLIS
+                : holder.leaseUntil,
             slots,
             guessSlots,
             roll.open() - holder.report.need().used(),

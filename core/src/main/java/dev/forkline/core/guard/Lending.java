@@ -40,6 +40,7 @@ final class Lending {
   private Map<String, Long> logged;
   private @Nullable Pending<Entry> inFlight;
   private long leaveUntil;
+  private long provenUntil;
   private long leaveMillis = SHORTEST_LEAVE_MILLIS;
 
   // Of one round of sharing.
@@ -47,7 +48,8 @@ final class Lending {
   private final Map<String, Integer> lacking = new TreeMap<>();
   private boolean asked;
 
-  Lending(ToolId tool, SeatLog log, Runnable wake) {
+  Lending(ToolId tool, SeatLog log, Runnable wake, long now) {
+    provenUntil = now; // Nothing is lent before a round that is asked for later has committed.
     this.tool = tool;
     this.log = log;
     this.wake = wake;
@@ -66,6 +68,14 @@ final class Lending {
             logged.getOrDefault(EVERY, 0L), now + AHEAD_MILLIS + quota.millisToEarn(quota.burst()));
   }
 
+  /**
+   * The date of a lease with tokens: no next keeper can have counted them as spent before this. A
+   * keeper that wakes from a pause does not know that it is deposed, so that is not the present.
+   */
+  long dateOfTokens(long now) {
+    return Math.min(now, provenUntil);
+  }
+
   boolean hasNews() {
     return inFlight != null && inFlight.isDone();
   }
@@ -78,6 +88,7 @@ final class Lending {
     if (inFlight != null && inFlight.isDone()) {
       cleared.putAll(inFlight.what.tokens());
       leaveUntil = inFlight.what.leaveUntil();
+      provenUntil = Math.max(inFlight.askedAt, leaveUntil);
       // Or leave from a slow log would always have run out on arrival.
       leaveMillis =
           Math.clamp(3 * (now - inFlight.askedAt), SHORTEST_LEAVE_MILLIS, LONGEST_LEAVE_MILLIS);
@@ -106,12 +117,15 @@ final class Lending {
     if (inFlight != null || quota.rate() == 0) {
       return;
     }
+    boolean aging = now > provenUntil + AHEAD_MILLIS;
+    boolean renews = aging && fullAt.keySet().stream().anyMatch(isHeld);
     if (quota.hasRareTokens()) {
-      logEach(fullAt, isHeld, quota, now);
+      logEach(fullAt, isHeld, renews, quota, now);
       return;
     }
     boolean lent = fullAt.values().stream().anyMatch(at -> at > now);
-    if ((asked && now > leaveUntil - leaveMillis / 2)
+    if (renews
+        || (asked && now > leaveUntil - leaveMillis / 2)
         || (lent && now > leaveUntil + AHEAD_MILLIS)) {
       long until = now + leaveMillis;
       long full = Math.max(until + quota.millisToEarn(quota.burst()), everyFullAt(quota, now));
@@ -119,7 +133,8 @@ final class Lending {
     }
   }
 
-  private void logEach(Map<String, Long> fullAt, Predicate<String> isHeld, Quota quota, long now) {
+  private void logEach(
+      Map<String, Long> fullAt, Predicate<String> isHeld, boolean renews, Quota quota, long now) {
     lacking.values().removeIf(tokens -> tokens <= 0);
     var wanted = new TreeMap<String, Long>();
     fullAt.forEach(
@@ -132,7 +147,7 @@ final class Lending {
     boolean behind = wanted.keySet().stream().anyMatch(key -> ahead.applyAsLong(key) < 0);
     boolean givenBack =
         logged.keySet().stream().anyMatch(key -> ahead.applyAsLong(key) > 2 * SLACK_MILLIS);
-    if (!lacking.isEmpty() || behind || givenBack) {
+    if (renews || !lacking.isEmpty() || behind || givenBack) {
       wanted.replaceAll((_, at) -> at + SLACK_MILLIS);
       send(wanted, new Entry(new TreeMap<>(lacking), 0), now);
     }

@@ -91,8 +91,8 @@ public record Mail(
       @Since(Formats.THIRD) @Nullable List<Integer> ranks) {
     static final Need NONE = new Need(0, 0, Long.MAX_VALUE, 0, null);
 
-    static @Nullable List<Integer> ranks(int[] tiers, int format) {
-      return format < Formats.THIRD ? null : Arrays.stream(tiers).boxed().toList();
+    static List<Integer> ranks(int[] tiers) {
+      return Arrays.stream(tiers).boxed().toList();
     }
 
     /** The same, but for no spare share. */
@@ -154,7 +154,12 @@ public record Mail(
       long countedRevision,
       List<Transfer> transfers,
       Map<String, Long> fullAt,
-      Finding finding) {}
+      Finding finding) {
+    /** From when a later keeper may have counted its tokens as spent. */
+    long date() {
+      return until - Pacing.LEASE_MILLIS;
+    }
+  }
 
   /**
    * Tokens for a gate, or if negative, tokens to give back.

@@ -20,6 +20,8 @@ final class Pass implements Gate.Permit {
   /** The bucket that it took a token from. */
   @Nullable String paidFrom;
 
+  long tokenLeasedAt;
+
   /** That bucket's lane, until the call has left. */
   @Nullable Lane holdsIn;
 

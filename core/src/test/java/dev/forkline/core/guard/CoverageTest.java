@@ -17,7 +17,7 @@ class CoverageTest {
         new Holder(
             "c0",
             seats.sender(),
-            new ToolGate(tool, quota, seats, () -> {}).report(null, seats.sender(), 2, 0),
+            new ToolGate(tool, quota, seats, () -> {}).report(null, seats.sender(), 0),
             0);
     for (long knownTerm : List.of(3L, 8L)) {
       var coverage = new Coverage(1, _ -> knownTerm);

@@ -3,10 +3,12 @@ package dev.forkline.core.guard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Outcome;
 import dev.forkline.runbook.Json;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,10 +47,9 @@ class RateThroughFaultsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.125, " + Formats.SECOND, "0.125, " + Formats.THIRD, "2, " + Formats.THIRD})
-  void aKeeperThatWakesFromAPauseLendsNothing(double rate, int format) {
+  @ValueSource(doubles = {0.125, 2})
+  void aKeeperThatWakesFromAPauseLendsNothing(double rate) {
     var site = site(2, rate, 1);
-    site.format = format;
     Site.Node woken = site.leaderOf(Site.KEEPERS_SHARD);
     Site.Node other = site.leaderOf((Site.KEEPERS_SHARD + 1) % Site.SHARDS);
     var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
@@ -67,6 +68,67 @@ class RateThroughFaultsTest {
     site.run(1_000);
 
     assertThat(next.isGranted()).isFalse();
+  }
+
+  /** The pause begins at each moment of the keeper's round with its log. */
+  @ParameterizedTest
+  @CsvSource({"0.25, 1", "0.5, 2", "2, 4"})
+  void whatAWokenKeeperLendsAndGivesBackIsNotCountedAgain(double rate, int burst) {
+    for (int pausedAfter = 0; pausedAfter < 120; pausedAfter++) {
+      var site = site(2, rate, burst);
+      int othersShard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
+      Site.Node woken = site.leaderOf(Site.KEEPERS_SHARD);
+      Site.Node other = site.leaderOf(othersShard);
+      int[] lost =
+          IntStream.range(0, Site.SHARDS).filter(it -> site.leaderOf(it).equals(woken)).toArray();
+      var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
+      site.run(100);
+      Gate.Permit write = woken.guard.confirmed(target, 0, () -> {}, site.now);
+      site.confirmed(othersShard, "cart");
+      site.run(pausedAfter);
+
+      site.pauseKeepingMail(woken, 6_500);
+      site.run(500);
+      IntStream.of(lost).forEach(shard -> site.elect(shard, other, true));
+      IntStream.range(0, 40).forEach(_ -> site.confirmed(othersShard, "cart"));
+      site.run(5_990);
+      site.believedKeeper = woken;
+      site.run(60);
+      site.believedKeeper = null;
+      write.end(new Outcome.NotSent(), 0, site.now); // Its intent cannot commit.
+      IntStream.of(lost).forEach(shard -> woken.guard.resigned(shard, site.now));
+      site.run(20_000);
+
+      assertThat(site.sent).hasSizeGreaterThan(burst);
+      DeclaredLimitTest.assertKept(site.sent, rate, burst);
+    }
+  }
+
+  @Test
+  void tokensThatAreSpentAfterALongStallOfTheLogAreNotMadeAgain() {
+    var site = site(2, 4, 4);
+    int othersShard = (Site.KEEPERS_SHARD + 1) % Site.SHARDS;
+    Site.Node other = site.leaderOf(othersShard);
+    var target = new Gate.Target("default", "triage", site.tool, Json.NULL);
+    List<Gate.Permit> writes =
+        Stream.generate(() -> other.guard.confirmed(target, 0, () -> {}, site.now))
+            .limit(4)
+            .toList();
+    site.run(1_000);
+    assertThat(writes).allMatch(Gate.Permit::isGranted);
+    site.commitMillis = 60_000;
+    site.run(25_000);
+    site.commitMillis = 2;
+
+    writes.forEach(Gate.Permit::dispatched);
+    long spentAt = site.now;
+    site.kill(site.leaderOf(Site.KEEPERS_SHARD), true);
+    IntStream.range(0, Site.SHARDS).forEach(shard -> site.elect(shard, other, true));
+    List<Site.Call> next =
+        Stream.generate(() -> site.confirmed(othersShard, "cart")).limit(4).toList();
+    site.run(5_000);
+
+    assertThat(next.getLast().sentAt - spentAt).isBetween(1_000L, 5_000L);
   }
 
   @Test

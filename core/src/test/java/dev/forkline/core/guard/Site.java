@@ -58,6 +58,9 @@ final class Site implements Catalog, Exchange.Cluster {
     private long wakeAt = Long.MAX_VALUE;
     boolean up = true;
 
+    /** If set, mail that comes while it is not up waits here, as in a socket. */
+    @Nullable List<Runnable> unread;
+
     Node(String id) {
       this.id = id;
     }
@@ -114,7 +117,7 @@ final class Site implements Catalog, Exchange.Cluster {
     public void record(ToolId id, Map<String, Long> fullAt, Runnable then) {
       afterRound(
           () -> {
-            refills.put(id, format < Formats.THIRD ? Map.of() : fullAt);
+            refills.put(id, fullAt);
             then.run();
           });
     }
@@ -227,6 +230,8 @@ final class Site implements Catalog, Exchange.Cluster {
               if (node.up && node.id.equals(to)) {
                 node.exchange.receive(from, copy, now);
                 node.nudge();
+              } else if (node.unread != null && node.id.equals(to)) {
+                node.unread.add(() -> node.exchange.receive(from, copy, now));
               }
             }
           });
@@ -294,6 +299,14 @@ final class Site implements Catalog, Exchange.Cluster {
           node.up = true;
           node.nudge();
         });
+  }
+
+  /** As {@link #pause}, but it reads the mail of that time as it wakes. */
+  void pauseKeepingMail(Node node, long millis) {
+    var unread = new ArrayList<Runnable>();
+    node.unread = unread;
+    after(millis, () -> unread.forEach(Runnable::run));
+    pause(node, millis);
   }
 
   /** Every node is killed, and starts again at once. */
