@@ -9,3 +9,4 @@ Found by a tester of the fixes. It is what remained of [F515](F515.md).
 - **Cost.** One more request for a counted list that ends with a 404. A tool that gives each page only once now fails such a read. `forkline test` does not ask again.
 - **Not taken.** To remember that an earlier turn brought a cursor. That misses an id among the step's arguments, and a job's.
 - **A lead.** A tester's mock answered 404 for page 2, and 200 when page 1 was asked for again, as a tool would that restarts an expired search. One page then passed for the list. No answer tells that from a list of one page.
+- **What replaced all this.** [The tool names the status that ends its list](../replies-by-definition.md), and any other later page that is no 2xx fails. `PagesTest.soDoesOneThatWouldStartAgainAtItsFirstPage` is the lead, and failed before.

@@ -14,4 +14,4 @@ Found by the tester of connectors.
 - **A wrong guess.** On a cluster that had just started, a second spelling made its own call, 5 runs of 5. So did db653faf, 1 run of 1. The order was not the cause: the same order did so too if its arguments were all literal, and the other was shared with an expression in it, or 10 s later (1 run each). Why was not found. Sharing may be dropped at any time.
 - **Their cost.** Most runbooks get a new version when they are next applied, and their new workflows send the same JSON values in other bytes.
 - **What stays sorted.** An object in a text, since shared keys are made of those. The names of inputs, and of a tool's own parameters. And a definition's own fields.
-- **Open.** A tool with `share_for` gets the names of its arguments sorted, and `KeyOrderTest` has a test of it that is marked as failing. Two spellings are one call, which has one body, so it cannot have both orders. To send the first asker's would give the other a wrong answer now and then. To keep them apart would end such sharing at every tool whose arguments are its body, though few read their order. A `body` avoids it.
+- **Shared tools** were fixed after that. They got the names sorted, so that two spellings could be one call. Now [only equal bytes share](../replies-by-definition.md). `PagedSortTest` and `SharedReadsTest` failed before, and `KeyOrderTest` lost its mark.

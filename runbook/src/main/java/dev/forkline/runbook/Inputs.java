@@ -67,20 +67,29 @@ final class Inputs {
       type = input.required("type", "Add one of " + String.join(", ", TYPES.keySet()) + ".");
     }
     List<Field> choices = input.get("enum").items();
+    String name = Objects.toString(type.oneOf(List.copyOf(TYPES.keySet())), "any");
     var read =
         new Input(
-            Objects.toString(type.oneOf(List.copyOf(TYPES.keySet())), "any"),
-            input.get("default").node(),
-            choices.stream().map(Field::node).toList(),
+            name,
+            written(name, input.get("default").node()),
+            choices.stream().map(choice -> written(name, choice.node())).toList(),
             flawOf(input.get("default")));
     Stream.concat(choices.stream(), Stream.of(input.get("default")))
         .forEach(
             value -> {
               // By the original rules, since every release must be able to load it.
-              String unmet = read.unmet(value.node(), Dialect.ORIGINAL);
+              String unmet = read.unmet(written(name, value.node()), Dialect.ORIGINAL);
               value.expect(unmet == null, String.valueOf(unmet), "Change one or the other.");
             });
     return read;
+  }
+
+  /** A program may well write the integer 2 as 2.0. */
+  private static JsonNode written(String type, JsonNode value) {
+    boolean whole = value.canConvertToExactIntegral() && value.canConvertToLong();
+    return type.equals("integer") && whole
+        ? Json.parse(Long.toString(value.longValue())).tree()
+        : value;
   }
 
   private static @Nullable String flawOf(Field fallback) {

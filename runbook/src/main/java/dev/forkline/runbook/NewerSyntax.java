@@ -57,7 +57,12 @@ public final class NewerSyntax {
   }
 
   private static Stream<String> inInput(JsonNode input) {
-    return beyond("type default enum description", input);
+    boolean hasFraction =
+        Stream.concat(Stream.of(input.path("default")), input.path("enum").valueStream())
+            .anyMatch(JsonNode::isFloatingPointNumber);
+    return all(
+        beyond("type default enum description", input),
+        Stream.of("inputs").filter(_ -> hasFraction && input.path("type").asText().equals("integer")));
   }
 
   private static Stream<String> inStep(JsonNode step) {

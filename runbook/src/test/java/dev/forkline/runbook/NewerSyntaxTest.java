@@ -16,6 +16,7 @@ class NewerSyntaxTest {
       {'pages': {'max': 2, 'novel': 1}} -> novel
       {'job': {'id': 'body.id', 'poll': {'path': '/', 'novel': 1}}} -> novel
       {'replies': 'novel'} -> replies
+      {'steps': [], 'inputs': {'n': {'type': 'integer', 'default': 2.0}}} -> inputs
       {'steps': [], 'prepare': 'novel'} -> prepare
       {'steps': [{'id': 'a'}, {'approval': {'novel': 1}}]} -> novel
       {'replies': 'text', 'body': {'novel': 1}, 'job': {'poll': {'query': {'novel': 1}}}} -> ``

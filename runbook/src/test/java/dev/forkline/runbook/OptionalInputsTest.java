@@ -1,5 +1,6 @@
 package dev.forkline.runbook;
 
+import org.junit.jupiter.api.Test;
 import static dev.forkline.runbook.Fixtures.json;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
@@ -39,5 +40,15 @@ class OptionalInputsTest {
     assertThat(evaluate(expression, "{}", Dialect.REVISED)).isEqualTo(absent);
     assertThat(evaluate(expression, "{'n':null}", Dialect.REVISED)).isEqualTo(given);
     assertThat(evaluate(expression, "{}", Dialect.ORIGINAL)).isEqualTo(given);
+  }
+
+  @Test
+  void anIntegersDefaultMayBeWrittenAsAWholeFraction() {
+    String declared = "steps: [{id: a, tool: logs}]\ninputs: {n: {type: integer, %s}}";
+    Runbook whole = Fixtures.runbook(declared.formatted("default: 2.0, enum: [1, 2.0]"));
+
+    assertThat(whole.checkInput(Json.parse("{}"))).hasToString("{\"n\":2}");
+    assertThat(Fixtures.problems("kind: runbook\nname: r\n" + declared.formatted("default: 2.5")))
+        .hasSize(1);
   }
 }
