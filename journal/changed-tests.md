@@ -129,3 +129,16 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `ReroutedFiringTest`, a mended route and an earlier start time | Only a delivery that is seen to fire still runs the mended runbook. | Any delivery of the span does, once, since the firing has paged nobody. |
 | `WebhookTest`, a delivery's age | The API tells the shard 305 s. | Removed with the estimate. |
 | `StoppedApplyTest`, three stories of `RareAnswersTest`, `UnusedArgumentTest`, `ClientCommandsTest`'s refused `apply` | They tested the undo of a stopped `apply`, and `allow_unused_args`. Both are gone. | Overturned by the atomic `apply`. `ApplyTest` demands that a refusal defines nothing, and `ApplyDuringUpgradeTest` that no tool changes singly with its caller. |
+
+## Replies are read by their definition
+
+[These rulings](replies-by-definition.md) overturn the following.
+
+| Test or case | What it demanded | What is demanded now |
+| --- | --- | --- |
+| `ReplyStories`, a page; the checker's `page_written` (R72) | A write that gets an HTML page completes with `null`. | It is in doubt, and is sent once. |
+| `PagesTest`, six tests of counts and cursors | A 404 ends a list if `next` seems to count and the last page is still there. | No 404 does, unless it is the tool's `end`. The tests of expired searches stay. |
+| `SharedReadsTest`, `PagedSortTest` | Two orders of arguments share a call, which has them sorted. | Each order has its own call, as written. |
+| `DialectsTest`, an empty list | A write of the original dialect leaves without it. | It fails unsent in every dialect. |
+| `RepliesTest`, an unknown charset | It fails the read. | It does if the bytes are not UTF-8. |
+| `FormerKeysTest`, one row | A key `k/null` has no former spelling. | No such key is made. |

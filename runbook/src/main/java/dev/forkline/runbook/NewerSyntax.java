@@ -62,7 +62,8 @@ public final class NewerSyntax {
             .anyMatch(JsonNode::isFloatingPointNumber);
     return all(
         beyond("type default enum description", input),
-        Stream.of("inputs").filter(_ -> hasFraction && input.path("type").asText().equals("integer")));
+        Stream.of("inputs")
+            .filter(_ -> hasFraction && input.path("type").asText().equals("integer")));
   }
 
   private static Stream<String> inStep(JsonNode step) {

@@ -1,6 +1,5 @@
 package dev.forkline.runbook;
 
-import org.junit.jupiter.api.Test;
 import static dev.forkline.runbook.Fixtures.json;
 import static dev.forkline.runbook.Fixtures.runbook;
 import static dev.forkline.runbook.Fixtures.scope;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.forkline.runbook.expression.Dialect;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
