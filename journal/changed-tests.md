@@ -142,3 +142,4 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `DialectsTest`, an empty list | A write of the original dialect leaves without it. | It fails unsent in every dialect. |
 | `RepliesTest`, an unknown charset | It fails the read. | It does if the bytes are not UTF-8. |
 | `FormerKeysTest`, one row | A key `k/null` has no former spelling. | No such key is made. |
+| `UnsentArgsTest` | Its rows with whole objects expect a refusal when they are applied. A DELETE with a spare field and an absent one fails whatever their names, and a name that the tool's `outcome` asks for is sent whatever its spelling. | Overturned by F63's ruling that nothing is judged by likeness. Its two marked tests are rows now. |

@@ -70,7 +70,17 @@ class ApplyTest {
   }
 
   @Test
-  void soDoesAHoldThatOneDocumentWouldGetPast() {
+  void aToolAloneMayNotLeaveItsFilterToACallerThatGivesNone() {
+    String filtered = tool("/a").replace("'path'", "'query': {'phase': '%s'}, 'path'");
+    apply(filtered.formatted("Failed"), runbook("{}")).expect(200);
+
+    assertThat(in.put("/tools/evict", filtered.formatted("${{ args.?phase }}")).detail(409))
+        .contains("would no longer send \"phase\"");
+    in.put("/tools/evict", filtered.formatted("${{ args.?phase.orValue(1) }}")).expect(200);
+  }
+
+  @Test
+  void aHoldThatOneDocumentWouldGetPastRefusesAll() {
     apply(tool("/a"), runbook("{}")).expect(200);
     in.put("/tools/evict/hold", "{}").expect(200);
     String read = tool("/a").replace("write", "read");

@@ -8,6 +8,7 @@ import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.json.Usage;
 import java.net.URI;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,6 +70,25 @@ public record Endpoint(
   Usage argsSent() {
     Usage own = body instanceof Body.Args ? Usage.whole() : requireNonNullElse(args, Usage.kind());
     return job == null ? own : job.requests().map(Endpoint::argsSent).reduce(own, Usage::and);
+  }
+
+  /** The templates of its own request, by the names of their fields. */
+  Template request() {
+    var fields = new LinkedHashMap<String, Template>();
+    fields.put("headers", new Template.Members(headers));
+    fields.compute("path", (_, _) -> path);
+    fields.compute("query", (_, _) -> query);
+    switch (body) {
+      case Body.Given(var value) -> fields.put("body", value);
+      case Body.AsForm(var form) -> fields.put("body", form);
+      case Body.None _, Body.Args _ -> {}
+    }
+    return new Template.Members(fields);
+  }
+
+  /** How those read the arguments. */
+  List<Access> argsReadByRequest() {
+    return request().accesses().filter(access -> access.variable() == Variable.ARGS).toList();
   }
 
   /** How the expressions over its replies read the arguments. */

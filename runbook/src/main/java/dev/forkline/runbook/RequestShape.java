@@ -40,7 +40,8 @@ public final class RequestShape {
           "affects",
           "never_guess");
 
-  private static final List<String> OF_REPLIES = List.of("output", "outcome", "replies");
+  private static final List<String> NOT_SENT =
+      List.of("output", "outcome", "replies", "ignore_spare_args");
   private static final Set<String> LOGIN_HEADERS = Set.of("authorization", "cookie");
 
   /** Every call of an older workflow asks, and nearly always about one of a few pairs. */
@@ -157,7 +158,7 @@ public final class RequestShape {
   }
 
   private static Json requestOf(Tool tool) {
-    return KeyOrder.ofDefinition(withoutCurrent(tool).remove(OF_REPLIES));
+    return KeyOrder.ofDefinition(withoutCurrent(tool).remove(NOT_SENT));
   }
 
   private static ObjectNode withoutCurrent(Tool tool) {

@@ -78,19 +78,21 @@ record UnsentArg(
   }
 
   /**
-   * Whether it looks meant for a name that is missing. A runbook that is right passes whole objects
-   * with many more fields than a tool needs, and arguments that only its tool's reply is read with.
+   * Whether the call must not be made without it, since it may be meant for a name that is missing.
+   * How alike the two names are is no evidence: an alert's "code" is no misspelt "node".
    */
-  boolean looksMisnamed(Tool tool) {
-    boolean slip = missing.stream().anyMatch(name -> Wording.isSlip(name(), name));
-    if (tool.effect() != ToolEffect.WRITE) {
-      return slip && written && !tool.names(path);
+  boolean mayBeMisnamed(Tool tool) {
+    if (missing.isEmpty()) {
+      return false;
     }
     if (written) {
-      return slip || (!missing.isEmpty() && (tool.deletes() || !tool.names(path)));
+      return tool.deletes() || !tool.names(path);
     }
-    // Data has names that are alike by chance, such as an alert's "code" and "node".
-    return tool.deletes() ? slip || (starved && !missing.isEmpty()) : slip && alone;
+    if (tool.effect() != ToolEffect.WRITE || tool.ignoresSpareArgs()) {
+      return false;
+    }
+    // A new runbook is refused for passing data here. A stored one's page is better sent than lost.
+    return tool.deletes() ? starved || !tool.names(path) : alone && !tool.names(path);
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Placeholders;
+import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import dev.forkline.runbook.expression.WrittenNames;
 import dev.forkline.runbook.json.JsonScan;
@@ -28,18 +29,29 @@ public final class UnusedArgs {
   /** {@code runbook} must be valid. {@code tools} gives null for one that is not known. */
   public static List<Mistake> in(Json runbook, Function<String, @Nullable Tool> tools) {
     var mistakes = new ArrayList<Mistake>();
+    for (Field call : callsOf(runbook, mistakes)) {
+      Tool tool = tools.apply(call.get("tool").node().asText());
+      if (tool != null && !tool.argsSent().isWhole()) {
+        Field args = call.get("args");
+        Template given = templateOf(args);
+        check(args, WrittenNames.in(given), tool);
+        WholeObjects.check(args, given, tool, Runbook.of(runbook).inputNames());
+      }
+    }
+    return mistakes;
+  }
+
+  /** The steps and the notices, any of which may name a tool. */
+  static List<Field> callsOf(Json runbook, List<Mistake> mistakes) {
     Field root = Field.root(runbook.tree(), "a runbook", mistakes);
-    Stream.concat(
+    return Stream.concat(
             root.get("steps").items().stream(),
             Stream.of(root.get("on_failure"), root.get("on_doubt")))
-        .forEach(
-            call -> {
-              Tool tool = tools.apply(call.get("tool").node().asText());
-              if (tool != null) {
-                check(call.get("args"), tool);
-              }
-            });
-    return mistakes;
+        .toList();
+  }
+
+  static Template templateOf(Field args) {
+    return new TemplateReader(List.of(Variable.values()), (_, _) -> {}).value(args.checked());
   }
 
   /**
@@ -50,7 +62,7 @@ public final class UnusedArgs {
   public static @Nullable String ofWrite(
       Step step, Tool pinned, Tool current, Json args, Dialect dialect) {
     boolean revised = dialect == Dialect.REVISED;
-    boolean strict = revised && mayBeMisnamed(current, args);
+    boolean strict = revised && !current.ignoresSpareArgs() && mayBeMisnamed(current, args);
     String unused =
         firstDropped(
             current,
@@ -61,13 +73,13 @@ public final class UnusedArgs {
 
   /** The same for a notice, which is better sent with a spare argument than lost. */
   public static @Nullable String ofNotice(Tool tool, Json args) {
-    if (!tool.deletes()) {
+    if (!tool.deletes() || tool.ignoresSpareArgs()) {
       return null;
     }
     String unused = firstDropped(tool, args, _ -> true);
     return unused != null
         ? unused
-        : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.looksMisnamed(tool));
+        : firstUnsent(tool, args, MissingNode::getInstance, arg -> arg.mayBeMisnamed(tool));
   }
 
   /** Whether a request reads a name that is not given, or can do too much harm to risk it. */
@@ -115,7 +127,7 @@ public final class UnusedArgs {
         () -> writtenIn(step),
         arg ->
             (arg.isIn(pinned.argsSent()) && (write || !current.names(arg.path())))
-                || (dialect == Dialect.REVISED && arg.looksMisnamed(current)));
+                || (dialect == Dialect.REVISED && arg.mayBeMisnamed(current)));
   }
 
   private static @Nullable String firstUnsent(
@@ -147,12 +159,7 @@ public final class UnusedArgs {
         .orElse(null);
   }
 
-  private static void check(Field args, Tool tool) {
-    if (tool.argsSent().isWhole()) {
-      return;
-    }
-    var reader = new TemplateReader(List.of(Variable.values()), (_, _) -> {});
-    JsonNode written = WrittenNames.in(reader.value(args.checked()));
+  private static void check(Field args, JsonNode written, Tool tool) {
     if (written.isObject() && !written.isEmpty()) {
       written.forEachEntry(
           (name, _) -> {
@@ -174,7 +181,7 @@ public final class UnusedArgs {
   private static void checkUnsent(Field args, JsonNode written, Tool tool) {
     for (UnsentArg arg : UnsentArg.in(written, written, tool)) {
       boolean unread = arg.path().size() > 1 && !arg.isIn(tool.argsUsed());
-      if (uses(tool, arg.path().getFirst()) && (unread || arg.looksMisnamed(tool))) {
+      if (uses(tool, arg.path().getFirst()) && (unread || arg.mayBeMisnamed(tool))) {
         Field field = args;
         for (String key : arg.path()) {
           field = field.get(key);

@@ -10,7 +10,6 @@ import java.util.Optional;
 /** The phrases that messages about a user's mistakes share. */
 public final class Wording {
   private static final int MAX_QUOTED_CHARS = 80;
-  private static final int MIN_SLIP_CHARS = 4;
 
   private Wording() {}
 
@@ -42,23 +41,6 @@ public final class Wording {
                 .thenComparing(near -> near.getKey().length() != typed.length())
                 .thenComparing(Map.Entry::getKey))
         .map(Map.Entry::getKey);
-  }
-
-  /**
-   * Whether two names are so alike that nobody would use both. This decides whether a call is made,
-   * so it is stricter than {@link #meant}: "id" and "uid" are two names, as are "ipv4" and "ipv6".
-   */
-  static boolean isSlip(String typed, String name) {
-    String one = letters(typed);
-    String other = letters(name);
-    return typed.replaceAll("\\D", "").equals(name.replaceAll("\\D", ""))
-        && Math.abs(one.length() - other.length()) <= 1
-        && one.length() <= MAX_QUOTED_CHARS
-        && distance(one, other) <= (other.length() < MIN_SLIP_CHARS ? 0 : 1);
-  }
-
-  private static String letters(String name) {
-    return name.toLowerCase(Locale.ROOT).replaceAll("[-_ ]", "");
   }
 
   /** Edits between two words, where swapping neighbours counts as one. */

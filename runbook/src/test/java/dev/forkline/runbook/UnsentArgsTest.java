@@ -8,13 +8,15 @@ import static dev.forkline.runbook.Fixtures.tool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.runbook.expression.Dialect;
-import dev.forkline.testkit.KnownBug;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An argument that no request holds stops a call if it looks misnamed, and only then. */
+/**
+ * An argument that no request holds stops a call by what the definitions say, never by its
+ * spelling.
+ */
 class UnsentArgsTest {
   private static final String INPUT =
       "{'slip':{'selecter':'a'},'other':{'app':'a'},'mixed':{'name':'a','selecter':'b'},'pod':{'name':'a','uid':'b','ipv4':'c','code':1,'grace':null}}";
@@ -47,28 +49,38 @@ class UnsentArgsTest {
       textBlock =
           """
       body: {s: <args.?selector>}; output: {asked: <args>} | {app: a} | app | new ones refused | stored ones fail
-      body: {s: <args.?selector>}; output: {asked: <args>} | <input.slip> | selecter | accepted | stored ones fail
-      body: {s: <args.?selector>}; outcome: "has(args.selecter) ? null : null" | {selecter: a} | selecter | new ones refused | stored ones fail
+      body: {s: <args.?selector>}; output: {asked: <args>} | <input.slip> | selecter | whole objects refused | stored ones fail
+      body: {s: <args.?selector>}; outcome: "has(args.selecter) ? null : null" | {selecter: a} | | accepted | stored ones run
       method: DELETE; query: {s: <args.?selector>}; output: args.app | {app: a} | app | new ones refused | stored ones fail
       method: DELETE; query: {s: <args.?selector>}; max_rate: 5; max_rate_per: app | {app: a} | app | new ones refused | stored ones fail
       body: {s: <args.f.?selector>} | {f: {app: a}} | f.app | new ones refused | stored ones fail
-      body: {s: <args.f.?selector>} | {f: <input.slip>} | f.selecter | accepted | stored ones fail
-      body: {s: <args.f.?selector>} | {f: <input.?slip.orValue({"selector": 1})>} | f.selecter | accepted | stored ones fail
+      body: {s: <args.f.?selector>} | {f: <input.slip>} | f.selecter | whole objects refused | stored ones fail
+      body: {s: <args.f.?selector>} | {f: <input.other>} | f.app | whole objects refused | stored ones fail
+      body: {s: <args.f.?selector>} | {f: <input.?slip.orValue({"selector": 1})>} | f.selecter | whole objects refused | stored ones fail
       body: {s: <args.f[0].?selector>} | {f: [{app: <input.pod.name>}]} | f.0.app | new ones refused | stored ones fail
-      method: DELETE; query: {s: <args.f.?selector>} | {f: <input.other>} | f.app | accepted | stored ones fail
+      body: {s: <args.f[0].?selector>} | {f: [<input.slip>]} | f.0.selecter | whole objects refused | stored ones fail
+      body: {s: <has(args.f.selector)>} | <true ? {"f": input.slip} : {}> | f.selecter | whole objects refused | stored ones fail
+      method: DELETE; query: {s: <args.f.?selector>} | {f: <input.other>} | f.app | whole objects refused | stored ones fail
       method: GET; query: {s: <args.f.?selector>} | {f: {selecter: a}} | f.selecter | new ones refused | stored ones fail
       method: GET; query: {s: <args.?selector>}; output: args | {Selector: a} | Selector | new ones refused | stored ones fail
+      method: GET; query: {s: <args.?selector>}; output: args | {app: a} | app | new ones refused | stored ones fail
+      method: GET; query: {s: <args.f.?selector>} | {f: <input.pod>} | | accepted | stored ones run
       body: {s: <args.f.selector>} | {f: {selector: a, more: b}} | f.more | new ones refused | stored ones run
       body: {s: <args.text>}; output: {asked: <args>} | {text: a, label: b} | | accepted | stored ones run
       body: {s: <args.?note>}; output: args.label | {label: b} | | accepted | stored ones run
       body: {s: <args.?note>}; max_rate: 5; max_rate_per: team | {team: b} | | accepted | stored ones run
+      body: {s: <args.?details>} | {details: <input.pod>} | | accepted | stored ones run
+      body: [<args.p>, <args.p.?node>] | {p: <input.pod>} | | accepted | stored ones run
+      body: [<args.p.?node>] | {p: <{"node": input.pod.name}>} | | accepted | stored ones run
       method: DELETE; query: {s: <args.?grace>}; output: args.label | {label: b, grace: <input.?grace>} | | accepted | stored ones run
-      body: [<args.p.name>, <args.p.?id>, <args.p.?ipv6>, <args.p.?zone>] | {p: <input.pod>} | | accepted | stored ones run
       method: DELETE; query: {s: <args.p.name>} | {p: <input.pod>} | | accepted | stored ones run
-      body: [<args.p.name>, <args.p.?node>] | {p: <input.pod>} | | accepted | stored ones run
-      body: [<args.p.?node>] | {p: <input.pod>} | | accepted | stored ones run
-      method: DELETE; query: {s: <args.p.name>, g: <args.p.grace>, z: <args.p.?zone>} | {p: <input.pod>} | | accepted | stored ones run
-      method: DELETE; query: {s: <args.p.name>, n: <args.p.?ucode>} | {p: <input.pod>} | p.code | accepted | stored ones fail
+      body: [<args.p.name>, <args.p.?node>] | {p: <input.pod>} | | whole objects refused | stored ones run
+      body: [<args.p.name>, <args.p.?selector>] | {p: <input.mixed>} | | whole objects refused | stored ones run
+      method: DELETE; query: {s: <args.p.name>, z: <args.p.?zone>} | {p: <input.pod>} | p.uid | whole objects refused | stored ones fail
+      method: DELETE; query: {s: <args.p.name>, g: <args.p.?grace>} | {p: <input.pod>} | | whole objects refused | stored ones run
+      method: DELETE; query: {s: <args.p.name>, n: <args.p.?node>}; ignore_spare_args: true | {p: <input.pod>} | | accepted | stored ones run
+      method: DELETE; query: {s: <args.name>, n: <args.?node>}; ignore_spare_args: true | <input.pod> | | accepted | stored ones run
+      body: {s: <args.f.?selector>}; ignore_spare_args: true | {f: {app: a}} | f.app | new ones refused | stored ones fail
       method: GET; query: {s: <args.?name>}; output: args.names | {names: [a]} | | accepted | stored ones run
       """)
   void itIsFoundWhenItsRunbookIsAppliedOrRun(
@@ -78,7 +90,10 @@ class UnsentArgsTest {
 
     assertThat(problems("kind: tool\nname: t\n" + fields(request) + "\n---\n" + steps(args)))
         .hasSize(whenApplied.equals("accepted") ? 0 : 1)
-        .allMatch(problem -> problem.contains(message));
+        .allMatch(
+            problem ->
+                problem.contains(
+                    whenApplied.startsWith("whole") ? "from this whole object" : message));
     String refusal = refusal(tool, tool, args, Dialect.REVISED);
     if (whenRun.endsWith("fail")) {
       assertThat(refusal).contains(message);
@@ -103,22 +118,16 @@ class UnsentArgsTest {
         .contains("never sends");
   }
 
-  /** It looks just like a pod with a "code" and no "node", whose write must leave. */
-  @Test
-  @KnownBug("F63")
-  void aSlipAmongSeveralFieldsOfDataStopsAWrite() {
-    Tool scale = tool(fields("body: {n: <args.p.name>, s: <args.p.?selector>}"));
+  @ParameterizedTest
+  @CsvSource({
+    "'name: string, node: {type: string, default: null}', 0",
+    "'name: string, code: string', 1"
+  })
+  void declaredInputsThatAreAllSentMayBePassedWhole(String inputs, int problems) {
+    String tool = "kind: tool\nname: t\n" + fields("body: [<args.name>, <args.?node>]");
 
-    assertThat(refusal(scale, scale, "{p: <input.mixed>}", Dialect.REVISED)).isNotNull();
-  }
-
-  /** It looks just like a misspelt filter, without which a DELETE must not leave. */
-  @Test
-  @KnownBug("F63")
-  void aChanceLikenessStopsNoDeletion() {
-    Tool evict = tool(fields("method: DELETE; query: {s: <args.p.name>, n: <args.p.?node>}"));
-
-    assertThat(refusal(evict, evict, "{p: <input.pod>}", Dialect.REVISED)).isNull();
+    assertThat(problems(tool + "\n---\n" + steps("<input>") + "\ninputs: {" + inputs + "}"))
+        .hasSize(problems);
   }
 
   @Test

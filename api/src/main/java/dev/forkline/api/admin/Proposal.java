@@ -7,6 +7,7 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
+import dev.forkline.runbook.LostParameters;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
@@ -100,12 +101,14 @@ final class Proposal {
         (name, runbook) -> {
           Json source = runbook.current().source();
           var before = UnusedArgs.in(source, in::tool).stream().map(Mistake::at).toList();
-          for (Mistake mistake : UnusedArgs.in(source, this::tool)) {
-            if (!before.contains(mistake.at())) {
-              names.add(name);
-              lines.append(
-                  "\nrunbook %s, at %s: %s".formatted(name, mistake.at(), mistake.cause()));
-            }
+          var mistakes = new ArrayList<>(UnusedArgs.in(source, this::tool));
+          mistakes.removeIf(mistake -> before.contains(mistake.at()));
+          mistakes.addAll(LostParameters.in(source, in::tool, this::tool));
+          for (Mistake mistake : mistakes) {
+            names.add(name);
+            lines.append(
+                "\nrunbook %s, at %s: %s %s"
+                    .formatted(name, mistake.at(), mistake.cause(), mistake.fix()));
           }
         });
     if (!names.isEmpty()) {

@@ -14,6 +14,7 @@ final class RequestDigest {
           "deduplicates",
           "description",
           "fresh_for",
+          "ignore_spare_args",
           "max_burst",
           "max_concurrency",
           "max_rate",

@@ -76,7 +76,7 @@ public record Access(Variable variable, List<Hop> hops, Purpose purpose) {
     return usage;
   }
 
-  boolean isOptional() {
+  public boolean isOptional() {
     return hops.stream().anyMatch(Hop::optional);
   }
 

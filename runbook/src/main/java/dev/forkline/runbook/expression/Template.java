@@ -11,6 +11,7 @@ import dev.forkline.runbook.json.Usage;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A JSON value with expressions in it. */
 public sealed interface Template {
@@ -30,6 +31,11 @@ public sealed interface Template {
       case Members(var members) -> new Items(List.copyOf(members.values())).expressions();
       case Items(var items) -> items.stream().flatMap(item -> item.expressions().stream()).toList();
     };
+  }
+
+  /** Null unless it is one path, and nothing else. */
+  default @Nullable Access path() {
+    return this instanceof Value(var only) && only.isPath() ? only.accesses().getFirst() : null;
   }
 
   default Stream<Access> accesses() {

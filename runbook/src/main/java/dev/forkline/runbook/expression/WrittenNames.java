@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,53 @@ public final class WrittenNames {
         members.forEach((name, member) -> object.set(name, in(member)));
         yield object;
       }
+    };
+  }
+
+  /**
+   * Whether the value at this path may be an object with names that the template does not spell.
+   */
+  public static boolean comeWithData(Template template, List<String> path) {
+    List<String> rest = path.isEmpty() ? path : path.subList(1, path.size());
+    return switch (template) {
+      case Template.Literal _, Template.Text _ -> false;
+      case Template.Value(var expression) -> {
+        CelExpr tree = expression.tree();
+        yield tree == null || comeWithData(tree, path);
+      }
+      case Template.Items(var items) ->
+          !path.isEmpty() && items.stream().anyMatch(item -> comeWithData(item, rest));
+      case Template.Members(var members) -> {
+        Template member = path.isEmpty() ? null : members.get(path.getFirst());
+        yield member != null && comeWithData(member, rest);
+      }
+    };
+  }
+
+  private static boolean comeWithData(CelExpr node, List<String> path) {
+    List<String> rest = path.isEmpty() ? path : path.subList(1, path.size());
+    return switch (node.getKind()) {
+      case CONSTANT -> false;
+      case LIST ->
+          !path.isEmpty() && node.list().elements().stream().anyMatch(it -> comeWithData(it, rest));
+      case MAP ->
+          node.map().entries().stream()
+              .anyMatch(
+                  entry -> {
+                    CelConstant key = entry.key().constantOrDefault();
+                    return key.getKind() != CelConstant.Kind.STRING_VALUE
+                        || (!path.isEmpty()
+                            && key.stringValue().equals(path.getFirst())
+                            && comeWithData(entry.value(), rest));
+                  });
+      case CALL -> {
+        List<CelExpr> choices = choices(node.call()).toList();
+        yield choices.isEmpty()
+            || node.call().target().isPresent()
+            || choices.stream().anyMatch(choice -> comeWithData(choice, path));
+      }
+      case COMPREHENSION -> comeWithData(node.comprehension().result(), path);
+      case IDENT, SELECT, STRUCT, NOT_SET -> true;
     };
   }
 
