@@ -55,19 +55,24 @@ final class FiringRule {
 
   /** The same firing, if the notice has no news of it. */
   static Firing onResolved(Firing known, Request.AlertResolved notice, long now) {
-    Long endsAt = notice.endsAt();
-    Long startsAt = notice.startsAt();
-    boolean ofAnEarlierFiring =
-        endsAt != null
-            ? endsAt
-                < (comparable(known.startsAt(), known.firstHeardAt(), endsAt, now)
-                    ? known.startsAt()
-                    : known.firstHeardAt())
-            : startsAt != null && startsAt < Math.min(known.startsAt(), known.latestStartsAt());
-    long end = requireNonNullElse(endsAt, known.until());
-    return ofAnEarlierFiring || (known.hasEnded() && end <= known.until())
+    long end = requireNonNullElse(notice.endsAt(), known.until());
+    return isOfAnEarlierFiring(known, notice, now) || (known.hasEnded() && end <= known.until())
         ? known
         : known.endedAt(end, now);
+  }
+
+  private static boolean isOfAnEarlierFiring(Firing known, Request.AlertResolved notice, long now) {
+    Long startsAt = notice.startsAt();
+    Long endsAt = notice.endsAt();
+    if (endsAt == null) {
+      return startsAt != null && startsAt < Math.min(known.startsAt(), known.latestStartsAt());
+    }
+    if (startsAt != null && startsAt == known.latestStartsAt() && !known.hasEnded()) {
+      // A slow clock's firing can end before its span begins. Only the last end itself is a copy.
+      return endsAt == known.startsAt() - 1;
+    }
+    boolean believed = comparable(known.startsAt(), known.firstHeardAt(), endsAt, now);
+    return endsAt < (believed ? known.startsAt() : known.firstHeardAt());
   }
 
   private static @Nullable Long seenAt(Request.AlertFires notice, long now) {

@@ -119,6 +119,16 @@ class FiringsTest {
   }
 
   @Test
+  void aClockThatHasSteppedBackEndsItsOwnFiringAndLosesNoLaterOne() {
+    long slow = seenForFiveMinutesAndResolved() - 4 * MINUTE;
+    story.pass(MINUTE);
+    assertThat(fires(slow, null)).isEqualTo(Answer.PAGE);
+    resolves(slow, slow + MINUTE);
+
+    assertThat(fires(slow + 2 * MINUTE, null)).isEqualTo(Answer.PAGE);
+  }
+
+  @Test
   void aTimeThatCannotBeTheRulesIsNotBelieved() {
     fires(START, START * 1000);
     story.pass(1000);
