@@ -165,6 +165,7 @@ final class Parts {
       OlderSeeds.requireNone(network, config.coordinators());
     }
     Stores stores = own(Stores.open(data.stores(), retention(duties), this::expiryClock));
+    stores.tellAgesBy(clock::before);
     var shelf = new VolumeStore(own(Archive.keepingAll(data.shelf())));
 
     format = new ClusterFormat(data.format(), network);
@@ -373,6 +374,9 @@ final class Parts {
         var workers =
             WorkerClocks.of(shards.workers().wallClocks(), network.self(), network.peers());
         clock.witness(System.currentTimeMillis(), workers);
+      }
+      if (metadata.catalog().format() >= Formats.FOURTH) {
+        clock.voteWith(System::currentTimeMillis);
       }
       clock.align(Mesh.holdersIn(topology).size());
     }

@@ -46,23 +46,25 @@ final class Expiry {
   private final Tables tables;
   private final Database database;
   private final long now;
+  private final Ages ages;
   private long latestStartDropped = -1;
   private long passedFrom;
   private long firstPassed = Long.MAX_VALUE;
   private Key keysFrom = Keys.ALL_KEY_EXPIRIES;
   private Key firingsFrom = Keys.ALL_FIRING_EXPIRIES;
 
-  Expiry(Tables tables, long now) {
+  Expiry(Tables tables, long now, Ages ages) {
     this.tables = tables;
     this.database = tables.database;
     this.now = now;
+    this.ages = ages;
     passedFrom = tables.firstPassed;
   }
 
   void run(long historyMillis, long budgetBytes) throws RocksDBException {
     Marks before = tables.marks;
     long keepFrom = firstEndingWithin(budgetBytes);
-    inChunks(change -> dropHistories(change, now - historyMillis, keepFrom));
+    inChunks(change -> dropHistories(change, ages.before(now, historyMillis), keepFrom));
     inChunks(this::dropSettled);
     inChunks(this::dropIds);
     inChunks(this::dropPassed);
@@ -122,7 +124,9 @@ final class Expiry {
         continue; // Its id was used again.
       }
       if (ended.endedAt()
-          >= (number < keepFrom ? Math.max(endedBefore, now - GRACE_MILLIS) : endedBefore)) {
+          >= (number < keepFrom
+              ? Math.max(endedBefore, ages.before(now, GRACE_MILLIS))
+              : endedBefore)) {
         break;
       }
       if (!hasWrite(ended)) {
@@ -155,7 +159,7 @@ final class Expiry {
       if (ended == null) {
         continue;
       }
-      if (ended.endedAt() >= now - SKEW_MILLIS - Retention.ID_WINDOW.toMillis()) {
+      if (ended.endedAt() >= ages.before(now, SKEW_MILLIS + Retention.ID_WINDOW.toMillis())) {
         break;
       }
       dropRest(change, ended, number);
@@ -217,11 +221,12 @@ final class Expiry {
   }
 
   private boolean dropFirings(Change change) throws RocksDBException {
+    long over = Math.max(0, ages.before(now, Firing.KEPT_MILLIS) + Firing.KEPT_MILLIS);
     List<FiringDue> dues =
-        database.range(firingsFrom, Keys.ALL_FIRING_EXPIRIES.and(now), CHUNK, FiringDue.class);
+        database.range(firingsFrom, Keys.ALL_FIRING_EXPIRIES.and(over), CHUNK, FiringDue.class);
     for (FiringDue due : dues) {
       Firing firing = database.get(Keys.firing(due.alert()), Firing.class);
-      if (firing != null && firing.expiresAt() < now) {
+      if (firing != null && firing.expiresAt() < over) {
         change.delete(Keys.firing(due.alert()));
       }
       firingsFrom = Keys.firingExpiry(due.at(), due.alert());

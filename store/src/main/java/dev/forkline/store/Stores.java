@@ -34,6 +34,7 @@ public final class Stores implements AutoCloseable {
   private final ScheduledExecutorService expiry =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("store-expiry").daemon().factory());
+  private volatile Ages ages = Ages.STEADY;
   private volatile BooleanSupplier waived = () -> false;
 
   private Stores(Path directory, Retention retention, LongSupplier clock) throws IOException {
@@ -47,7 +48,7 @@ public final class Stores implements AutoCloseable {
    * Opens no shard yet.
    *
    * @param directory for working files, which no restart needs
-   * @param clock the cluster's steady clock. One that jumped ahead would expire ids and keys early.
+   * @param clock the cluster's. If it can jump ahead, see {@link #tellAgesBy}.
    */
   public static Stores open(Path directory, Retention retention, LongSupplier clock)
       throws IOException {
@@ -74,6 +75,11 @@ public final class Stores implements AutoCloseable {
     expiry.submit(() -> expire(false)).get();
   }
 
+  /** From now on, histories, ids and alerts are as old as this says. */
+  public void tellAgesBy(Ages judge) {
+    ages = judge;
+  }
+
   /** From now on, no history goes for want of space while this says so. */
   public void waiveBudgetWhile(BooleanSupplier condition) {
     waived = condition;
@@ -93,7 +99,8 @@ public final class Stores implements AutoCloseable {
         (store, bytes) -> {
           if (!onlyOverBudget || bytes > most) {
             attempt(
-                store, () -> store.expire(clock.getAsLong(), retention.history().toMillis(), most));
+                store,
+                () -> store.expire(clock.getAsLong(), ages, retention.history().toMillis(), most));
           }
         });
   }

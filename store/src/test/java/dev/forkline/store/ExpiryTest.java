@@ -155,6 +155,23 @@ class ExpiryTest extends StoreFixture {
   }
 
   @Test
+  void aJumpOfTheClockAgesNoHistoryNoIdAndNoFiring() throws Exception {
+    var ended = Facts.of("ended", 1);
+    ended.run(store, Json.NULL, HOUR);
+    var firing = new Firing(ended.key(), 0, 0, 0, 0, HOUR, null);
+    store.apply(new Batch(List.of(new Fact.FiringChanged(firing))));
+    stores.tellAgesBy((now, millis) -> now - millis - 1000 * DAY);
+
+    expireAt(1006 * DAY);
+    assertThat(store.submission(ended.key())).isNotNull();
+    assertThat(store.firing(ended.key())).isEqualTo(firing);
+
+    expireAt(1032 * DAY);
+    assertThat(store.progress(ended.key())).isNull();
+    assertThat(store.firing(ended.key())).isNull();
+  }
+
+  @Test
   void aWorkflowStaysWhileItHasAWriteAndHoldsUpNoOther() throws Exception {
     var noticing = Facts.of("noticing", 1);
     var later = Facts.of("later", 2);
@@ -177,11 +194,11 @@ class ExpiryTest extends StoreFixture {
   void aHistoryThatWasPassedOverGoesOnceItsWriteHasThoughItsIdStays() {
     var noticing = Facts.of("noticing", 1);
     WriteId id = endWithANotice(noticing);
-    store.expire(3 * HOUR, HOUR, Long.MAX_VALUE);
+    store.expire(3 * HOUR, Ages.STEADY, HOUR, Long.MAX_VALUE);
     assertThat(store.submission(noticing.key())).isNotNull();
 
     store.apply(new Batch(List.of(new Fact.WriteForgotten(id))));
-    store.expire(3 * HOUR, HOUR, Long.MAX_VALUE);
+    store.expire(3 * HOUR, Ages.STEADY, HOUR, Long.MAX_VALUE);
 
     assertThat(store.submission(noticing.key())).isNull();
     assertThat(store.progress(noticing.key())).isNotNull();

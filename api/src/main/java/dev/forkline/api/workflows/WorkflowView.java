@@ -79,6 +79,7 @@ record WorkflowView(
     Phase.Ended ended = progress.phase() instanceof Phase.Ended end ? end : null;
     Json output = ended == null ? null : ended.output();
     int leftOut = steps == null ? 0 : progress.committed() - steps.size();
+    long lead = submission.leadMillis();
     return new WorkflowView(
         submission.key().id(),
         submission.key().namespace(),
@@ -87,8 +88,10 @@ record WorkflowView(
         submission.mode(),
         submission.priority(),
         submission.dryRun() ? true : null,
-        Instant.ofEpochMilli(submission.startedAt()),
-        submission.preparedAt() == null ? null : Instant.ofEpochMilli(submission.preparedAt()),
+        Instant.ofEpochMilli(submission.startedAt() - lead),
+        submission.preparedAt() == null
+            ? null
+            : Instant.ofEpochMilli(submission.preparedAt() - lead),
         submission.by(),
         submission.resumedFrom(),
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
@@ -97,7 +100,7 @@ record WorkflowView(
         WaitingView.of(progress.phase()),
         DoubtView.of(found, neededBySharers),
         Cancelled.of(progress.stop()),
-        ended == null ? null : Instant.ofEpochMilli(ended.at()),
+        ended == null ? null : Instant.ofEpochMilli(ended.at() - lead),
         ended == null ? null : ended.error(),
         submission.input(),
         leftOut == 0 ? null : Integer.valueOf(leftOut),

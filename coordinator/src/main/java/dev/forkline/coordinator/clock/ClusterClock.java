@@ -1,5 +1,9 @@
 package dev.forkline.coordinator.clock;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Epoch milliseconds that do not follow this machine's wall clock. The wall clock is read once, at
- * the start; from then on time is monotonic, and is drawn towards the peers' median.
+ * Epoch milliseconds that no one machine's wall clock can move. Time is monotonic, and is drawn
+ * towards the peers' median. It jumps forward to the wall clocks of a majority, since all nodes may
+ * have slept, and never follows them back.
  *
  * <p>A node that starts takes the time of the running cluster. When all start together, they take
  * the median of their wall clocks. Either way, a minority of wrong clocks changes nothing. If too
@@ -48,13 +54,20 @@ public final class ClusterClock {
   /** How long a start waits for a majority that agrees, before it settles for those it has. */
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** How long decisions wait to hear whether the others' wall clocks have jumped too. */
+  private static final long VOTE_MILLIS = 500;
+
   /** Readings kept of each peer. A delayed one looks slow, so the fastest of them counts. */
   private static final int READINGS = 16;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
 
   /** One coordinator's clock, as it tells the others. */
-  public record Reading(long millis, boolean agreed) {}
+  public record Reading(
+      long millis,
+      boolean agreed,
+      @Since(Formats.FOURTH) @Nullable Long wallMillis,
+      @Since(Formats.FOURTH) @Nullable Jumps jumps) {}
 
   private record Offsets(Deque<Long> recent, boolean agreed) {}
 
@@ -72,6 +85,14 @@ public final class ClusterClock {
   private volatile @Nullable String tie;
 
   private volatile long standsAt = Long.MIN_VALUE;
+
+  /** Null until the cluster's format lets nodes tell each other their wall clocks. */
+  private volatile @Nullable WallVotes walls;
+
+  private volatile Jumps jumps = Jumps.NONE;
+  private volatile long leadOverWalls;
+  private volatile CompletableFuture<Boolean> vote = CompletableFuture.completedFuture(false);
+  private int holders = Integer.MAX_VALUE;
 
   public ClusterClock(long wallMillis, LongSupplier monotonicMillis) {
     this.monotonicMillis = monotonicMillis;
@@ -112,10 +133,55 @@ public final class ClusterClock {
   }
 
   public synchronized Reading read() {
-    return new Reading(clusterMillis(), agreed);
+    WallVotes votes = walls;
+    return new Reading(
+        clusterMillis(),
+        agreed,
+        votes == null ? null : Long.valueOf(monotonicMillis.getAsLong() + votes.own()),
+        jumps.spans().isEmpty() ? null : jumps);
+  }
+
+  /** From now on, this machine's wall clock has a vote. */
+  public synchronized void voteWith(LongSupplier wallMillis) {
+    if (walls == null) {
+      walls = new WallVotes(wallMillis, monotonicMillis);
+    }
+  }
+
+  /**
+   * Call it before deciding anything by this clock. If this machine's wall clock has just jumped,
+   * it waits a moment to hear whether most have.
+   */
+  public void settle() {
+    WallVotes votes = walls;
+    if (votes != null && votes.ownHasJumped()) {
+      followWalls();
+    }
+    var _ = vote.join();
+  }
+
+  /** How far this clock is ahead of most wall clocks, in whole seconds, if they have gone back. */
+  public long leadOverWallsMillis() {
+    return leadOverWalls;
+  }
+
+  /** The time since which so much has passed, leaving out the jumps. */
+  public long before(long now, long millis) {
+    return jumps.before(now, millis);
+  }
+
+  Jumps jumps() {
+    return jumps;
+  }
+
+  synchronized void recall(Jumps saved) {
+    jumps = jumps.and(saved);
   }
 
   public synchronized void heard(String peer, Reading reading) {
+    if (reading.agreed() && reading.jumps() != null) {
+      jumps = jumps.and(reading.jumps());
+    }
     Offsets offsets = peers.get(peer);
     if (offsets == null || offsets.agreed() != reading.agreed()) {
       offsets = new Offsets(new ArrayDeque<>(), reading.agreed());
@@ -127,6 +193,12 @@ public final class ClusterClock {
     offsets.recent().add(reading.millis() - monotonicMillis.getAsLong());
     if (agreed && offsets.recent().getLast() - offset > MAX_LAG_MILLIS) {
       catchUp(); // This machine may have been suspended, so the next pulse is too late.
+    }
+    if (walls != null) {
+      walls.heard(peer, reading);
+      if (!vote.isDone()) {
+        followWalls();
+      }
     }
   }
 
@@ -146,6 +218,10 @@ public final class ClusterClock {
           }
         });
     long median = medianWithOwn(latest);
+    Long wall = walls == null ? null : walls.offsetOfMost(voters());
+    if (wall != null && wall - median > WallVotes.TOLERANCE_MILLIS) {
+      return; // This node has only jumped first.
+    }
     if (offset - median > CLOSE_MILLIS) {
       standsAt = now();
       offset = median;
@@ -154,6 +230,9 @@ public final class ClusterClock {
 
   public synchronized void forget(String peer) {
     peers.remove(peer);
+    if (walls != null) {
+      walls.forget(peer);
+    }
   }
 
   /** Takes a time that the cluster had reached before this start. */
@@ -181,6 +260,7 @@ public final class ClusterClock {
    * @param coordinators how many hold replicas, and so are worth waiting for
    */
   public synchronized void align(int coordinators) {
+    holders = coordinators;
     List<Long> running = offsets(true);
     if (agreed) {
       catchUp();
@@ -189,6 +269,44 @@ public final class ClusterClock {
     } else {
       agreeOn(sorted(running).get(running.size() / 2));
     }
+    followWalls();
+  }
+
+  private synchronized void followWalls() {
+    WallVotes votes = walls;
+    if (votes == null) {
+      return;
+    }
+    if (votes.ownHasJumped() && vote.isDone()) {
+      vote = new CompletableFuture<Boolean>().completeOnTimeout(false, VOTE_MILLIS, MILLISECONDS);
+    }
+    votes.readOwn();
+    Long wall = agreed ? votes.offsetOfMost(voters()) : null;
+    if (wall != null && wall - offset > WallVotes.TOLERANCE_MILLIS) {
+      jumpTo(wall);
+    }
+    if (votes.own() - offset <= WallVotes.TOLERANCE_MILLIS) {
+      vote.complete(true);
+    }
+    Long lead = agreed ? votes.leadOverMost(offset, voters()) : null;
+    if (lead != null) {
+      leadOverWalls = lead > WallVotes.TOLERANCE_MILLIS ? Math.round(lead / 1000.0) * 1000 : 0;
+    }
+  }
+
+  private void jumpTo(long wall) {
+    // If only this machine has slept, the cluster has lived through that time.
+    long lived = offsets(true).stream().reduce(offset, Math::max);
+    long at = monotonicMillis.getAsLong();
+    if (wall - lived > WallVotes.TOLERANCE_MILLIS) {
+      jumps = jumps.and(new Jumps(List.of(new Jumps.Span(at + lived, at + wall))));
+    }
+    LOG.warn("Most wall clocks are {} ms ahead, so the time jumps to them.", wall - offset);
+    offset = wall;
+  }
+
+  private int voters() {
+    return Math.max(holders, peers.size() + 1);
   }
 
   private void startTogether(int coordinators) {
@@ -256,6 +374,7 @@ public final class ClusterClock {
     if (Math.abs(theirs - offset) > NEAR_MILLIS) {
       offset = theirs;
     }
+    jumps = jumps.until(clusterMillis() + WallVotes.TOLERANCE_MILLIS);
     agreed = true;
   }
 

@@ -10,7 +10,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the agreed time across restarts, so that a wall clock which went back can be told. */
+/**
+ * Keeps the agreed time across restarts, so that a wall clock which went back can be told, and its
+ * jumps in a file beside it.
+ */
 public final class TimeFile implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TimeFile.class);
   private static final long LOOK_MILLIS = 500;
@@ -20,11 +23,16 @@ public final class TimeFile implements AutoCloseable {
   private final Path file;
   private final ScheduledExecutorService thread = Threads.pool("time", 1);
   private long dueAt;
+  private Jumps savedJumps = Jumps.NONE;
 
   public TimeFile(ClusterClock clock, Path file) {
     this.clock = clock;
     this.file = file;
     try {
+      Jumps jumps = Sealed.read(jumpsFile(), Jumps.class);
+      if (jumps != null) {
+        clock.recall(jumps);
+      }
       Long saved = Sealed.read(file, Long.class);
       if (saved != null) {
         clock.recall(saved);
@@ -35,10 +43,19 @@ public final class TimeFile implements AutoCloseable {
     thread.scheduleWithFixedDelay(this::saveIfDue, LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
   }
 
+  private Path jumpsFile() {
+    return file.resolveSibling(file.getFileName() + "-jumps");
+  }
+
   private void saveIfDue() {
     if (clock.isAgreed() && clock.now() >= dueAt) {
       dueAt = clock.now() + SAVE_MILLIS;
       try {
+        Jumps jumps = clock.jumps();
+        if (!jumps.equals(savedJumps)) {
+          Sealed.write(jumpsFile(), jumps);
+          savedJumps = jumps;
+        }
         Sealed.write(file, clock.now());
       } catch (IOException e) {
         LOG.debug("Could not save the time", e); // An older one is still true.

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * busy, or is loading its workflows, holds up no other.
  */
 final class Loop {
+  private static final long LONGEST_SLEEP_MILLIS = 1_000;
+
   /** After this many, the leader gets to cut a batch and other leaders get the thread. */
   private static final int TASKS_PER_TURN = 256;
 
@@ -48,7 +50,9 @@ final class Loop {
   }
 
   /** From within a turn: makes sure of another by this time. */
-  void wakeBy(long at, long now) {
+  void wakeBy(long due, long now) {
+    // The alarm runs on this machine's clock, and would miss a jump of the cluster's.
+    long at = due == Pace.NEVER ? due : Math.min(due, now + LONGEST_SLEEP_MILLIS);
     if (at < alarmAt) {
       if (alarm != null) {
         alarm.cancel(false);

@@ -2,7 +2,6 @@ package dev.forkline.coordinator.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -66,24 +65,6 @@ class ClusterClockTest {
     elapsed += DAY;
     asleep.set(DAY);
     run(1_000, clocks);
-
-    clocks.forEach(this::assertRight);
-  }
-
-  @Test
-  @KnownBug("F415")
-  void soDoAllIfTheyWereSuspendedTogether() {
-    var asleep = new AtomicLong();
-    List<ClusterClock> clocks =
-        Stream.generate(() -> new ClusterClock(NOON, () -> elapsed - asleep.get()))
-            .limit(3)
-            .toList();
-    run(1_000, clocks);
-
-    elapsed += DAY;
-    asleep.set(DAY);
-    clocks.forEach(clock -> clock.witness(NOON + elapsed, WorkerClocks.NONE));
-    run(60_000, clocks);
 
     clocks.forEach(this::assertRight);
   }

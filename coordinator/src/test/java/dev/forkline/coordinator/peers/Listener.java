@@ -31,7 +31,7 @@ public final class Listener implements AutoCloseable {
   /** From the one process on {@code host}, whose disk names {@code cluster}. */
   public void hears(String id, String host, @Nullable String cluster, boolean agreed) {
     Link link = links.computeIfAbsent(host, _ -> open(peer(id, host)));
-    var reading = new ClusterClock.Reading(0, agreed);
+    var reading = new ClusterClock.Reading(0, agreed, null, null);
     mesh.received(
         link,
         Codec.encode(

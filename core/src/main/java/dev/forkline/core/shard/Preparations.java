@@ -99,7 +99,8 @@ final class Preparations {
 
   private Submission unlogged(WorkflowKey key, String runbook, Program program, Json in, long at) {
     return Submission.unlogged(key, context.nextName(), runbook, program, in, Mode.PARALLEL, at)
-        .withRules(context.newestRules());
+        .withRules(context.newestRules())
+        .ledBy(context.node.clockLeadMillis().getAsLong());
   }
 
   private void review(Name name, Preparation preparation) {

@@ -181,7 +181,10 @@ final class Requests {
     boolean cleared = submit.possibleRepeat() == null;
     if (inherit == null) {
       runs.start(
-          submission,
+          submission.ledBy(
+              prepared == null
+                  ? context.node.clockLeadMillis().getAsLong()
+                  : prepared.submission().leadMillis()),
           program,
           request,
           List.of(),

@@ -9,6 +9,7 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.sharing.Commons;
 import dev.forkline.core.speculation.Planner;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commons null on a node that shares no reads
  * @param post queues an event for this leader, from any thread, and never delivers it re-entrantly
+ * @param clockLeadMillis how far the cluster's time, which never goes back, is past the time of day
  */
 public record Surroundings(
     Catalog catalog,
@@ -27,7 +29,8 @@ public record Surroundings(
     @Nullable Commons commons,
     Consumer<Event> post,
     Suspects suspects,
-    ProgramRoom programs) {
+    ProgramRoom programs,
+    LongSupplier clockLeadMillis) {
   /** A node with room for any definitions. */
   public Surroundings(
       Catalog catalog,
@@ -49,7 +52,8 @@ public record Surroundings(
         commons,
         post,
         suspects,
-        ProgramRoom.BOUNDLESS);
+        ProgramRoom.BOUNDLESS,
+        () -> 0);
   }
 
   /** A node on which work takes no time. */
@@ -77,12 +81,38 @@ public record Surroundings(
 
   public Surroundings sharingThrough(Commons others) {
     return new Surroundings(
-        catalog, workers, admission, gate, planner, timeshare, others, post, suspects, programs);
+        catalog,
+        workers,
+        admission,
+        gate,
+        planner,
+        timeshare,
+        others,
+        post,
+        suspects,
+        programs,
+        clockLeadMillis);
   }
 
   /** A node that parks the workflows which make its leaders throw. */
   public Surroundings suspecting(Suspects known) {
     return new Surroundings(
-        catalog, workers, admission, gate, planner, timeshare, commons, post, known, programs);
+        catalog,
+        workers,
+        admission,
+        gate,
+        planner,
+        timeshare,
+        commons,
+        post,
+        known,
+        programs,
+        clockLeadMillis);
+  }
+
+  public Surroundings leadingWallClocksBy(LongSupplier millis) {
+    return new Surroundings(
+        catalog, workers, admission, gate, planner, timeshare, commons, post, suspects, programs,
+        millis);
   }
 }

@@ -46,7 +46,9 @@ public record Firing(
   public static final long RESOLVED = Long.MIN_VALUE;
 
   private static final long DAY_MILLIS = 24 * 60 * 60 * 1000L;
-  private static final int KEPT_DAYS = 30;
+
+  /** How long it is remembered after it was last heard of, at the least. */
+  public static final long KEPT_MILLIS = 30 * DAY_MILLIS;
 
   public Firing(
       WorkflowKey alert,
@@ -101,7 +103,7 @@ public record Firing(
 
   /** When a store may drop it. It moves once a day, however often the alert is repeated. */
   public long expiresAt() {
-    return (lastHeardAt / DAY_MILLIS + 1 + KEPT_DAYS) * DAY_MILLIS;
+    return (lastHeardAt / DAY_MILLIS + 1) * DAY_MILLIS + KEPT_MILLIS;
   }
 
   public Firing withWorkflows(@Nullable Response last, @Nullable String next) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param traceParent the W3C trace context that its calls carry
  * @param ticket that of the request which started it
  * @param preparedAt when the preparation began that it has adopted, if any
- * @param origin set in a resumed workflow
+ * @param origin set in a resumed workflow, and if the cluster's time was past the time of day
  * @param rules numbers the meaning that its expressions have; null for that of the first two
  *     formats
  */
@@ -37,7 +37,7 @@ public record Submission(
     @Since(Formats.THIRD) @Nullable Origin origin,
     @Since(Formats.THIRD) @Nullable Integer rules) {
 
-  /** The id and the time that the expressions of a resumed workflow's first run saw. */
+  /** The id and the time that expressions see. In a resumed workflow, they are its first run's. */
   @Since(Formats.THIRD)
   public record Origin(String id, long at) {}
 
@@ -69,9 +69,19 @@ public record Submission(
         null);
   }
 
-  /** What expressions see as {@code workflow.started_at}. */
+  /** What expressions see as {@code workflow.started_at}, unless it has an origin. */
   public long pinnedAt() {
     return preparedAt == null ? startedAt : preparedAt;
+  }
+
+  /** How far its times are past the time of day, as far as that is known. */
+  public long leadMillis() {
+    return origin == null || resumedFrom != null ? 0 : pinnedAt() - origin.at();
+  }
+
+  /** As it is on a clock that is so far past the time of day, which its queries must ask about. */
+  public Submission ledBy(long millis) {
+    return millis == 0 ? this : withOrigin(new Origin(key.id(), pinnedAt() - millis));
   }
 
   /** Whether a call that was sent at this time was its preparation's. */
@@ -96,6 +106,26 @@ public record Submission(
         priority,
         preparedAt,
         origin,
+        rules);
+  }
+
+  private Submission withOrigin(Origin seen) {
+    return new Submission(
+        key,
+        nonce,
+        runbook,
+        program,
+        input,
+        mode,
+        dryRun,
+        startedAt,
+        by,
+        traceParent,
+        resumedFrom,
+        ticket,
+        priority,
+        preparedAt,
+        seen,
         rules);
   }
 

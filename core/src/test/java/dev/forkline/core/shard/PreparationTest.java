@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreparationTest {
   private static final String INPUT = "{'service':'cart'}";
@@ -51,6 +53,26 @@ class PreparationTest {
   private static Request.Prepare pending(long dueInMillis) {
     return new Request.Prepare(
         Story.key("pending"), "story", Story.json(INPUT), Mode.SPECULATIVE, LABELS, dueInMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queriesAskAboutTheTimeOfDayThoughTheClustersTimeIsPastIt(boolean prepared) {
+    Story story = story(CHAIN);
+    story.clockLead = 600_000;
+    if (prepared) {
+      story.ask(preparation("a"));
+      story.reply("culprit", "{'name':'db'}");
+    }
+    Submission submission = submit(story);
+    if (!prepared) {
+      story.reply("culprit", "{'name':'db'}");
+    }
+    story.clockLead = 0;
+    story.failOver();
+
+    assertThat(String.valueOf(story.get("a").steps().getFirst().args()))
+        .contains(Instant.ofEpochMilli(submission.pinnedAt() - 600_000).toString());
   }
 
   private static Story afterBothReads(Request.Prepare preparation) {

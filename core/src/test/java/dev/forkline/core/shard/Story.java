@@ -86,6 +86,10 @@ final class Story {
   final Map<Long, Reply> answers = new HashMap<>();
   final Stage stage;
   final Permits permits = new Permits();
+
+  /** How far the cluster's time is past the time of day. */
+  long clockLead;
+
   final StoryTime time = new StoryTime();
 
   /** The node's, so it outlasts each leader. */
@@ -151,7 +155,7 @@ final class Story {
 
   private Leader newLeader() {
     var node = new Surroundings(stage, stage, stage, permits, stage, time, posted::add);
-    node = node.sharingThrough(commons).suspecting(suspects);
+    node = node.sharingThrough(commons).suspecting(suspects).leadingWallClocksBy(() -> clockLead);
     return new Leader(new Seat(0, 1, ++term, skewMillis), store, node, now);
   }
 

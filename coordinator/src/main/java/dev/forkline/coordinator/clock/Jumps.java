@@ -1,0 +1,65 @@
+package dev.forkline.coordinator.clock;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The stretches that the cluster's time has skipped to follow its wall clocks. Those may have been
+ * wrong, so no record grows older by them. Nodes tell each other all that they know of.
+ *
+ * @param spans in order, and apart from each other
+ */
+@Since(Formats.FOURTH)
+public record Jumps(List<Span> spans) {
+  static final Jumps NONE = new Jumps(List.of());
+
+  /** Beyond this, the oldest are taken for one, which only keeps records for longer. */
+  private static final int KEPT = 32;
+
+  @Since(Formats.FOURTH)
+  public record Span(long from, long to) {}
+
+  Jumps and(Jumps others) {
+    if (others.spans.isEmpty() || others.equals(this)) {
+      return this;
+    }
+    var all = new ArrayList<Span>();
+    Stream.concat(spans.stream(), others.spans.stream())
+        .sorted(Comparator.comparingLong(Span::from))
+        .forEach(
+            next -> {
+              Span last =
+                  !all.isEmpty() && all.getLast().to() >= next.from() ? all.removeLast() : next;
+              all.add(new Span(last.from(), Math.max(last.to(), next.to())));
+            });
+    while (all.size() > KEPT) {
+      Span first = all.removeFirst();
+      all.set(0, new Span(first.from(), all.getFirst().to()));
+    }
+    return new Jumps(List.copyOf(all));
+  }
+
+  /** Without those that a restart has undone, by going back to this time. */
+  Jumps until(long now) {
+    return new Jumps(spans.stream().filter(span -> span.to() <= now).toList());
+  }
+
+  /** The time since which so much has passed, leaving out the jumps. */
+  long before(long now, long millis) {
+    long time = now;
+    long left = millis;
+    for (Span span : spans.reversed()) {
+      long passed = Math.max(0, time - span.to());
+      if (passed >= left) {
+        break;
+      }
+      left -= passed;
+      time = Math.min(time, span.from());
+    }
+    return time - left;
+  }
+}
