@@ -21,8 +21,10 @@ None was timed. Choosing a tool costs two more map look-ups, and a cache look-up
 
 - **Where the record lives.** On the kept versions it would have gone after 20 edits, or with a deletion, and a workflow would have gone back to a request that had been mended.
   `RetiredRunbooks` is apart from those, holds each former tool once, and has its own bound. Past that, a workflow makes the request with which it began, which also stood beside its runbook.
-- **A `url` is half address and half request.** `url: /shop/pods` can become `url: /` with a `path`, and the old request under the new `url` would then be `DELETE /`. So if the request has changed,
-  only the scheme, host and port are current. If it has not, the whole `url` is, since that is a mend.
+- **A `url` is half address and half request.** `url: /shop/pods` can become `url: /` with a `path`, and the old request under the new `url` would then be `DELETE /`. So only the scheme, host and port are current.
+  The first rule took a change of the `url` alone for a mend. A tester then changed `/scale/by` to `/scale/to` with its runbook, and an old workflow scaled to 1. Now the new path reaches an older version only if the
+  current one passes the same `args`, which shows that the path is meant for them. That needs the older version's text, so it ends with the 20 that are kept.
+- **`max_rate_per`** names an argument that the old steps still pass, so it counts as used. The limits are the current ones.
 - **Headers** can pick an operation (`X-Amz-Target`) or a tenant. Only credentials are current. A key written out in another header than `Authorization` stays old, and fails aloud.
 - **Declarations** such as `deduplicates` may be true only of the new request, which may carry the key in its body. With a changed request, only what both definitions declare counts.
 - **A field that is added later** is part of the request unless `RequestShape` lists it, which is the safe side.
@@ -31,6 +33,6 @@ None was timed. Choosing a tool costs two more map look-ups, and a cache look-up
 ## What cannot be told apart
 
 A tool that is put by itself is a mend, or the first half of a change made by hand. It is taken for a mend. It is refused if it would drop an argument that a caller passes, or a parameter that it has always sent.
-A `url` whose path alone changes is a mend too, even if the new runbook passes what the path used to say.
+A new host is the same server moved, or another vendor's. It is taken for a move, so another vendor needs a tool of another name.
 
 `Ties`, `Undo`, `Rollout`, `ProgramSize` and `allow_unused_args` are gone.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tools and runbooks that change together. */
@@ -47,6 +48,19 @@ class ApplyTest {
     assertThat(pathOfApproved("apply-new")).isEqualTo("/all");
     assertThat(answer.at("/tools/0/version").asInt()).isEqualTo(3);
     assertThat(answer.at("/older/0/runbook").asText()).isEqualTo("clean");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"apply-by, 7, /scale/by", "apply-to, 1, /scale/to"})
+  void aNewPathInAUrlIsTakenOnlyIfTheNewVersionSendsItTheSame(String id, int count, String path) {
+    String scale = "{'kind': 'tool', 'name': 'evict', 'effect': 'write', 'url': '%s'}";
+    apply(runbook("{'n': 1}"), scale.formatted(rig.tools.url("/scale/by"))).expect(200);
+    in.run(id, "clean");
+
+    String next = runbook("{'n': " + count + "}").replace("Sure?", "Really?");
+    apply(next, scale.formatted(rig.tools.url("/scale/to"))).expect(200);
+
+    assertThat(pathOfApproved(id)).isEqualTo(path);
   }
 
   @Test

@@ -347,7 +347,7 @@ class ClientCommandsTest {
 
     client("run", "-n", "keeps", "tidy");
     assertThat(client("apply", "-n", "keeps", Files.writeString(file, files.formatted("c"))).err())
-        .contains("runbook tidy keep their old requests to purge. Their number is 1.");
+        .contains("runbook tidy may keep their old requests to purge. Their number is 1.");
   }
 
   private static Result applyInItsNamespace(String text) throws IOException {

@@ -7,10 +7,12 @@ import com.google.common.cache.CacheBuilder;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,7 +21,10 @@ import java.util.stream.Stream;
  * older version of a runbook keeps that part, while the rest follows the tool's current definition.
  */
 public final class RequestShape {
-  /** Where calls go, as whom, how many and for how long, and what is declared of the server. */
+  /**
+   * Which server gets the calls, as whom, how many and for how long, and what is declared of the
+   * server.
+   */
   private static final List<String> CURRENT =
       List.of(
           "description",
@@ -65,8 +70,33 @@ public final class RequestShape {
         .computeIfAbsent(List.of(older.digest(), current.digest()), _ -> join(older, current));
   }
 
+  /**
+   * The older definition with the path and query of the current {@code url}, if that is the only
+   * change of its request, and else as it is. It is for a runbook that {@link #callsAlike}.
+   */
+  public static Tool withMendedUrl(Tool older, Tool current) {
+    ObjectNode moved = source(older).put("url", originOf(older.url()) + restOf(current.url()));
+    Tool mended = Tool.of(KeyOrder.ofDefinition(moved));
+    return requestOf(mended).equals(requestOf(current)) ? mended : older;
+  }
+
+  /** Whether a runbook's current version writes every call of a tool that an older one does. */
+  public static boolean callsAlike(Json older, Json current, String tool) {
+    return callsOf(current, tool).containsAll(callsOf(older, tool));
+  }
+
+  private static Set<List<JsonNode>> callsOf(Json runbook, String tool) {
+    return UnusedArgs.callsOf(runbook, new ArrayList<>()).stream()
+        .map(Field::node)
+        .filter(call -> call.path("tool").asText().equals(tool))
+        .map(call -> List.of(call.path("for_each"), call.path("args")))
+        .collect(Collectors.toSet());
+  }
+
   private static Tool join(Tool older, Tool current) {
-    if (!differs(older, current)) {
+    boolean bucketMoved =
+        older.maxRatePer() != null && !older.maxRatePer().equals(current.maxRatePer());
+    if (!differs(older, current) && !bucketMoved) {
       return current;
     }
     ObjectNode old = source(older);
@@ -77,9 +107,12 @@ public final class RequestShape {
       joined.set("headers", headers);
     }
     keepFromGuessing(old.path("never_guess"), joined);
+    joined.put("url", originOf(current.url()) + restOf(older.url()));
+    if (bucketMoved) {
+      // Its steps still pass that argument. The gate goes by the catalog's limits all the same.
+      joined.setAll(source(older).retain("max_rate", "max_rate_per"));
+    }
     if (!requestOf(older).equals(requestOf(current))) {
-      // The path and query of a url may have moved into the fields that have changed, or back.
-      joined.put("url", originOf(current.url()) + restOf(older.url()));
       declareOnlyWhatBothDo(older, current, joined);
     }
     Json source = KeyOrder.ofDefinition(joined);
@@ -163,7 +196,7 @@ public final class RequestShape {
 
   private static ObjectNode withoutCurrent(Tool tool) {
     ObjectNode shape = source(tool).remove(CURRENT);
-    shape.remove("effect");
+    shape.put("url", restOf(tool.url())).remove("effect");
     shape
         .withObjectProperty("headers")
         .properties()

@@ -13,8 +13,9 @@ class RequestShapeTest {
       quoteCharacter = '`',
       textBlock =
           """
-          url: 'http://a/x', timeout: 1s | url: 'http://b/y', max_rate: 2 | url: 'http://b/y', max_rate: 2
-          url: 'http://a/x', output: body.a | url: 'http://b/y', output: body.b | url: 'http://b/y', output: body.a
+          url: 'http://a/x', timeout: 1s | url: 'http://b/y', max_rate: 2 | url: 'http://b/x', max_rate: 2
+          url: 'http://a', max_rate: 5, max_rate_per: room | url: 'http://a', timeout: 1s | url: 'http://a', timeout: 1s, max_rate: 5, max_rate_per: room
+          url: 'http://a/x', output: body.a | url: 'http://b/y', output: body.b | url: 'http://b/x', output: body.a
           url: 'http://a', query: {s: Failed} | url: 'http://a', query: {s: '${{ args.?s }}'}, timeout: 2s | url: 'http://a', query: {s: Failed}, timeout: 2s
           url: 'http://a/shop/pods?s=1' | url: 'https://b:8', path: '/${{ args.ns }}/pods' | url: 'https://b:8/shop/pods?s=1'
           url: 'http://a', headers: {X-Tenant: shop, X-Key: '${{ secrets.A }}'} | url: 'http://a', headers: {X-Tenant: '${{ args.?t }}', Authorization: new} | url: 'http://a', headers: {X-Tenant: shop, Authorization: new}

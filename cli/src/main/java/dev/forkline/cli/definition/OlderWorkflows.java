@@ -25,7 +25,7 @@ record OlderWorkflows(Cluster cluster, Request namespace, Terminal terminal) {
       String tools =
           older.path("tools").valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
       terminal.note(
-          "Open workflows of older versions of runbook %s keep their old requests to %s. Their number is %s."
+          "Open workflows of older versions of runbook %s may keep their old requests to %s. Their number is %s."
               .formatted(older.path("runbook").asText(), tools, count));
     }
   }
