@@ -39,6 +39,8 @@ output: >
       .sortBy(c, json.encode(c.state.terminated.?finishedAt.orValue(null)))
       + pod.?spec.?containers.orValue([]))[?0].?name
   })
+# The pods that failed last time are no hint of those that have failed now.
+never_guess: {output: true}
 ---
 kind: tool
 name: pod-errors
