@@ -3,6 +3,7 @@ package dev.forkline.e2e.integration;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.forkline.e2e.integration.Stub.Answer;
 import dev.forkline.e2e.integration.Stub.Call;
 import java.time.Instant;
@@ -66,12 +67,10 @@ final class StandIns {
     } else if (openAlerts.add(key)) {
       pages.add(key);
     }
+    ObjectNode reply = Site.json("{'status': 'success', 'message': 'Event processed'}").deepCopy();
     return fault != 0
         ? new Answer(fault, "Internal Server Error")
-        : Answer.json(
-            202,
-            "{'status': 'success', 'message': 'Event processed', 'dedup_key': '%s'}"
-                .formatted(key));
+        : new Answer(202, reply.put("dedup_key", key).toString());
   }
 
   private static boolean isValid(JsonNode event) {
