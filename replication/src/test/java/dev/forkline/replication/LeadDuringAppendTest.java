@@ -2,9 +2,11 @@ package dev.forkline.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.replication.host.Hosts;
 import dev.forkline.replication.ratis.Engine;
 import dev.forkline.replication.wire.Message;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -13,24 +15,41 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A replica's own lead must not write its log while another leader's entries are on their way. */
+@SuppressWarnings("NullAway.Init") // Each test begins by finding its leader.
 class LeadDuringAppendTest extends ClusterStory {
   private Engine a;
   private long laterTerm;
 
-  @BeforeEach
-  void leadAlone() throws Exception {
+  private void leadAlone() throws Exception {
     cluster.electionMillis = 600_000; // No timer runs out, and no disk is too slow.
     cluster.found("a");
+    findTheLeader();
+  }
+
+  /** A leader that was a majority by itself could commit its last entry, and rightly keep it. */
+  private void leadWithoutAMajority() throws Exception {
+    for (String node : List.of("a", "c")) {
+      Hosts.found(cluster.dir(node), Cluster.GROUP, cluster.members("a", "c"));
+    }
+    cluster.start("c"); // Its timer brings the first election.
+    cluster.electionMillis = 30_000; // Long enough for a to go on leading without c.
+    cluster.start("a");
+    cluster.lead("a");
+    cluster.kill("c");
+    findTheLeader();
+  }
+
+  private void findTheLeader() throws ReflectiveOperationException {
     a = (Engine) cluster.inside("a", "supervisor", "gate", "engine");
     laterTerm = a.term() + 10;
   }
 
   @Test
   void aDeposedLeadersLastEntryDoesNotMakeItForgetTheNewMembers() throws Exception {
+    leadWithoutAMajority();
     var request = entryThatAdmits("b");
     var append = new FutureTask<>(() -> a.onAppend(request));
 
@@ -48,6 +67,7 @@ class LeadDuringAppendTest extends ClusterStory {
   /** It could win first, and the entry would then overwrite the start of its own term. */
   @Test
   void aFollowerDoesNotStandWhileAnEntryIsAboutToBeWritten() throws Exception {
+    leadAlone();
     assertThat(a.onAppend(entryThatAdmits("b"))).isInstanceOf(Message.Appended.class);
     var request = entryThatAdmits("c");
     var append = new FutureTask<>(() -> a.onAppend(request));
