@@ -28,6 +28,14 @@ export function historyOf({ spans, lags, toolLags, episodes, canaries }) {
       return sum;
     },
     harmedWorkers: (from, to) => during(spans, from, to).some((span) => !coordinators(span) && lost(span)),
+    /** When a coordinator was first killed or stopped between these times, or Infinity. */
+    firstStop: (from, to) =>
+      Math.min(
+        ...spans
+          .filter((span) => coordinators(span) && ["kill", "term"].includes(span.kind))
+          .map((span) => span.from)
+          .filter((time) => from <= time && time <= to),
+      ),
     /** How late a tool may have been in noting this time. */
     lag: (at) => during(toolLags, at - 300, at + 100).reduce((sum, lag) => sum + lag.to - lag.from, 0),
     /** The length of the pause that this node came out of within the last half second, or 0. */

@@ -143,3 +143,13 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `RepliesTest`, an unknown charset | It fails the read. | It does if the bytes are not UTF-8. |
 | `FormerKeysTest`, one row | A key `k/null` has no former spelling. | No such key is made. |
 | `UnsentArgsTest` | Its rows with whole objects expect a refusal when they are applied. A DELETE with a spare field and an absent one fails whatever their names, and a name that the tool's `outcome` asks for is sent whatever its spelling. | Overturned by F63's ruling that nothing is judged by likeness. Its two marked tests are rows now. |
+
+## Checks that failed with no broken promise
+
+| Check | What was wrong | What it demands now |
+| --- | --- | --- |
+| `HoldRules` | With no fault it gave a write 1 s to arrive after a hold, where docs/promises.md gives a worker 4 s. One came after 1.6 s. | 4 s with no fault, and as before with one. This is looser, to the promise and no further. That no write is released during a hold is still checked exactly, here and in the simulator. `ExcusesTest` pins both sides of the bound, and `CheckerTest`'s late write moved from 2 s to 4.1 s. |
+| `ShortRunTest`'s upgrade | It rolled from c462a9c, whose deposed leaders could pass `max_concurrency`. That is the best lead for its one failure, and was not proved. | It rolls from 467f7b0b, and the excuses for older leaders and formats are gone. Holds, stalls, rates, `Retry-After` and shared reads are now judged throughout the upgrade. Stricter. |
+| `LeadDuringAppendTest`, a deposed leader | Its leader was a majority by itself, so it could commit its last entry before it was deposed, and then rightly answered `Mismatch`: 8 times in 400 on two cores. | The group has a second member, which is dead. The assertions are the same, and it still fails without the fix of F111. |
+| The checker's V89 | It charged a whole backoff to `retry_for`, though the power was cut 0.2 s into it. A new leader cannot know how much of it had passed. | In a gap that outlasts the backoff, the cluster's delay begins when a coordinator stops. Looser by at most one backoff for each such stop. |
+| The checker's R71 | It promised more than docs/tools.md. | Only time in which the worker ran counts. V54 is unchanged. |

@@ -498,8 +498,9 @@ function committedRead({ rule, history, record }, run, step, entry, call, mine, 
 /**
  * For each attempt, the cluster's own delays so far, which extend retry_for: in a fault, whatever of a gap outlasts the
  * longest backoff and the Retry-After. A new leader backs off afresh, which a gap under half of that backoff proves.
+ * It cannot know how much of a backoff had passed, so in a gap that outlasts one, the delay begins as a coordinator stops.
  */
-function stallsBefore(attempts, history) {
+export function stallsBefore(attempts, history) {
   let [sum, backoff] = [0, 100];
   return attempts.map((call, i) => {
     const last = attempts[i - 1];
@@ -508,7 +509,11 @@ function stallsBefore(attempts, history) {
     backoff = Math.min(10_000, 2 * backoff);
     if (history.calm(last.arrived, call.arrived)) return sum;
     if (last.replied && gap < backoff / 2) backoff = 200;
-    return (sum += Math.max(0, gap - Math.max(backoff, 1000 * (last.retryAfter ?? 0))));
+    const asked = 1000 * (last.retryAfter ?? 0);
+    if (gap <= Math.max(backoff, asked)) return sum;
+    const failed = call.arrived - gap;
+    const served = Math.min(backoff, history.firstStop(failed, call.arrived) - failed);
+    return (sum += gap - Math.max(served, asked));
   });
 }
 

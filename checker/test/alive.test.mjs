@@ -9,6 +9,8 @@ import { fileURLToPath } from "node:url";
 import { gunzipSync } from "node:zlib";
 import { check } from "../check.mjs";
 import { doctor } from "../doctor.mjs";
+import { historyOf } from "../history.mjs";
+import { stallsBefore } from "../newer/check.mjs";
 import * as newer from "../newer/workload.mjs";
 import { definitions } from "../ops/workload.mjs";
 import * as records from "../records.mjs";
@@ -44,6 +46,19 @@ test("a record is read as it was saved", () => {
 
 test("a forgery is caught in each workload", () => {
   assert.ok(doctor([load], ["V2", "V15", "V19", "V39", "V41", "V57", "V82", "V90", "V109"]));
+});
+
+test("a backoff is not charged to retry_for from where a stopped coordinator cut it short", () => {
+  const stallWith = (span, arrived) => {
+    const history = historyOf({ spans: [span], lags: [], toolLags: [], episodes: [], canaries: [] });
+    const attempts = [0, 200, 600, 1400, 3000, 6200, arrived].map((at) => ({ arrived: at, replied: at }));
+    return stallsBefore(attempts, history).at(-1);
+  };
+  const [cut, late] = [{ kind: "kill", node: "c0", from: 6400, to: 20_000 }, 26_200];
+  assert.equal(stallWith(cut, late), 19_800);
+  assert.equal(stallWith({ ...cut, node: "w0" }, late), 13_600);
+  assert.equal(stallWith({ ...cut, from: 15_000 }, late), 13_600);
+  assert.equal(stallWith(cut, 12_000), 0);
 });
 
 test("each promise names the rules that name it", () => {

@@ -14,6 +14,9 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
   /** From a leader, through a worker, to the tool. */
   private static final long WAY_MICROS = 1_000_000;
 
+  /** A worker sends within this or never, and a busy machine may take that long with no fault. */
+  private static final long SEND_MICROS = 4_000_000;
+
   void check() {
     history.calls().forEach(this::checkWasOnItsWay);
     for (Turn turn : run.own()) {
@@ -33,7 +36,8 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
       if (hold.covers(attempt.tool(), attempt.arrived())) {
         history.check(
             Rule.HOLD_STOPS_WRITES,
-            attempt.arrived() - hold.began() - WAY_MICROS <= delayAfter(hold),
+            attempt.arrived() - hold.began()
+                <= Math.max(SEND_MICROS, WAY_MICROS + delayAfter(hold)),
             attempt,
             "arrived long after the answer to",
             hold);
@@ -49,13 +53,10 @@ record HoldRules(History history, SerialRun run, List<Hold> holds, List<Fault> f
         .orElse(0);
   }
 
-  /** A worker sends within 4 s or never. Only attempts that were held up get longer. */
+  /** Only attempts that were held up get longer than a worker has to send. */
   private static long delayBy(Fault fault) {
-    if (fault.kind().equals(Fault.OLDER_LEADERS)) {
-      return Long.MAX_VALUE;
-    }
     if (fault.kind().equals("KILL_WORKER") || fault.kind().equals("KILL_ALL")) {
-      return 4_000_000;
+      return SEND_MICROS;
     }
     return fault.delaysCalls() ? 64_000_000 : 0;
   }

@@ -17,7 +17,7 @@ record RateRule(List<Metered> calls, List<Fault> faults, Verdict verdict) {
 
   void check() {
     replay(Fault::slowsTools, HELD_UP_SECONDS); // A starved tool bunches them without bound.
-    replay(fault -> fault.delaysMessages() || fault.meansOlderFormat(), WAY_SECONDS);
+    replay(Fault::delaysMessages, WAY_SECONDS);
   }
 
   private void replay(Predicate<Fault> leftOut, int lateSeconds) {

@@ -48,13 +48,11 @@ record RetryAfterRule(History history, Cohort cohort, List<Fault> faults) {
         Tool.named(retry.tool()).deduplicates()
             || cohort.resolves(history.id(), retry.step(), "not_applied").stream()
                 .anyMatch(resolve -> resolve.asked() < retry.arrived());
-    return (mayBeBlind && during.stream().anyMatch(it -> it.losesWorkers() || it.slowsTools()))
-        || (during.stream().anyMatch(Fault::meansOlderFormat)
-            && during.stream().anyMatch(Fault::movesLeaders));
+    return mayBeBlind && during.stream().anyMatch(it -> it.losesWorkers() || it.slowsTools());
   }
 
   /** Unlike a write, a read is sent again when its worker is out of reach. */
   private static boolean excusesARead(List<Fault> during) {
-    return during.stream().anyMatch(fault -> fault.delaysCalls() || fault.meansOlderFormat());
+    return during.stream().anyMatch(Fault::delaysCalls);
   }
 }

@@ -37,10 +37,7 @@ record SharingRules(History history, Cohort cohort, SerialRun run, List<Fault> f
     long wanted = history.firstAsked();
     long slack =
         faults.stream()
-                .anyMatch(
-                    fault ->
-                        (fault.delaysMessages() || fault.meansOlderFormat())
-                            && fault.overlaps(call.arrived(), wanted))
+                .anyMatch(fault -> fault.delaysMessages() && fault.overlaps(call.arrived(), wanted))
             ? Clock.micros(Tool.TIMEOUT)
             : DELIVERY_MICROS;
     history.check(

@@ -10,11 +10,9 @@ import java.util.Set;
 record StallRule(List<Wait> waits, List<Fault> faults, Verdict verdict) {
   private static final long MAX_MICROS = 5_000_000;
 
-  /**
-   * No majority is well, or the machine itself is starved, or the leaders promise no such thing.
-   */
+  /** No majority is well, or the machine itself is starved. */
   private static final Set<String> EXCUSES =
-      Set.of("KILL_ALL", "POWER_CUT", "FORGETFUL_MAJORITY", Fault.SLOW_TOOLS, Fault.OLDER_LEADERS);
+      Set.of("KILL_ALL", "POWER_CUT", "FORGETFUL_MAJORITY", Fault.SLOW_TOOLS);
 
   void check() {
     for (Wait wait : waits) {

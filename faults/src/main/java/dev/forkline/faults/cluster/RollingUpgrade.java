@@ -55,13 +55,11 @@ public final class RollingUpgrade {
     }
     restart(coordinators.getFirst(), older);
     restart(coordinators.getFirst(), launcher);
-    recorder.add(new Fault(Fault.OLDER_LEADERS, "any", 0, Clock.now(), false, false));
     for (Node worker : cluster.workers()) {
       check(format() == olderFormat, "the format stays while " + worker.id() + " is older");
       restart(worker, launcher);
     }
     check(Clock.await(LIMIT, () -> format() > olderFormat), "the format rises by itself");
-    recorder.add(new Fault(Fault.OLDER_FORMAT, "any", 0, Clock.now(), false, false));
     cluster.launchWith(launcher);
     nemesis.run(kinds, seed, Duration.ofNanos(1000 * (end - Clock.now())));
   }
@@ -86,14 +84,14 @@ public final class RollingUpgrade {
                 w -> w.path("id").asText().equals(node.id()) && !w.path("draining").asBoolean());
   }
 
-  /** The first release does not name its format. It is 0 if no node answers. */
+  /** It is 0 if no node answers. */
   private int format() {
     var format = new AtomicInteger();
     Clock.await(
         LIMIT,
         () -> {
           var answer = api.get(api.anyNode(), "/v1/cluster");
-          format.set(answer.status() == 200 ? answer.json().path("format").asInt(1) : 0);
+          format.set(answer.status() == 200 ? answer.json().path("format").asInt() : 0);
           return format.get() > 0;
         });
     return format.get();

@@ -13,16 +13,6 @@ public record Fault(
   /** Not injected: the run's own tools were slow to answer, for want of a processor. */
   public static final String SLOW_TOOLS = "SLOW_TOOLS";
 
-  /** While release 0.1 may lead, which lets a write leave whose intent commits during a hold. */
-  public static final String OLDER_LEADERS = "OLDER_LEADERS";
-
-  /** Until an upgrade has raised the format, neither a read's pause nor a token is logged. */
-  public static final String OLDER_FORMAT = "OLDER_FORMAT";
-
-  public boolean meansOlderFormat() {
-    return kind.equals(OLDER_FORMAT);
-  }
-
   public boolean slowsTools() {
     return kind.equals(SLOW_TOOLS);
   }

@@ -86,7 +86,7 @@ class CheckerTest {
   void aLostCoordinatorDoesNotExcuseAWriteThatArrivesLongIntoAHold() {
     var call = record.calls("bounce").findFirst().orElseThrow();
     long answered = call.path("arrived").asLong() + 1_000_000_000;
-    call.put("arrived", answered + 2_000_000).put("replied", answered + 2_000_001);
+    call.put("arrived", answered + 4_100_000).put("replied", answered + 4_100_001);
     record.add(new Hold(Tool.RESTART.id(), answered, Long.MAX_VALUE));
     record.add(COORDINATOR_KILLED);
     assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isOne();

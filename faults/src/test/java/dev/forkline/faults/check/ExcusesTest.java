@@ -107,9 +107,19 @@ class ExcusesTest {
   @Test
   void aWriteThatArrivesSeventySecondsIntoAHold() {
     arriveIntoAHold(70 * SECOND);
+    record.add(ofWorker("PAUSE_WORKER", "w0"));
 
-    onlyTheSecondExcuses(
-        Rule.HOLD_STOPS_WRITES, ofWorker("PAUSE_WORKER", "w0"), ofCoordinator(Fault.OLDER_LEADERS));
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isOne();
+  }
+
+  @Test
+  void aWriteMayArriveFourSecondsIntoAHoldWithNoFault() {
+    arriveIntoAHold(4 * SECOND);
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isZero();
+
+    record = new Doctored();
+    arriveIntoAHold(4 * SECOND + 1);
+    assertThat(record.verdict().violations(Rule.HOLD_STOPS_WRITES)).isOne();
   }
 
   private void arriveIntoAHold(long micros) {
