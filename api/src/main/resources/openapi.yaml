@@ -1270,7 +1270,7 @@ components:
       description: Orders calls at a full tool, and refusals under overload, among one namespace's workflows. A state leaves out `normal`.
       enum: [high, normal, low]
       default: normal
-    Role: {enum: [read, run, approve, admin]}
+    Role: {enum: [read, run, approve, admin, worker]}
     Empty: {type: object, additionalProperties: false}
     Health:
       type: object
@@ -1834,6 +1834,7 @@ components:
         created_by: {type: string}
         created_at: {$ref: "#/components/schemas/Time"}
         restored: {type: boolean, description: "Set on a backup's token, which gets 503 until it is kept."}
+        sha256: {type: string, description: "Of the secret of a worker's token, in hex."}
         token: {type: string, description: The secret. Only the answer that makes the token has it.}
     Tokens:
       type: object
@@ -1873,9 +1874,10 @@ components:
           type: array
           items:
             type: object
-            required: [id, open_calls, draining]
+            required: [id, token_name, open_calls, draining]
             properties:
               id: {type: string}
+              token_name: {type: string, description: "Of the token that it holds; root for the cluster's."}
               open_calls: {type: integer}
               draining: {type: boolean}
     Coordinator:

@@ -9,6 +9,7 @@ import dev.forkline.api.http.Wire;
 import dev.forkline.coordinator.catalog.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +60,15 @@ class RouteTableTest {
   }
 
   @Test
-  void everyRouteRefusesAMissingWrongOrRevokedToken() {
+  void everyRouteRefusesAMissingWrongOrRevokedTokenAndAWorkers() {
+    String worker = RIG.root.under("/v1").as("fleet", "worker").token();
     Client revoked = RIG.root.under("/v1").as("soon-revoked", "admin");
     revoked.get("/whoami").expect(200);
     RIG.root.delete("/v1/tokens/soon-revoked").expect(204);
 
     for (Route route : guarded()) {
-      for (String token : Arrays.asList(null, "guess", "fl_" + "0".repeat(64), revoked.token())) {
+      for (String token :
+          Arrays.asList(null, "guess", "fl_" + "0".repeat(64), revoked.token(), worker)) {
         Client.Response response = call(route, token);
         assertThat(response.status()).as("%s", route).isEqualTo(401);
         assertThat(response.headers().firstValue("www-authenticate")).contains("Bearer");
@@ -75,7 +78,7 @@ class RouteTableTest {
 
   @Test
   void everyRouteTakesExactlyTheRolesFromItsOwnUpward() {
-    for (Role role : Role.values()) {
+    for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
       String token = RIG.root.under("/v1").as("cluster-" + role, Wire.word(role)).token();
       for (Route route : guarded()) {
         expect(route, token, role.includes(requireNonNull(route.access().role())));
@@ -89,7 +92,7 @@ class RouteTableTest {
     for (Route route : guarded()) {
       expect(route, stranger, route.access() == Access.ANY);
     }
-    for (Role role : Role.values()) {
+    for (Role role : EnumSet.range(Role.READ, Role.ADMIN)) {
       String token = RIG.root.under(HOME).as("local-" + role, Wire.word(role)).token();
       for (Route route : guarded()) {
         Access access = route.access();
@@ -102,6 +105,13 @@ class RouteTableTest {
     }
     assertThat(RIG.root.with(stranger).get("/v1/namespaces").expect(200).findValuesAsText("name"))
         .containsExactly("elsewhere");
+  }
+
+  @Test
+  void aNamespacesAdminCannotMakeAWorkersToken() {
+    Client admin = RIG.root.under("/v1/namespaces/default").as("would-be-fleet", "admin");
+
+    admin.post("/tokens", "{\"name\": \"theirs\", \"role\": \"worker\"}").expect(400);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.forkline.coordinator.catalog.CatalogState;
 import dev.forkline.coordinator.catalog.IdleVolumes;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.NamespaceQuota;
+import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.coordinator.catalog.VolumeStore;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.clock.Pulse;
@@ -136,6 +137,7 @@ final class Parts {
   private final RemovedSeeds removedSeeds;
   volatile LongSupplier requestWaitMillis = () -> 0;
   private volatile boolean stopping;
+  private @Nullable TokenTable admittedBy;
 
   static Parts start(NodeConfig config, Observer observer) throws IOException {
     var started = new ArrayDeque<AutoCloseable>();
@@ -409,7 +411,17 @@ final class Parts {
     follow(copy);
     // Never the founding's list: workers would drop every coordinator that has joined since.
     shards.workers().advertise(copy.version(), linkAddresses(copy));
+    admitWorkers(copy.catalog().tokenTable());
     preloader.take(copy.catalog());
+  }
+
+  @SuppressWarnings(
+      "ReferenceEquality") // A change makes another table, and there may be many tokens.
+  private void admitWorkers(TokenTable tokens) {
+    if (tokens != admittedBy) {
+      admittedBy = tokens;
+      network.admitWorkers(tokens::standingOf);
+    }
   }
 
   /** Dials the coordinators that the config and the metadata name. */

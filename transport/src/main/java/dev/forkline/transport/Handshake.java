@@ -1,25 +1,27 @@
 package dev.forkline.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Bytes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Both ends say hello. Then the dialer, and after it the listener, sends a MAC of both hellos under
- * the cluster token. So the token never travels, and a worker obeys no listener that lacks it.
+ * Both ends say hello. Then the dialer, and after it the listener, sends its proof of both hellos:
+ * a MAC under the cluster's token or, if the dialer names a worker's token, a signature. So no
+ * token travels, and a worker obeys no listener but a coordinator.
  */
 final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   /** Why the channel has not become a link; null once it has. */
@@ -28,12 +30,19 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   /** Who has proved to be at the other end; null until then. */
   static final AttributeKey<@Nullable Peer> PEER = AttributeKey.valueOf("peer");
 
+  /** The hash of the worker's token that the other end has named; null if it has named none. */
+  static final AttributeKey<@Nullable String> TOKEN_HASH = AttributeKey.valueOf("token-hash");
+
+  /** The event that ends the wait of a worker which dialled before this node knew its token. */
+  static final Object TOKENS_KNOWN = new Object();
+
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
   private static final int MAX_FRAME_BYTES = 2_048;
   private static final long TIMEOUT_MILLIS = 10_000;
 
-  private static final String OLDER =
-      "it runs a release that is too old to run beside this node, so upgrade it";
+  /** Hundreds of workers dial at once, and their signatures would hold up the beats of peers. */
+  private static final Executor SIGNER =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-signer", true));
 
   enum Side {
     DIALER,
@@ -42,31 +51,24 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
 
   private final Frames frames = new Frames(MAX_FRAME_BYTES);
   private final Side side;
-  private final Peer self;
-  private final ClusterTokens tokens;
-  private final IntSupplier neededFormat;
+  private final LinkTerms terms;
   private final Link.Handler handler;
   private byte[] ownHello = {};
   private byte[] peerHello = {};
-  private @Nullable Peer claimed;
+  private @Nullable Hello claimed;
+  private boolean hasProof;
 
-  private Handshake(
-      Side side, Peer self, ClusterTokens tokens, IntSupplier neededFormat, Link.Handler handler) {
+  /** A worker's, until this node knows the tokens. */
+  private byte @Nullable [] waitingProof;
+
+  private Handshake(Side side, LinkTerms terms, Link.Handler handler) {
     this.side = side;
-    this.self = self;
-    this.tokens = tokens;
-    this.neededFormat = neededFormat;
+    this.terms = terms;
     this.handler = handler;
   }
 
-  static void begin(
-      Channel channel,
-      Side side,
-      Peer self,
-      ClusterTokens tokens,
-      IntSupplier neededFormat,
-      Link.Handler handler) {
-    var handshake = new Handshake(side, self, tokens, neededFormat, handler);
+  static void begin(Channel channel, Side side, LinkTerms terms, Link.Handler handler) {
+    var handshake = new Handshake(side, terms, handler);
     channel
         .attr(TROUBLE)
         .set("it closed the connection; check \"tls\" at both ends, and both clocks");
@@ -83,28 +85,40 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
         };
     var timer = context.executor().schedule(giveUp, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> timer.cancel(false));
-    ownHello = Hello.write(self, neededFormat.getAsInt());
+    ownHello = terms.hello.write(terms.neededFormat);
     send(context, ownHello);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, byte[] frame)
-      throws IOException, GeneralSecurityException {
-    if (claimed == null) {
+  protected void channelRead0(ChannelHandlerContext context, byte[] frame) throws IOException {
+    Hello hello = claimed;
+    if (hello == null) {
       claimed = Hello.read(frame);
       peerHello = frame;
-      String trouble =
-          claimed.format() < neededFormat.getAsInt()
-              ? OLDER
-              : "it did not accept this node's token or certificate";
-      context.channel().attr(TROUBLE).set(trouble);
+      context.channel().attr(TROUBLE).set("it did not accept this node's token or certificate");
       if (side == Side.DIALER) {
-        send(context, proof(Side.DIALER, tokens.presented()));
+        send(context, terms.own.prove(challenge(Side.DIALER)));
       }
-    } else if (isPeersProof(frame)) {
-      open(context, claimed);
+    } else if (hasProof) {
+      refuse(context, "it does not speak Forkline's protocol");
     } else {
-      refuse(context, "it has another cluster token");
+      hasProof = true;
+      if (side == Side.DIALER) {
+        judgeListener(context, hello.peer(), frame);
+      } else if (hello.tokenHash().isEmpty()) {
+        judgeMember(context, hello.peer(), frame);
+      } else {
+        judgeWorker(context, hello, frame);
+      }
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    byte[] proof = waitingProof;
+    if (TOKENS_KNOWN.equals(event) && proof != null) {
+      waitingProof = null;
+      judgeWorker(context, requireNonNull(claimed), proof);
     }
   }
 
@@ -113,15 +127,75 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     refuse(context, String.valueOf(cause.getMessage()));
   }
 
-  private void open(ChannelHandlerContext context, Peer peer) throws GeneralSecurityException {
-    // Before the check, so that a rise of the format either is seen here or finds this link.
-    context.channel().attr(PEER).set(peer);
-    if (peer.format() < neededFormat.getAsInt()) {
-      refuse(context, OLDER);
+  private void judgeListener(ChannelHandlerContext context, Peer peer, byte[] proof) {
+    for (Standing.Refused refused : Standing.Refused.values()) {
+      if (proof.length == 1 && proof[0] == refused.code) {
+        refuse(context, refused.reason);
+        return;
+      }
+    }
+    if (terms.own.accepts(challenge(Side.LISTENER), proof)) {
+      open(context, peer, null);
+    } else {
+      refuse(context, "it is not a coordinator of this token's cluster");
+    }
+  }
+
+  private void judgeMember(ChannelHandlerContext context, Peer peer, byte[] proof) {
+    if (terms.own.accepts(challenge(Side.DIALER), proof)) {
+      open(context, peer, terms.own.prove(challenge(Side.LISTENER)));
+    } else {
+      refuse(context, "it has another cluster token");
+    }
+  }
+
+  private void judgeWorker(ChannelHandlerContext context, Hello hello, byte[] proof) {
+    if (hello.peer().role() != Role.WORKER) {
+      refuse(context, "it has only a worker's token");
       return;
     }
-    if (side == Side.LISTENER) {
-      send(context, proof(Side.LISTENER, tokens.presented()));
+    // Before the look, so that a change of the tokens either is seen here or finds this channel.
+    context.channel().attr(TOKEN_HASH).set(hello.tokenHash());
+    switch (terms.standingOf(hello.tokenHash())) {
+      case null -> waitingProof = proof;
+      case Standing.Refused refused -> {
+        send(context, new byte[] {refused.code});
+        refuse(context, refused.reason);
+      }
+      case Standing.Valid(String name, LinkKeys keys) ->
+          SIGNER.execute(() -> countersign(context, hello.peer().holding(name), keys, proof));
+    }
+  }
+
+  private void countersign(ChannelHandlerContext context, Peer peer, LinkKeys keys, byte[] proof) {
+    boolean proved = context.channel().isOpen() && keys.accepts(challenge(Side.DIALER), proof);
+    byte[] answer = proved ? keys.prove(challenge(Side.LISTENER)) : null;
+    try {
+      context
+          .executor()
+          .execute(
+              () -> {
+                if (answer != null && context.channel().isOpen()) {
+                  open(context, peer, answer);
+                } else {
+                  refuse(context, "it does not hold the token that it names");
+                }
+              });
+    } catch (RejectedExecutionException networkClosed) {
+      // So is its channel.
+    }
+  }
+
+  /** Only a listener has an {@code answer} to give. */
+  private void open(ChannelHandlerContext context, Peer peer, byte @Nullable [] answer) {
+    // Before the check, so that a rise of the format either is seen here or finds this link.
+    context.channel().attr(PEER).set(peer);
+    if (peer.format() < terms.neededFormat) {
+      refuse(context, "it runs a release older than the cluster's format, so upgrade it");
+      return;
+    }
+    if (answer != null) {
+      send(context, answer);
     }
     context.channel().attr(TROUBLE).set(null);
     frames.allow(Link.MAX_MESSAGE_BYTES);
@@ -129,22 +203,11 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     OpenLink.begin(context.channel(), peer, handler);
   }
 
-  private boolean isPeersProof(byte[] frame) throws GeneralSecurityException {
-    Side peer = side == Side.DIALER ? Side.LISTENER : Side.DIALER;
-    for (String token : tokens.accepted()) {
-      if (MessageDigest.isEqual(frame, proof(peer, token))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private byte[] proof(Side from, String token) throws GeneralSecurityException {
-    var mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(token.getBytes(UTF_8), "HmacSHA256"));
-    mac.update(from.name().getBytes(UTF_8));
-    mac.update(side == Side.DIALER ? ownHello : peerHello);
-    return mac.doFinal(side == Side.DIALER ? peerHello : ownHello);
+  private byte[] challenge(Side from) {
+    byte[] who = from.name().getBytes(UTF_8);
+    return side == Side.DIALER
+        ? Bytes.concat(who, ownHello, peerHello)
+        : Bytes.concat(who, peerHello, ownHello);
   }
 
   private static void send(ChannelHandlerContext context, byte[] frame) {

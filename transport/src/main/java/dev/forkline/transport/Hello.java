@@ -11,15 +11,15 @@ import java.security.SecureRandom;
 /**
  * The first frame from each end: the format that it needs, a nonce, who it claims to be, and the
  * newest format that it reads.
+ *
+ * @param tokenHash of its {@link WorkerToken}; empty if it holds the cluster's token
  */
-final class Hello {
+record Hello(Peer peer, String tokenHash) {
   private static final int MAGIC = 0x466b4c6e;
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private Hello() {}
-
-  static byte[] write(Peer self, int neededFormat) throws IOException {
+  byte[] write(int neededFormat) throws IOException {
     var nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     var bytes = new ByteArrayOutputStream();
@@ -27,15 +27,16 @@ final class Hello {
     out.writeInt(MAGIC);
     out.writeInt(neededFormat);
     out.write(nonce);
-    out.writeUTF(self.id());
-    out.writeUTF(self.role().name());
-    out.writeUTF(self.zone());
-    out.writeUTF(self.incarnation());
-    out.writeInt(self.format());
+    out.writeUTF(peer.id());
+    out.writeUTF(peer.role().name());
+    out.writeUTF(peer.zone());
+    out.writeUTF(peer.incarnation());
+    out.writeInt(peer.format());
+    out.writeUTF(tokenHash);
     return bytes.toByteArray();
   }
 
-  static Peer read(byte[] frame) throws IOException {
+  static Hello read(byte[] frame) throws IOException {
     var in = new DataInputStream(new ByteArrayInputStream(frame));
     if (frame.length < 2 * Integer.BYTES || in.readInt() != MAGIC) {
       throw new IOException("it does not speak Forkline's protocol");
@@ -47,11 +48,13 @@ final class Hello {
               .formatted(format, Formats.NEWEST));
     }
     in.skipNBytes(NONCE_BYTES);
-    return new Peer(
-        in.readUTF(),
-        Role.valueOf(in.readUTF()),
-        in.readUTF(),
-        in.readUTF(),
-        in.available() > 0 ? in.readInt() : Formats.FIRST);
+    var peer =
+        new Peer(
+            in.readUTF(),
+            Role.valueOf(in.readUTF()),
+            in.readUTF(),
+            in.readUTF(),
+            in.available() > 0 ? in.readInt() : Formats.FIRST);
+    return new Hello(peer, in.available() > 0 ? in.readUTF() : "");
   }
 }

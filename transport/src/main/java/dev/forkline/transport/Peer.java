@@ -1,17 +1,29 @@
 package dev.forkline.transport;
 
 import dev.forkline.core.codec.Formats;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who is at one end of a link.
  *
  * @param incarnation from {@link Incarnations#current}
  * @param format the newest of the {@link Formats} that it reads
+ * @param token the name of the {@link WorkerToken} that it has proved to hold; null for a node that
+ *     holds the cluster's. All else is its own word.
  */
-public record Peer(String id, Role role, String zone, String incarnation, int format) {
+public record Peer(
+    String id, Role role, String zone, String incarnation, int format, @Nullable String token) {
+  public Peer(String id, Role role, String zone, String incarnation, int format) {
+    this(id, role, zone, incarnation, format, null);
+  }
+
   /** A node of this release. */
   public Peer(String id, Role role, String zone, String incarnation) {
     this(id, role, zone, incarnation, Formats.NEWEST);
+  }
+
+  Peer holding(String name) {
+    return new Peer(id, role, zone, incarnation, format, name);
   }
 
   @Override

@@ -112,7 +112,8 @@ class NetworkTest {
     try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       node("w0").dial(new Address("127.0.0.1", listener.getLocalPort()), client);
       try (Socket socket = listener.accept()) {
-        frame(socket, Hello.write(new Peer("c0", Role.COORDINATOR, "a", "1"), Formats.FIRST));
+        frame(
+            socket, new Hello(new Peer("c0", Role.COORDINATOR, "a", "1"), "").write(Formats.FIRST));
         frame(socket, new byte[32]);
 
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -145,7 +146,8 @@ class NetworkTest {
   @Test
   void garbageIsDroppedAndTheNodeGoesOn() throws Exception {
     Address address = node("c0").listen(ANY_PORT, server);
-    byte[] newerFormat = Hello.write(new Peer("w9", Role.WORKER, "a", "1"), Formats.NEWEST + 1);
+    byte[] newerFormat =
+        new Hello(new Peer("w9", Role.WORKER, "a", "1"), "").write(Formats.NEWEST + 1);
     byte[] framed =
         ByteBuffer.allocate(4 + newerFormat.length)
             .putInt(newerFormat.length)

@@ -1,7 +1,10 @@
 package dev.forkline.api.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.forkline.coordinator.Coordinator;
+import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.health.Health;
 import dev.forkline.coordinator.status.ClusterStatus;
@@ -86,7 +89,12 @@ record ClusterView(
     }
   }
 
-  record WorkerView(String id, int openCalls, boolean draining) {}
+  record WorkerView(String id, String tokenName, int openCalls, boolean draining) {
+    static WorkerView of(NodeStatus.Worker worker) {
+      String token = requireNonNullElse(worker.id().token(), Token.ROOT);
+      return new WorkerView(worker.id().name(), token, worker.openCalls(), worker.draining());
+    }
+  }
 
   static ClusterView of(ClusterStatus status, Coordinator node) {
     return new ClusterView(
@@ -98,9 +106,6 @@ record ClusterView(
         status.removed(),
         status.metadata(),
         status.shards(),
-        status.workers().stream()
-            .map(
-                worker -> new WorkerView(worker.id().name(), worker.openCalls(), worker.draining()))
-            .toList());
+        status.workers().stream().map(WorkerView::of).toList());
   }
 }

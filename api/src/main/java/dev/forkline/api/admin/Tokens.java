@@ -9,6 +9,7 @@ import dev.forkline.coordinator.catalog.Role;
 import dev.forkline.coordinator.catalog.Token;
 import dev.forkline.coordinator.catalog.TokenTable;
 import dev.forkline.runbook.Names;
+import dev.forkline.transport.WorkerToken;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -29,10 +30,12 @@ public final class Tokens {
       @Nullable String createdBy,
       @Nullable Instant createdAt,
       @Nullable Boolean restored,
+      @Nullable String sha256,
       @Nullable String token) {
-    static View of(Token token, @Nullable String secret) {
+    /** No route tells a worker's token who it is, so its hash is the way to recognise one. */
+    static View of(Token token, @Nullable String hash, @Nullable String secret) {
       return token.name().equals(Token.ROOT)
-          ? new View(token.name(), token.role(), null, null, null, null, null)
+          ? new View(token.name(), token.role(), null, null, null, null, null, null)
           : new View(
               token.name(),
               token.role(),
@@ -40,6 +43,7 @@ public final class Tokens {
               token.by(),
               Instant.ofEpochMilli(token.at()),
               token.restored(),
+              token.role() == Role.WORKER ? hash : null,
               secret);
     }
   }
@@ -47,7 +51,7 @@ public final class Tokens {
   private record Count(int tokens) {}
 
   public static Answer whoAmI(Exchange exchange) {
-    return Answer.ok(View.of(exchange.token(), null));
+    return Answer.ok(View.of(exchange.token(), null, null));
   }
 
   public static Answer list(Exchange exchange) {
@@ -60,7 +64,7 @@ public final class Tokens {
         after ->
             all.after(after)
                 .filter(token -> scope == null || scope.equals(token.namespace()))
-                .map(token -> View.of(token, null)),
+                .map(token -> View.of(token, all.hashOf(token.name()), null)),
         View::name);
   }
 
@@ -73,12 +77,28 @@ public final class Tokens {
             body.choice("role", Role.class),
             exchange.token().name(),
             exchange.coordinator().now());
+    if (token.role() == Role.WORKER && token.namespace() != null) {
+      throw body.wrong(
+          "role",
+          "worker needs a token of the whole cluster, since a worker gets every namespace's calls. Use --cluster, or POST /v1/tokens");
+    }
+    WorkerToken.Issue issue = token.role() == Role.WORKER ? WorkerToken.issue() : null;
+    String secret = issue == null ? randomSecret() : issue.token().secret();
+    String hash = Token.hash(secret);
+    exchange.change(
+        new Change.CreateToken(
+            hash,
+            token.name(),
+            token.namespace(),
+            token.role(),
+            issue == null ? null : issue.forCoordinators()));
+    return Answer.put(true, View.of(token, hash, secret));
+  }
+
+  private static String randomSecret() {
     byte[] random = new byte[SECRET_BYTES];
     RANDOM.nextBytes(random);
-    String secret = Gatekeeper.ISSUED_PREFIX + HexFormat.of().formatHex(random);
-    exchange.change(
-        new Change.CreateToken(Token.hash(secret), token.name(), token.namespace(), token.role()));
-    return Answer.put(true, View.of(token, secret));
+    return Gatekeeper.ISSUED_PREFIX + HexFormat.of().formatHex(random);
   }
 
   public static Answer revoke(Exchange exchange) {

@@ -77,6 +77,9 @@ public final class Gatekeeper {
           503,
           "This token is from a backup, and may have been revoked since. It works once an operator has run `forkline token keep`.");
     }
+    if (token.role() == Role.WORKER) {
+      throw new ProblemException(401, "This is a worker's token, which opens no route of the API.");
+    }
     return token;
   }
 }

@@ -45,7 +45,8 @@ public final class TokenCommand {
         names = "--role",
         required = true,
         paramLabel = "ROLE",
-        description = "read, run, approve or admin. Each includes those before it.")
+        description =
+            "read, run, approve or admin, each of which includes those before it. Or worker, with --cluster.")
     String role;
 
     @Override

@@ -53,6 +53,12 @@ public final class StatusCommand extends ClientCommand {
     if (status.hasNonNull("upgrade_waits_for")) {
       terminal.line("An upgrade is under way. " + status.path("upgrade_waits_for").asText());
     }
+    long trusted = workers.findValuesAsText("token_name").stream().filter("root"::equals).count();
+    if (trusted > 0) {
+      terminal.line(
+          "%d of the workers hold the cluster's token. `forkline token create NAME --cluster --role worker` makes one that opens nothing else."
+              .formatted(trusted));
+    }
     terminal.line("");
     ArrayNode coordinators = object().arrayNode();
     status.path("coordinators").forEach(node -> coordinators.add(row((ObjectNode) node)));

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * config/c0.yaml, w0.yaml   a file for each node; the cluster exists once this directory does
- * config/token, config/secrets/
+ * config/token              the cluster's, for coordinators and clients
+ * config/worker-token, config/secrets/
  * c0/                       a coordinator's data, which may be lost
  * logs/c0.log, w0.log
  * cluster.json              written again by each `up`
@@ -120,7 +121,9 @@ final class ClusterDirectory implements AutoCloseable {
     return configs(directory).stream()
         .map(
             file -> {
-              NodeConfig config = NodeConfig.read(file);
+              // The workers' token is made only once the coordinators run.
+              boolean worker = file.getFileName().toString().startsWith("w");
+              NodeConfig config = worker ? NodeConfig.readRemote(file) : NodeConfig.read(file);
               if (config.tls() != null) {
                 throw new IllegalArgumentException(
                     file
@@ -160,7 +163,6 @@ final class ClusterDirectory implements AutoCloseable {
         writePrivately(node.file(), text.replaceFirst("(?m)^coordinators: \\[.*]\\R", seeds));
       }
     }
-    String shared = seeds + "token_file: token\n";
     for (int i = 0, added = present; added < coordinators; i++) {
       int api = port + PORTS_EACH * i;
       String text =
@@ -173,13 +175,16 @@ final class ClusterDirectory implements AutoCloseable {
           replicas: %d
           """
               .formatted(api, api + 1, i, shape.shards, shape.replicas);
-      added += add(directory, "c" + i, text + shared) ? 1 : 0;
+      added += add(directory, "c" + i, text + seeds + "token_file: token\n") ? 1 : 0;
     }
     int missing = workers - nodes.stream().mapToInt(LocalNode::workers).sum();
     for (int i = 0; missing > 0; i++) {
       int count = Math.min(missing, shape.workersPerProcess);
       String text = "role: worker\ncount: " + count + "\nsecrets: secrets\n";
-      missing -= add(directory, "w" + i, text + shared) ? count : 0;
+      missing -=
+          add(directory, "w" + i, text + seeds + "token_file: " + WorkerEnrolment.FILE + "\n")
+              ? count
+              : 0;
     }
   }
 

@@ -34,6 +34,7 @@ final class Processes {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(node.log().toFile()));
     builder.environment().putAll(NodeJvm.environment(node.config().role()));
+    builder.environment().remove("FORKLINE_TOKEN"); // A client's, which no node needs.
     return builder.start().toHandle();
   }
 

@@ -42,11 +42,13 @@ final class Startup {
   private final Map<LocalNode, ProcessHandle> processes = new HashMap<>();
   private final Set<LocalNode> startedHere = new HashSet<>();
   private final Set<String> joined = new HashSet<>();
+  private final WorkerEnrolment enrolment;
 
   Startup(Path root, List<LocalNode> nodes, Function<LocalNode, List<String>> flags) {
     this.root = root;
     this.nodes = nodes;
     this.flags = flags;
+    enrolment = new WorkerEnrolment(root, nodes, startedHere::remove);
   }
 
   /**
@@ -83,7 +85,8 @@ final class Startup {
     while (true) {
       startMissing();
       int joinedBefore = joined.size();
-      String obstacle = obstacle(views);
+      String unenrolled = enrolment.advance(views.getFirst());
+      String obstacle = unenrolled != null ? unenrolled : obstacle(views);
       if (obstacle == null) {
         return;
       }
@@ -129,7 +132,8 @@ final class Startup {
                   .formatted(node.id(), node.log(), tail(node.log())));
         }
       } else if ((process == null || !Processes.isRunning(process))
-          && (node.workers() == 0 || starting++ < WORKERS_STARTING_AT_ONCE)) {
+          && (node.workers() == 0
+              || (enrolment.allowsStarting(node) && starting++ < WORKERS_STARTING_AT_ONCE))) {
         Ports.awaitFree(node.ports().stream().map(Address::port).toList());
         processes.put(node, Processes.start(node, command(node)));
         startedHere.add(node);

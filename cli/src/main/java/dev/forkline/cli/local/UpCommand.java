@@ -78,6 +78,10 @@ public final class UpCommand implements Callable<Integer> {
               List.of("Token:", "in " + files.root.resolve("cluster.json")),
               List.of("Logs:", files.root.resolve("logs").toString())));
     }
+    if (backup != null) {
+      terminal.line(
+          "Every write is held. Run `forkline token keep` or `forkline token drop`, and then `forkline release cluster`.");
+    }
     return Exit.OK;
   }
 

@@ -36,11 +36,18 @@ public final class CertsCommand implements Callable<Integer> {
       description = "The names and addresses at which a coordinator is reached.")
   List<String> hosts = List.of();
 
+  @Option(names = "--worker", description = "For a worker: it can dial, but not pass for a server.")
+  boolean worker;
+
   @Mixin Terminal terminal;
 
   @Override
   public Integer call() throws IOException {
-    TlsFiles files = Authority.in(directory).issue(node, hosts);
+    if (worker && !hosts.isEmpty()) {
+      throw terminal.misuse("Nobody dials a worker, so give --worker no HOST.");
+    }
+    var authority = Authority.in(directory);
+    TlsFiles files = worker ? authority.issueToWorker(node) : authority.issue(node, hosts);
     terminal.table(
         List.of(
             List.of("ca:", files.ca().toString()),

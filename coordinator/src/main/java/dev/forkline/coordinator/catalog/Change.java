@@ -6,6 +6,7 @@ import dev.forkline.core.port.Catalog;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.ToolEffect;
+import dev.forkline.transport.LinkKeys;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,17 @@ public sealed interface Change {
   @Since(Formats.SECOND)
   record SetQuota(String namespace, NamespaceQuota quota) implements Change {}
 
-  record CreateToken(String hash, String name, @Nullable String namespace, Role role)
-      implements Change {}
+  record CreateToken(
+      String hash,
+      String name,
+      @Nullable String namespace,
+      Role role,
+      @Since(Formats.FOURTH) @Nullable LinkKeys keys)
+      implements Change {
+    public CreateToken(String hash, String name, @Nullable String namespace, Role role) {
+      this(hash, name, namespace, role, null);
+    }
+  }
 
   /** With a namespace, only a token of that namespace is revoked. */
   record RevokeToken(String name, @Nullable String namespace) implements Change {}

@@ -238,7 +238,15 @@ final class Edit {
       throw Refusal.conflict(
           "A cluster holds at most %d tokens. Revoke some.".formatted(CatalogLimits.MAX_TOKENS));
     }
-    var token = new Token(name, create.namespace(), create.role(), command.by(), command.at());
+    var token =
+        new Token(
+            name,
+            create.namespace(),
+            create.role(),
+            command.by(),
+            command.at(),
+            null,
+            create.keys());
     tokens = tokens.with(create.hash(), token);
     created = true;
     log(

@@ -1,13 +1,20 @@
 package dev.forkline.coordinator.catalog;
 
-/** What a token may do. Each role includes those before it. */
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
+
+/** What a token may do. Each role of the API includes those before it. */
 public enum Role {
   READ,
   RUN,
   APPROVE,
-  ADMIN;
+  ADMIN,
+
+  /** Opens a worker's links, and no route of the API. */
+  @Since(Formats.FOURTH)
+  WORKER;
 
   public boolean includes(Role other) {
-    return compareTo(other) >= 0;
+    return this == WORKER ? other == WORKER : compareTo(other) >= 0;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
+import dev.forkline.transport.LinkKeys;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param name unique in the cluster; workflows and the audit trail record it
  * @param namespace null if it is good for the whole cluster
  * @param restored set while nobody has said that this token of a backup was not revoked since
+ * @param keys the coordinators' half of a worker's token
  */
 public record Token(
     String name,
@@ -22,12 +24,13 @@ public record Token(
     Role role,
     String by,
     long at,
-    @Since(Formats.FOURTH) @Nullable Boolean restored) {
+    @Since(Formats.FOURTH) @Nullable Boolean restored,
+    @Since(Formats.FOURTH) @Nullable LinkKeys keys) {
   /** The name under which the cluster's own token acts. */
   public static final String ROOT = "root";
 
   public Token(String name, @Nullable String namespace, Role role, String by, long at) {
-    this(name, namespace, role, by, at, null);
+    this(name, namespace, role, by, at, null, null);
   }
 
   /** Whether it opens nothing until an operator keeps it. */
@@ -36,7 +39,7 @@ public record Token(
   }
 
   Token awaitingKeeping(boolean awaits) {
-    return new Token(name, namespace, role, by, at, awaits ? true : null);
+    return new Token(name, namespace, role, by, at, awaits ? true : null, keys);
   }
 
   /** Secrets are long and random, so a fast hash is enough to make a stolen catalog useless. */

@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.catalog;
 
+import dev.forkline.transport.Standing;
 import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,21 @@ public final class TokenTable extends AbstractMap<String, Token> {
   public @Nullable Token named(String name) {
     String hash = hashByName.get(name);
     return hash == null ? null : byHash.get(hash);
+  }
+
+  public @Nullable String hashOf(String name) {
+    return hashByName.get(name);
+  }
+
+  /** Whether a worker that names this hash may link. */
+  public Standing standingOf(String hash) {
+    Token token = byHash.get(hash);
+    if (token == null || token.keys() == null) {
+      return Standing.Refused.UNKNOWN;
+    }
+    return token.awaitsKeeping()
+        ? Standing.Refused.RESTORED
+        : new Standing.Valid(token.name(), token.keys());
   }
 
   /** Those whose names follow this one, in order. */

@@ -38,7 +38,7 @@ final class WorkerLink {
   /** {@code leaders} gets what this node reports in the worker's place. */
   WorkerLink(Link link, BiConsumer<WorkerId, FromWorker> leaders) {
     this.link = link;
-    id = new WorkerId(link.peer().id(), link.peer().incarnation());
+    id = new WorkerId(link.peer().id(), link.peer().incarnation(), link.peer().token());
     largeOrders = new LargeOrders(link, report -> leaders.accept(id, report));
   }
 

@@ -76,7 +76,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void certify(Node node) {
-    Shell.run(launcher, "certs", "--out=" + directory.resolve("config"), node.id(), "127.0.0.1");
+    Shell.run(
+        launcher,
+        "certs",
+        "--out=" + directory.resolve("config"),
+        node.id(),
+        node.isCoordinator() ? "127.0.0.1" : "--worker");
     configure(node, "tls", "{ca: ca.pem, cert: %1$s.pem, key: %1$s.key}".formatted(node.id()));
     if (node.isCoordinator()) {
       node.describe("api", node.api().replace("http:", "https:"));

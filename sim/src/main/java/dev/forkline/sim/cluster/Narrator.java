@@ -28,7 +28,7 @@ final class Narrator {
     return switch (thing) {
       case CallId(int shard, long term, long number) -> "s" + shard + "t" + term + "." + number;
       case WriteId id -> id.workflow() + ":" + id.step() + "[" + id.item() + "]";
-      case WorkerId(String name, String incarnation) -> name + "." + incarnation;
+      case WorkerId(String name, String incarnation, _) -> name + "." + incarnation;
       case WorkflowKey key -> key.toString();
       case KeyId key -> "key " + key.digest().substring(0, 4);
       case Version version -> version + version.args().toString() + " after " + version.after();

@@ -69,6 +69,16 @@ public final class Authority {
    * replication and of the API, on loopback and on the given host names and numbers.
    */
   public TlsFiles issue(String node, List<String> hosts) throws IOException {
+    return write(
+        node, Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1")).toList());
+  }
+
+  /** The same for a node that only dials. No client takes it for a server, even on loopback. */
+  public TlsFiles issueToWorker(String node) throws IOException {
+    return write(node, List.of());
+  }
+
+  private TlsFiles write(String node, List<String> hosts) throws IOException {
     if (!node.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}") || node.equalsIgnoreCase("ca")) {
       throw new IllegalArgumentException("\"" + node + "\" cannot be a node's name");
     }
@@ -95,21 +105,23 @@ public final class Authority {
 
   private X509v3CertificateBuilder nodeDraft(String node, List<String> hosts, PublicKey owner)
       throws IOException, GeneralSecurityException {
-    var names =
-        Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
-            .distinct()
-            .map(Authority::hostName)
-            .toArray(GeneralName[]::new);
-    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    var names = hosts.stream().distinct().map(Authority::hostName).toArray(GeneralName[]::new);
+    KeyPurposeId[] purposes =
+        hosts.isEmpty()
+            ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
+            : new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var issuer =
         new JcaX509ExtensionUtils()
             .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo());
-    return draft(certificate.getSubject(), name(node), owner)
-        .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-        .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-        .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-        .addExtension(Extension.authorityKeyIdentifier, false, issuer)
-        .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    var draft =
+        draft(certificate.getSubject(), name(node), owner)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(Extension.authorityKeyIdentifier, false, issuer);
+    return hosts.isEmpty()
+        ? draft
+        : draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
   }
 
   private static void found(Path directory)

@@ -6,6 +6,7 @@ import dev.forkline.runbook.file.Documents;
 import dev.forkline.runbook.file.SourceFile;
 import dev.forkline.transport.Address;
 import dev.forkline.transport.TlsFiles;
+import dev.forkline.transport.WorkerToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ final class ConfigReader {
             name("id", ""),
             name("zone", "default"),
             coordinators(),
-            token(),
+            token(role),
             tls(),
             role.equals("worker") ? worker() : coordinator());
     checkWhole(config, role);
@@ -151,7 +152,25 @@ final class ConfigReader {
     return list.valueStream().map(item -> parse("coordinators", item)).toList();
   }
 
-  private String token() {
+  private String token(String role) {
+    String token = tokenText();
+    if (!WorkerToken.isIn(token)) {
+      return token;
+    }
+    if (!role.equals("worker")) {
+      mistake("token", "is a worker's, and a coordinator needs the cluster's");
+    }
+    try {
+      WorkerToken.parse(token);
+    } catch (IllegalArgumentException e) {
+      mistake(
+          "token",
+          "is not one whole token. Give a worker only what `forkline token create` has printed");
+    }
+    return token;
+  }
+
+  private String tokenText() {
     String token = text("token", "");
     String tokenFile = text("token_file", "");
     if (token.isBlank() == tokenFile.isEmpty()) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A node's config file, whose fields have these names. Paths are absolute.
  *
  * @param coordinators the {@code advertise} addresses of some coordinators
- * @param token from {@code token} or {@code token_file}
+ * @param token from {@code token} or {@code token_file}: the cluster's, or a worker's own
  */
 public record NodeConfig(
     String id,

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.forkline.transport.Address;
+import dev.forkline.transport.WorkerToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,21 @@ class NodeConfigTest {
             "from 1 to 5, without quotes",
             "\"tls\" is required, because 0.0.0.0:7401 is not on loopback",
             "\"coordinator\" is not a field");
+  }
+
+  @Test
+  void aWorkersTokenMustBeWholeAndIsNoCoordinators() throws IOException {
+    String secret = WorkerToken.issue().token().secret();
+    String worker = "{id: w0, role: worker, coordinators: [7401], token_file: token}";
+    Path file = Files.writeString(directory.resolve("token"), "\uFEFF" + secret + "\r\n");
+    assertThat(read(worker).token()).isEqualTo(secret);
+    assertThatThrownBy(() -> read("{id: c0, role: coordinator, data: d, token_file: token}"))
+        .hasMessageContaining("a coordinator needs the cluster's");
+
+    for (String text : List.of(secret.substring(0, 100), "root\n" + secret, secret + "\nroot")) {
+      Files.writeString(file, text);
+      assertThatThrownBy(() -> read(worker)).hasMessageContaining("is not one whole token");
+    }
   }
 
   private NodeConfig read(String text) throws IOException {

@@ -1,0 +1,34 @@
+package dev.forkline.transport;
+
+import dev.forkline.core.codec.Formats;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What one node's handshakes go by: who it is, what it holds, and whom it lets in. */
+final class LinkTerms {
+  final Hello hello;
+  final Credential own;
+
+  /** The oldest format that a peer may read. */
+  volatile int neededFormat = Formats.FIRST;
+
+  /** By a token's hash. Null until this node knows the workers' tokens. */
+  volatile @Nullable Function<String, Standing> workerTokens;
+
+  LinkTerms(Peer self, String token) {
+    if (WorkerToken.isIn(token)) {
+      var held = WorkerToken.parse(token);
+      hello = new Hello(self, held.hash());
+      own = held.keys();
+    } else {
+      hello = new Hello(self, "");
+      own = new ClusterTokens(token);
+    }
+  }
+
+  /** Null until this node knows. */
+  @Nullable Standing standingOf(String tokenHash) {
+    Function<String, Standing> known = workerTokens;
+    return known == null ? null : known.apply(tokenHash);
+  }
+}
