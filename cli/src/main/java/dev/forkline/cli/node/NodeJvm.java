@@ -82,19 +82,18 @@ public final class NodeJvm {
 
   /** The native libraries lie beside the jars. */
   private static Path libraries() {
-    return serverJar().resolveSibling("");
+    return Path.of(nodeClassPath().getFirst()).toAbsolutePath().resolveSibling("");
   }
 
-  /**
-   * Its manifest names all that a node needs. The rest of the command's class path has the rigs.
-   */
-  private static Path serverJar() {
-    return Path.of(System.getProperty("java.class.path").split(File.pathSeparator)[0])
-        .toAbsolutePath();
+  /** The launcher names one without the rigs, which the command's own has too. */
+  private static List<String> nodeClassPath() {
+    String path =
+        System.getProperty("forkline.node.classpath", System.getProperty("java.class.path"));
+    return List.of(path.split(File.pathSeparator));
   }
 
   private static String classPath(Role role) {
-    var entries = new ArrayList<>(List.of(serverJar().toString()));
+    var entries = new ArrayList<>(nodeClassPath());
     String predictor = System.getenv().getOrDefault("FORKLINE_PREDICTOR", "");
     if (role == Role.COORDINATOR && !predictor.isEmpty()) {
       if (!Files.isRegularFile(Path.of(predictor))) {
