@@ -19,7 +19,12 @@ export function outputForm(own, ofSharers) {
       h("p", {}, `${readers} on to read ${names(needed)}. Fill in what the tool would have answered.`),
     field("Output, as JSON", text),
     needed.length > 0 &&
-      h("label", "choice", anyway, "Record it even if values are missing or wrong, which may fail the workflow for good"),
+      h(
+        "label",
+        "choice",
+        anyway,
+        "Record it even if values are missing or wrong, which may fail the workflow for good",
+      ),
   ];
   /** The text goes as it was typed, because parsing rounds large integers. */
   function read() {

@@ -1,7 +1,6 @@
 package dev.forkline.runbook;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.expression.Expression;
 import dev.forkline.runbook.expression.ExpressionException;
@@ -59,8 +58,7 @@ sealed interface Action {
         throw new ExpressionException(flaw);
       }
       if (forEach == null) {
-        KeySpeller speller = speller(MissingNode.getInstance(), bindings);
-        return new Demand.Calls(List.of(invocation(bindings, speller)), false);
+        return new Demand.Calls(List.of(invocation(bindings)), false);
       }
       JsonNode items = forEach.render(bindings);
       if (!items.isArray()) {
@@ -81,12 +79,11 @@ sealed interface Action {
       Ration.spendHere(items.size() * Ration.ITEM);
       var invocations = new ArrayList<Invocation>(items.size());
       var roster = new ArrayList<Roster.Item>();
-      KeySpeller speller = speller(items, bindings);
       long bytes = 0;
       for (int index = 0; index < items.size(); index++) {
         String error = null;
         try {
-          invocations.add(invocation(bindings.with(items.get(index), index), speller));
+          invocations.add(invocation(bindings.with(items.get(index), index)));
           bytes += invocations.getLast().args().size();
         } catch (ExpressionException e) {
           if (!continuesPerItem || bindings.budget().isSpent()) {
@@ -111,13 +108,10 @@ sealed interface Action {
           continuesPerItem ? new Roster(List.copyOf(roster)) : null);
     }
 
-    private @Nullable KeySpeller speller(JsonNode items, ScopeBindings bindings) {
-      return sharedKey == null ? null : new KeySpeller(sharedKey, forEach, items, bindings);
-    }
-
-    private Invocation invocation(ScopeBindings bindings, @Nullable KeySpeller speller) {
+    private Invocation invocation(ScopeBindings bindings) {
       Json rendered = Rendering.args(args, bindings);
-      return speller == null ? new Invocation(rendered, null) : speller.keyed(rendered, bindings);
+      return new Invocation(
+          rendered, sharedKey == null ? null : Rendering.sharedKey(sharedKey, bindings));
     }
   }
 

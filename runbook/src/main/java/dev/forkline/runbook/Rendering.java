@@ -56,9 +56,23 @@ final class Rendering {
     }
   }
 
-  static String sharedKey(Template key, Bindings bindings) {
-    Bindings values = bindings.dialect() == Dialect.REVISED ? new KeyBindings(bindings) : bindings;
-    return text("idempotency_key", key.render(values), Limits.MAX_SHARED_KEY_CHARS);
+  /**
+   * A key outlives workflows, so one of the original dialect spells it as later ones do, if it can.
+   */
+  static String sharedKey(Template key, ScopeBindings bindings) {
+    if (bindings.dialect() == Dialect.REVISED) {
+      return spell(key, bindings);
+    }
+    try {
+      return spell(key, bindings.in(Dialect.REVISED));
+    } catch (ExpressionException e) {
+      return spell(key, bindings);
+    }
+  }
+
+  private static String spell(Template key, Bindings bindings) {
+    return text(
+        "idempotency_key", key.render(new KeyBindings(bindings)), Limits.MAX_SHARED_KEY_CHARS);
   }
 
   /** A string, or a number or boolean as text. */

@@ -7,7 +7,6 @@ import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.TimeNode;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 public final class Scope {
   private final JsonNode input;
   private final Runbook runbook;
-  private final Map<String, Json> tools;
   private final JsonNode workflow;
   private final @Nullable JsonNode[] views;
 
@@ -23,14 +21,12 @@ public final class Scope {
 
   private Scope(
       Runbook runbook,
-      Map<String, Json> tools,
       JsonNode input,
       JsonNode workflow,
       @Nullable JsonNode[] views,
       Dialect dialect) {
     this.dialect = dialect;
     this.runbook = runbook;
-    this.tools = tools;
     this.input = input;
     this.workflow = workflow;
     this.views = views;
@@ -50,22 +46,12 @@ public final class Scope {
             .put("id", workflowId)
             .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
     return new Scope(
-        runbook,
-        Map.of(),
-        input,
-        workflow,
-        new @Nullable JsonNode[runbook.steps().size()],
-        Dialect.ORIGINAL);
+        runbook, input, workflow, new @Nullable JsonNode[runbook.steps().size()], Dialect.ORIGINAL);
   }
 
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
-    return new Scope(runbook, tools, input, workflow, views, other);
-  }
-
-  /** The same values, with the definitions that shaped them, by name. Shared keys need those. */
-  public Scope withTools(Map<String, Json> definitions) {
-    return new Scope(runbook, definitions, input, workflow, views, dialect);
+    return new Scope(runbook, input, workflow, views, other);
   }
 
   /** The same values, under a {@code workflow} that has no part in common with this one. */
@@ -76,7 +62,7 @@ public final class Scope {
             .objectNode()
             .put("id", "-" + workflow.path("id").asText() + "-")
             .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
-    return new Scope(runbook, tools, input, other, views, dialect);
+    return new Scope(runbook, input, other, views, dialect);
   }
 
   public Dialect dialect() {
@@ -87,7 +73,7 @@ public final class Scope {
   public Scope with(int step, JsonNode view) {
     @Nullable JsonNode[] extended = views.clone();
     extended[step] = view;
-    return new Scope(runbook, tools, input, workflow, extended, dialect);
+    return new Scope(runbook, input, workflow, extended, dialect);
   }
 
   /** Adds the views of the first steps. */
@@ -96,7 +82,7 @@ public final class Scope {
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(runbook, tools, input, workflow, extended, dialect);
+    return new Scope(runbook, input, workflow, extended, dialect);
   }
 
   /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */
@@ -111,12 +97,6 @@ public final class Scope {
 
   Runbook runbook() {
     return runbook;
-  }
-
-  /** Null if the step has none, or this scope was not told of it. */
-  @Nullable Tool toolOf(Step step) {
-    Json source = step.tool() == null ? null : tools.get(step.tool());
-    return source == null ? null : Tool.of(source);
   }
 
   JsonNode workflow() {

@@ -18,7 +18,8 @@ import dev.forkline.core.state.WriteId;
  *          u digest                             Programs.Use
  *          m                                    Marks
  *          a                                    Fact.Allowed
- *          o                                    Fact.OldClaimsEnded
+ *          n                                    Fact.OlderKeysEnded
+ *          o                                    left by release 0.2, and never read
  *          r namespace tool                     Fact.Refills
  * INDEX    p digest                             Program
  *          i workflow                           Ending
@@ -43,7 +44,7 @@ final class Keys {
   static final Key ALL_MOVES = new Key(Family.OPEN, 'v');
   static final Key ALL_OPEN_KEYS = new Key(Family.OPEN, 'k');
   static final Key ALLOWED = new Key(Family.OPEN, 'a');
-  static final Key OLD_CLAIMS_ENDED = new Key(Family.OPEN, 'o');
+  static final Key OLDER_KEYS_ENDED = new Key(Family.OPEN, 'n');
   static final Key ALL_REFILLS = new Key(Family.OPEN, 'r');
   static final Key ALL_USES = new Key(Family.OPEN, 'u');
   static final Key MARKS = new Key(Family.OPEN, 'm');

@@ -70,13 +70,13 @@ class StoredWritesTest extends StoreFixture {
   }
 
   @Test
-  void theEndOfOldClaimsOutlastsASnapshot() throws Exception {
-    assertThat(store.haveOldClaimsEnded()).isFalse();
-    apply(new Fact.OldClaimsEnded());
+  void theEndOfOlderKeysOutlastsASnapshot() throws Exception {
+    assertThat(store.haveOlderKeysEnded()).isFalse();
+    apply(new Fact.OlderKeysEnded());
 
     store.restore(snapshot("snapshot"));
 
-    assertThat(store.haveOldClaimsEnded()).isTrue();
+    assertThat(store.haveOlderKeysEnded()).isTrue();
   }
 
   @Test

@@ -24,6 +24,7 @@ public final class LocalCatalog implements Catalog {
   private final IntSupplier format;
   private final BooleanSupplier isCurrent;
   private volatile BooleanSupplier unsafe = () -> false;
+  private volatile boolean fresh;
   private volatile Index index = new Index(CatalogState.initial(), null);
 
   public LocalCatalog(IntSupplier format, BooleanSupplier isCurrent) {
@@ -50,6 +51,16 @@ public final class LocalCatalog implements Catalog {
   @Override
   public boolean pausesWrites() {
     return unsafe.getAsBoolean();
+  }
+
+  /** Says whether the cluster is known to have begun with no data from release 0.1. */
+  public void setFresh(boolean known) {
+    fresh = known;
+  }
+
+  @Override
+  public boolean mayHaveOlderKeys() {
+    return !fresh;
   }
 
   public CatalogState state() {

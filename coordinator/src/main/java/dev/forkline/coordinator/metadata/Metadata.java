@@ -20,17 +20,20 @@ import org.jspecify.annotations.Nullable;
  * @param raisedFormat null while the cluster has the first format
  * @param lineage a digest of the updates that led here; null before the third format. A group that
  *     has lost entries uses their versions again, but not their lineages.
+ * @param fresh set if it was founded with no data, in the fourth format or later
  */
 public record Metadata(
     long version,
     Topology topology,
     CatalogState catalog,
     @Since(Formats.SECOND) @NamesFormat @Nullable Integer raisedFormat,
-    @Since(Formats.THIRD) @Nullable String lineage) {
+    @Since(Formats.THIRD) @Nullable String lineage,
+    @Since(Formats.FOURTH) @Nullable Boolean fresh) {
 
   /** Of a cluster that this release founds. */
   public static Metadata founding(Topology topology, CatalogState catalog) {
-    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId());
+    Boolean fresh = catalog.restore() == null ? true : null;
+    return new Metadata(1, topology, catalog, Formats.NEWEST, topology.clusterId(), fresh);
   }
 
   /** The newest of the {@link Formats} that every node reads. */
@@ -41,7 +44,7 @@ public record Metadata(
   /** The same with other namespaces. From the second format on, they are stored and sent apart. */
   public Metadata withNamespaces(Map<String, Namespace> namespaces) {
     return new Metadata(
-        version, topology, catalog.withNamespaces(namespaces), raisedFormat, lineage);
+        version, topology, catalog.withNamespaces(namespaces), raisedFormat, lineage, fresh);
   }
 
   /** Applies an update to metadata that is null before the founding. */
@@ -81,7 +84,12 @@ public record Metadata(
       Topology shape, CatalogState contents, @Nullable Integer format, String change) {
     boolean traced = format != null && format >= Formats.THIRD;
     return new Metadata(
-        version + 1, shape, contents, format, traced ? Token.hash(lineage + "/" + change) : null);
+        version + 1,
+        shape,
+        contents,
+        format,
+        traced ? Token.hash(lineage + "/" + change) : null,
+        fresh);
   }
 
   static long versionOf(@Nullable Metadata metadata) {

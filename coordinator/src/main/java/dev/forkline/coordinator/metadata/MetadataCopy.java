@@ -136,6 +136,7 @@ public final class MetadataCopy implements AutoCloseable {
     }
     if (next != null && !answer.updates().isEmpty()) {
       onChange.accept(next);
+      catalog.setFresh(next.fresh() != null);
       catalog.update(next.catalog());
       copy = next;
     }

@@ -73,6 +73,11 @@ public interface Catalog {
     return Formats.NEWEST;
   }
 
+  /** False if no shared key of this cluster can be one that release 0.1 has spelt. */
+  default boolean mayHaveOlderKeys() {
+    return false;
+  }
+
   /** Null unless the cluster was founded from a backup. It never changes. */
   default @Nullable Restore restore() {
     return null;

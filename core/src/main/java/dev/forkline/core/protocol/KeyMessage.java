@@ -6,6 +6,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.WriteId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Between a workflow's shard and the shard that guards a shared key. Each is safe to repeat. */
@@ -43,11 +44,12 @@ public sealed interface KeyMessage {
    * To the key's shard: a step of this runbook wants the key.
    *
    * @param since when it began to wait, under whichever leader
-   * @param former set if this is only how an earlier format spelt the step's key. It is then never
-   *     granted, and is {@link Vacant} unless it was granted under such a format
+   * @param former set by a leader of release 0.2, if this is only how it infers that release 0.1
+   *     spelt the step's key. It is never granted
    * @param doubted the holder whose doubt its step shows
    * @param restoredAt set if its turn came before that restore. For a write of the old cluster, it
    *     has waited since then
+   * @param spelling set if the same write may have been made under another text
    */
   record Claim(
       KeyId key,
@@ -57,49 +59,44 @@ public sealed interface KeyMessage {
       @Since(Formats.THIRD) @Nullable Long since,
       @Since(Formats.THIRD) @Nullable Boolean former,
       @Since(Formats.THIRD) @Nullable WriteId doubted,
-      @Since(Formats.THIRD) @Nullable Long restoredAt)
+      @Since(Formats.THIRD) @Nullable Long restoredAt,
+      @Since(Formats.FOURTH) @Nullable Spelling spelling)
       implements KeyMessage {
-    public Claim(KeyId key, WriteId claimant, long windowMillis) {
-      this(key, claimant, windowMillis, null, null, null);
-    }
-
-    public Claim(
-        KeyId key,
-        WriteId claimant,
-        long windowMillis,
-        @Nullable String runbook,
-        @Nullable Long since,
-        @Nullable Boolean former) {
-      this(key, claimant, windowMillis, runbook, since, former, null, null);
-    }
-
     public Claim waitingSince(long time) {
-      return new Claim(key, claimant, windowMillis, runbook, time, former, doubted, restoredAt);
+      return with(time, doubted, restoredAt);
     }
 
     public Claim fromBeforeRestore(@Nullable Long at) {
-      return new Claim(key, claimant, windowMillis, runbook, since, former, doubted, at);
+      return with(since, doubted, at);
     }
 
     public Claim showing(WriteId holder) {
-      return new Claim(key, claimant, windowMillis, runbook, since, former, holder, restoredAt);
+      return with(since, holder, restoredAt);
+    }
+
+    private Claim with(@Nullable Long began, @Nullable WriteId holder, @Nullable Long at) {
+      return new Claim(key, claimant, windowMillis, runbook, began, former, holder, at, spelling);
     }
   }
 
-  /** To the holder: the key is yours. It also asks how the write stands. */
-  record Granted(KeyId key, WriteId holder) implements KeyMessage {}
+  /**
+   * Of a key that is computed, which release 0.1 may have spelt otherwise.
+   *
+   * @param older whether it reads values that the rules of that release have computed
+   */
+  @Since(Formats.FOURTH)
+  record Spelling(String argsDigest, boolean older) {}
 
   /**
-   * To the key's shard: the holder's write is not settled.
+   * To the holder: the key is yours. It also asks how the write stands.
    *
-   * @param argsDigest set if its workflow is of an earlier format, whose keys may be coarser
+   * @param mayRepeat set if only a person can tell whether the write has been made already
    */
-  record Unsettled(
-      KeyId key,
-      WriteId holder,
-      int revision,
-      @Nullable Doubt doubt,
-      @Since(Formats.THIRD) @Nullable String argsDigest)
+  record Granted(KeyId key, WriteId holder, @Since(Formats.FOURTH) @Nullable Boolean mayRepeat)
+      implements KeyMessage {}
+
+  /** To the key's shard: the holder's write is not settled. */
+  record Unsettled(KeyId key, WriteId holder, int revision, @Nullable Doubt doubt)
       implements KeyMessage {}
 
   /** To the key's shard: the holder's write was applied or, without a receipt, never will be. */
@@ -110,22 +107,38 @@ public sealed interface KeyMessage {
   record Recorded(KeyId key, WriteId holder) implements KeyMessage {}
 
   /** To a claimant: another write holds the key, and may be in doubt. */
-  record Taken(
-      KeyId key,
-      WriteId claimant,
-      @Nullable Doubt doubt,
-      @Since(Formats.THIRD) @Nullable String argsDigest)
-      implements KeyMessage {
-    public Taken(KeyId key, WriteId claimant, @Nullable Doubt doubt) {
-      this(key, claimant, doubt, null);
-    }
-  }
+  record Taken(KeyId key, WriteId claimant, @Nullable Doubt doubt) implements KeyMessage {}
 
-  /** To a claimant: nobody holds this former spelling of its key, and nobody will. */
+  /** To a leader of release 0.2: nobody holds this former spelling, and nobody will. */
   @Since(Formats.THIRD)
   record Vacant(KeyId key, WriteId claimant) implements KeyMessage {}
 
   /** To a claimant: another write was applied under this key. */
   record Shared(KeyId key, WriteId claimant, WriteId holder, SharedKey.Receipt receipt)
       implements KeyMessage {}
+
+  /** To every shard: which of your keys has release 0.1 spelt? */
+  @Since(Formats.FOURTH)
+  record Survey(int from, String name) implements KeyMessage {}
+
+  /**
+   * Those that are open or in their windows.
+   *
+   * @param mayGrow whether one of its workflows may yet make another
+   */
+  @Since(Formats.FOURTH)
+  record Surveyed(int from, String name, List<ToolKeys> tools, boolean mayGrow)
+      implements KeyMessage {}
+
+  /** When one tool's keys end. */
+  @Since(Formats.FOURTH)
+  record ToolKeys(String namespace, String tool, SharedKey.Ends ends) {
+    public ToolKeys and(ToolKeys more) {
+      return new ToolKeys(namespace, tool, ends.and(more.ends));
+    }
+  }
+
+  /** To every shard: none has such a key, or will. */
+  @Since(Formats.FOURTH)
+  record NoOlderKeys() implements KeyMessage {}
 }

@@ -7,7 +7,7 @@ final class Backoff {
   /** When to look again for a worker, or at an operator's hold. */
   static final long RECHECK_MILLIS = 200;
 
-  static final int PARTS_OF_A_DEADLINE = 10;
+  private static final int PARTS_OF_A_DEADLINE = 10;
 
   private static final long FIRST_MILLIS = 100;
   private static final long LONGEST_MILLIS = 10_000;

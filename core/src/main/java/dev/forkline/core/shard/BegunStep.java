@@ -10,9 +10,11 @@ import dev.forkline.runbook.Invocation;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Roster;
 import dev.forkline.runbook.Step;
+import dev.forkline.runbook.expression.Dialect;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,10 +68,12 @@ record BegunStep(Prefix prefix, List<StepRecord> items, @Nullable Delivery open)
         .allMatch(index -> gives.test(wanted.get(index), args(items.get(index))));
   }
 
+  /** Release 0.1 may have spelt its key otherwise. */
   private boolean isOrdered(Invocation wanted, Delivery write) {
-    KeySpellings key = KeySpellings.of(prefix, wanted);
     KeyId logged = write.order().sharedKey();
-    return (key == null ? logged == null : key.textOf(logged) != null)
+    String key = wanted.sharedKey() == null ? null : Digests.of(wanted.sharedKey());
+    return (prefix.dialect() == Dialect.ORIGINAL
+            || Objects.equals(key, logged == null ? null : logged.digest()))
         && write.args().sameValue(wanted.args());
   }
 

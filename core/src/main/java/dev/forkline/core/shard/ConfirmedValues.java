@@ -16,7 +16,6 @@ import dev.forkline.runbook.Step;
 import dev.forkline.runbook.expression.Dialect;
 import dev.forkline.runbook.json.LazyView;
 import dev.forkline.runbook.json.Usage;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class ConfirmedValues {
   final StoredValues stored;
   private final Runbook runbook;
-  private final Map<String, Json> tools;
   private final Submission.Origin origin;
   private final Dialect dialect;
   private final int inputBytes;
@@ -43,7 +41,6 @@ final class ConfirmedValues {
   /** With {@code committed}, the store has the input, and it is not read now. */
   ConfirmedValues(Store store, Submission submission, Program program, boolean committed) {
     runbook = Runbook.of(program.runbook());
-    tools = program.tools();
     stored = new StoredValues(store, submission);
     origin = originOf(submission);
     dialect = Dialect.of(submission.rules());
@@ -112,7 +109,7 @@ final class ConfirmedValues {
   }
 
   private Scope start(JsonNode input) {
-    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect).withTools(tools);
+    return Scope.start(runbook, origin.id(), origin.at(), input).in(dialect);
   }
 
   /** What a workflow's steps see as {@code workflow}: the same in every resume of it. */

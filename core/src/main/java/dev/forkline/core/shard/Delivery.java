@@ -38,8 +38,6 @@ final class Delivery {
   /** Long enough for a link to be dialled again. */
   private static final long BOUND_WORKER_MILLIS = 10_000;
 
-  private static final long FORMAT_RECHECK_MILLIS = 10_000;
-
   private final Context context;
   private final KeptOrder kept;
   private final DigestWaits digestWaits;
@@ -63,8 +61,7 @@ final class Delivery {
   /** The definition with which that step's workflow began. */
   private @Nullable Tool pinnedTool;
 
-  /** Until when its step's writes may wait for guesses, as far as its own workflow goes. */
-  private long patientUntil = Alarms.NEVER;
+  private boolean hasDeadline;
 
   /** The digest of a notice's runbook, once it has been looked up. */
   private @Nullable String runbookOfNotice;
@@ -73,7 +70,7 @@ final class Delivery {
   private long queuedAt;
   private int lateAttempts;
   private long boundWorkerDueBy = Alarms.NEVER;
-  private long reportAt;
+  private boolean reported;
   private boolean held;
   private boolean recorded;
   private boolean forgotten;
@@ -146,13 +143,8 @@ final class Delivery {
 
   /** Its step's turn has taken it up. Before that nobody knows whether the step still wants it. */
   void attach(
-      Step waiting,
-      Tool pinned,
-      long turnAt,
-      long deadline,
-      Supplier<Tool> definition,
-      Runnable listener) {
-    patientUntil = Backoff.patientUntil(turnAt, deadline);
+      Step waiting, Tool pinned, long deadline, Supplier<Tool> definition, Runnable listener) {
+    hasDeadline = deadline != Alarms.NEVER;
     step = waiting;
     pinnedTool = pinned;
     currentTool = definition;
@@ -208,6 +200,11 @@ final class Delivery {
     return senders;
   }
 
+  /** Only for one that has just begun. */
+  void askWhetherItRepeats() {
+    change(machine -> machine.askPerson(Doubt.MAY_REPEAT));
+  }
+
   void halt(boolean byPerson) {
     change(machine -> machine.halt(byPerson, order().sharedKey() != null, context.now()));
   }
@@ -254,7 +251,7 @@ final class Delivery {
       if (!wasInDoubt && doubt() != null && isNoticeKeptBack()) {
         Notices.reportLost(context, order().id(), Write.RESTORED);
       }
-      reportAt = 0;
+      reported = false;
       onChange.run();
       wake();
     }
@@ -290,23 +287,17 @@ final class Delivery {
       leaveQueue();
       kept.putDown();
     }
-    if (order().sharedKey() != null && context.now() >= reportAt) {
+    if (order().sharedKey() != null && !reported) {
       reportToKeyShard();
     }
     if (isSpent()) {
       forget();
-    } else if (order().sharedKey() != null) {
-      alarm.ringBy(reportAt);
     }
   }
 
   /** Its key's window must not run from a resolve, which may come days after the upgrade. */
   private void dateOlderDoubt() {
     if (order().sharedKey() == null || !machine().isUndatedDoubt()) {
-      return;
-    }
-    if (!context.hasFormat(Formats.THIRD)) {
-      alarm.ringBy(context.now() + FORMAT_RECHECK_MILLIS);
       return;
     }
     long leftAt = state.detached() ? CarriedOn.at(context.store, order().id()) : Alarms.NEVER;
@@ -376,7 +367,7 @@ final class Delivery {
       return;
     }
     if (!isCleared()) {
-      change(WriteMachine::askPerson);
+      change(machine -> machine.askPerson(Write.RESTORED));
       return;
     }
     if (step == null && !order().id().isNotice()) {
@@ -479,17 +470,16 @@ final class Delivery {
 
   private void release(WorkerId worker, Context.Ticket granted) {
     long now = context.now();
-    boolean third = context.hasFormat(Formats.THIRD);
     long within = machine().sendWithinMillis(lateAttempts, now);
     // The reading is an old one, so the deadline can only fall earlier than intended.
     long deadline = context.node.workers().clockMillis(worker) + within;
-    boolean resend = third && machine().isResend();
-    Long forgottenAt = third ? machine().forgottenAt() : null;
+    boolean resend = machine().isResend();
+    Long forgottenAt = machine().forgottenAt();
     var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     Gate.Permit permit = granted.use();
     long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;
-    change(machine -> machine.release(attempt, third, limitedMillis, now));
+    change(machine -> machine.release(attempt, limitedMillis, now));
     ticket = null;
     senders.expect(attempt, within, permit);
     WriteId id = order().id();
@@ -506,10 +496,7 @@ final class Delivery {
                 order().traceParent())
             .withRules(order().rules())
             .like(original == null ? null : original.call());
-    boolean dated =
-        order().sharedKey() != null && context.node.catalog().format() >= Formats.SECOND;
-    ToolCall aged = dated ? plain.wantingAge() : plain;
-    ToolCall timed = third ? aged.wantingTimes() : aged;
+    ToolCall timed = (order().sharedKey() != null ? plain.wantingAge() : plain).wantingTimes();
     ToolCall marked = resend ? timed.asResend() : timed;
     // The deadline only bounds its first byte, and a connection can stall.
     ToolCall call =
@@ -568,25 +555,27 @@ final class Delivery {
     change(machine -> machine.withhold(call, context.now()));
   }
 
-  private @Nullable String argsDigest() {
-    boolean former = order().rules() == null && context.hasFormat(Formats.THIRD);
-    return former ? Digests.ofValue(args()) : null;
-  }
-
   /** A restore forgets when it was last sent, and only a release by this cluster tells it again. */
   private @Nullable Boolean madeBeforeRestore() {
     boolean restored = context.node.catalog().restore() != null && state.lastSentAt() == null;
-    return (restored && context.hasFormat(Formats.THIRD)) ? true : null;
+    return restored ? true : null;
+  }
+
+  /** Null if the time of its receipt will do. It is 0 for a write that has never left. */
+  private @Nullable Long earliestAt() {
+    return context.hasFormat(Formats.FOURTH)
+        ? machine().earliestAppliedBy(order().rules() == null)
+        : null;
   }
 
   void reportToKeyShard() {
     KeyId key = requireNonNull(order().sharedKey());
     Doubt doubt = doubt();
-    reportAt = context.keyLinks.repeatAt();
+    reported = true;
     KeyMessage report =
         switch (state.stage()) {
           case Write.Stage.Due _, Write.Stage.Released _, Write.Stage.InDoubt _ ->
-              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt, argsDigest());
+              new KeyMessage.Unsettled(key, order().id(), state.revision(), doubt);
           case Write.Stage.Failed _, Write.Stage.Withdrawn _ ->
               new KeyMessage.Settled(key, order().id(), null);
           case Write.Stage.Applied(Json output, var error, _, long at) ->
@@ -594,7 +583,13 @@ final class Delivery {
                   key,
                   order().id(),
                   new SharedKey.Receipt(
-                      args(), output, error, state.resolved(), at, madeBeforeRestore()));
+                      args(),
+                      output,
+                      error,
+                      state.resolved(),
+                      at,
+                      madeBeforeRestore(),
+                      earliestAt()));
         };
     int revision = state.revision();
     context.journal.then(
@@ -670,23 +665,26 @@ final class Delivery {
   }
 
   /**
-   * A wait for guesses may use only a small part of the time to a deadline. That goes for other
-   * workflows' too, if they may be waiting for its key or its place. A resend must leave while its
-   * tool remembers the key.
+   * Nobody knows how much of the time to a deadline can be spared, so a write waits for no guess if
+   * one depends on it. A resend must leave while its tool remembers the key.
    */
   private long patientUntil() {
+    long now = context.now();
+    if (hasDeadline || mayHoldUpADeadline()) {
+      return now;
+    }
+    long safe = machine().lastSafeAt();
+    return safe == Alarms.NEVER ? safe : now + (safe - now) / 2;
+  }
+
+  /** Whether another workflow that has one may be waiting for its key or its place. */
+  private boolean mayHoldUpADeadline() {
     boolean awaited =
         order().sharedKey() != null
             || tool().maxRate() > 0
             || context.node.gate().countsExactly(tool());
-    long others =
-        awaited
-            ? context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
-            : Alarms.NEVER;
-    long now = context.now();
-    long until = others == Alarms.NEVER ? others : now + others / Backoff.PARTS_OF_A_DEADLINE;
-    long safe = machine().lastSafeAt();
-    return Math.min(
-        Math.min(patientUntil, until), safe == Alarms.NEVER ? safe : now + (safe - now) / 2);
+    return awaited
+        && context.node.catalog().shortestDeadlineMillis(namespace(), tool().name())
+            != Alarms.NEVER;
   }
 }

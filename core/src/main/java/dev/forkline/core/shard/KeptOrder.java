@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.room.Room;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Write;
@@ -106,7 +105,7 @@ final class KeptOrder {
 
   void log(Write.State state) {
     long output = state.stage() instanceof Write.Stage.Applied a ? a.output().size() : 0;
-    if (stored && context.hasFormat(Formats.SECOND)) {
+    if (stored) {
       context.journal.record(
           namespace(), order.id(), new Fact.WriteMoved(order.id(), state), output);
       return;

@@ -3,64 +3,52 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
 import dev.forkline.core.state.Restore;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.WriteId;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A step's wait for a shared key: to be granted it, or to get the reply of the write that was. It
- * asks once, and the key's shard tells it of each change. First it asks in the same way about each
- * former spelling of the key, whose window may still be open.
+ * asks once, and the key's shard tells it of each change.
  */
 final class KeyClaim {
   private static final long VERDICT_MILLIS = 5000;
 
   private final Context context;
   private final Run run;
-  private final KeySpellings spellings;
-
-  /** The first is the one that it is asking for. */
-  private final Deque<KeyId> toAsk = new ArrayDeque<>();
-
-  /**
-   * An earlier leader may have claimed another spelling. Any grant will do, and it uses the first.
-   */
-  private final SequencedSet<KeyId> grants = new LinkedHashSet<>();
-
   private KeyMessage.Claim claim;
 
   /** When it began to wait, under whichever leader. A held write does not wait. */
   private @Nullable Long since;
 
-  private long askAt;
   private long verdictDueBy;
   private boolean asked;
+
+  /** Whether the key's present leader has been asked. */
+  private boolean sent;
+
   private boolean clearing;
 
   /** The word was "applied", so it does not cover a write of this step's own. */
   private boolean sendsNothing;
 
+  private KeyMessage.@Nullable Granted grant;
   private KeyMessage.@Nullable Shared shared;
   private @Nullable Doubt doubt;
 
-  KeyClaim(Context context, Run run, KeySpellings spellings, WriteId write, long windowMillis) {
+  KeyClaim(Context context, Run run, WantedKey key, WriteId write, long windowMillis) {
     this.context = context;
     this.run = run;
-    this.spellings = spellings;
-    claim = firstClaim(write, windowMillis);
+    String runbook = run.prefix().submission().runbook();
+    claim =
+        new KeyMessage.Claim(
+            key.id(), write, windowMillis, runbook, null, null, null, null, key.spelling());
     // An earlier leader may have shown a doubt, which stands until the key's shard says otherwise.
     doubt = run.progress().doubt();
     since = run.logbook().keyWaitedSince();
@@ -69,37 +57,18 @@ final class KeyClaim {
     }
   }
 
-  private KeyMessage.Claim firstClaim(WriteId write, long windowMillis) {
-    int format = context.node.catalog().format();
-    toAsk.clear();
-    toAsk.addAll(spellings.toAsk(format));
-    String runbook = format >= Formats.THIRD ? run.prefix().submission().runbook() : null;
-    return nextClaim(write, windowMillis, runbook);
-  }
-
-  private KeyMessage.Claim nextClaim(WriteId write, long windowMillis, @Nullable String runbook) {
-    Boolean former = toAsk.size() > 1 ? true : null;
-    return new KeyMessage.Claim(toAsk.getFirst(), write, windowMillis, runbook, null, former);
-  }
-
   /** Sends the claim if that is due. It leaves only once the earlier steps are committed. */
   void ask() {
-    if (claim.runbook() == null && context.hasFormat(Formats.THIRD)) {
-      withdraw(); // Its key's shard grants no claim of an earlier format any more.
-      claim = firstClaim(claim.claimant(), claim.windowMillis());
+    if (sent) {
+      return;
     }
-    if (context.now() >= askAt) {
-      askAt = context.keyLinks.repeatAt();
-      if (!asked && claim.runbook() != null) {
-        since = requireNonNullElse(since, context.now());
-        claim = claim.waitingSince(since).fromBeforeRestore(restoredAt());
-      }
-      asked = true;
-      boolean shows = doubt != null && claim.runbook() != null;
-      context.tellKeyShard(
-          claim.key(), shows ? claim.showing(requireNonNull(doubt).write()) : claim);
+    if (!asked) {
+      since = requireNonNullElse(since, context.now());
+      claim = claim.waitingSince(since).fromBeforeRestore(restoredAt());
     }
-    run.wakeAt(askAt);
+    asked = true;
+    sent = true;
+    context.tellKeyShard(claim.key(), doubt == null ? claim : claim.showing(doubt.write()));
   }
 
   /** No hold ends its wait for a write of the old cluster, if its turn had come there. */
@@ -117,9 +86,11 @@ final class KeyClaim {
 
   /** Gives up its place in the queue, and the key if it has been granted. */
   void withdraw() {
-    wanted().forEach(this::giveUp);
+    if (grant != null || (asked && shared == null)) {
+      context.tellKeyShard(claim.key(), new KeyMessage.Withdrawn(claim.key(), claim.claimant()));
+    }
     asked = false;
-    askAt = 0;
+    sent = false;
   }
 
   void onHeld() {
@@ -128,26 +99,14 @@ final class KeyClaim {
     run.logbook().noteKeyWait(null);
   }
 
-  /** Its write is logged with the {@link #granted} key, so it needs no other spelling. */
+  /** Its write is logged with the key. */
   void onUsed() {
     clear();
-    wanted().filter(key -> !key.equals(granted())).forEach(this::giveUp);
-  }
-
-  private Stream<KeyId> wanted() {
-    KeyId queued = asked && shared == null ? claim.key() : null;
-    return Stream.concat(grants.stream(), Stream.ofNullable(queued)).distinct();
-  }
-
-  private void giveUp(KeyId key) {
-    if (context.keyLinks.isReliable()) {
-      context.tellKeyShard(key, new KeyMessage.Withdrawn(key, claim.claimant()));
-    }
   }
 
   void onNewLeader(int shard) {
     if (claim.key().shard(context.seat.shards()) == shard) {
-      askAt = 0;
+      sent = false;
       run.wake();
     }
   }
@@ -198,42 +157,14 @@ final class KeyClaim {
     }
   }
 
-  void onGranted(KeyId key) {
+  void on(KeyMessage.Granted granted) {
     leaveDoubt();
-    grants.add(key);
+    grant = granted;
     run.wake();
-  }
-
-  void on(KeyMessage.Vacant vacant) {
-    if (claim.former() != null && vacant.key().equals(claim.key())) {
-      askForNext();
-    }
-  }
-
-  private void askForNext() {
-    toAsk.remove();
-    claim = nextClaim(claim.claimant(), claim.windowMillis(), claim.runbook());
-    asked = false;
-    askAt = 0;
-    run.wake();
-  }
-
-  /** A page that is repeated does less harm than one that is lost. */
-  private boolean mayBeAnothers(
-      KeyId key, @Nullable WriteId holder, Supplier<@Nullable String> argsDigest) {
-    // If it shows that write's doubt, it has come to share it already.
-    return claim.former() != null
-        && key.equals(claim.key())
-        && (doubt == null || !doubt.write().equals(holder))
-        && !spellings.isSameWrite(key, argsDigest.get());
   }
 
   void on(KeyMessage.Taken taken) {
-    WriteId holder = taken.doubt() == null ? null : taken.doubt().write();
-    if (mayBeAnothers(taken.key(), holder, taken::argsDigest)) {
-      giveUp(taken.key());
-      askForNext();
-    } else if (taken.key().equals(claim.key()) && !Objects.equals(doubt, taken.doubt())) {
+    if (!Objects.equals(doubt, taken.doubt())) {
       leaveDoubt();
       doubt = taken.doubt();
       run.logbook().noteKeyWait(claim.since());
@@ -242,19 +173,14 @@ final class KeyClaim {
   }
 
   void on(KeyMessage.Shared answer) {
-    if (mayBeAnothers(
-        answer.key(), answer.holder(), () -> Digests.ofValue(answer.receipt().args()))) {
-      askForNext();
-    } else if (answer.key().equals(claim.key())) {
-      shared = answer;
-      leaveDoubt();
-      run.wake();
-    }
+    shared = answer;
+    leaveDoubt();
+    run.wake();
   }
 
   /** An earlier leader may have evaluated another key for the same write. */
   boolean isOf(WriteId write, KeyId key) {
-    return claim.claimant().equals(write) && spellings.textOf(key) != null;
+    return claim.claimant().equals(write) && claim.key().equals(key);
   }
 
   boolean isHeld() {
@@ -264,11 +190,11 @@ final class KeyClaim {
   }
 
   boolean isGranted() {
-    return !grants.isEmpty();
+    return grant != null;
   }
 
-  KeyId granted() {
-    return grants.getFirst();
+  KeyMessage.Granted granted() {
+    return requireNonNull(grant);
   }
 
   KeyMessage.@Nullable Shared shared() {

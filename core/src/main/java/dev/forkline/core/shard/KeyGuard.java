@@ -16,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +26,10 @@ import org.jspecify.annotations.Nullable;
  * until the holder's own shard says how it ended: no time-out ever takes a key away.
  */
 final class KeyGuard {
-  private static final long WAITER_SILENCE_MILLIS = 5 * KeyLinks.REPEAT_MILLIS;
-
   /** How long a sharer's shard may be out of touch, and still get a receipt that came late. */
   private static final long LATE_RECEIPT_MILLIS = 24 * 3_600_000L;
 
-  private record Waiter(KeyMessage.Claim claim, long since, long heardAt) {}
+  private record Waiter(KeyMessage.Claim claim, long since) {}
 
   private final Context context;
 
@@ -38,33 +39,41 @@ final class KeyGuard {
   /** Claims that found their keys free, and wait for a release or for this node's catalog. */
   private final Set<KeyMessage.Claim> held = new LinkedHashSet<>();
 
+  /** Claims that found their keys free, and wait for a survey. */
+  private final Set<KeyMessage.Claim> surveying = new LinkedHashSet<>();
+
   private final Alarms.Alarm recheck;
+  final OlderKeys older;
 
-  /**
-   * Whether a claim has shown that the cluster has the third format, maybe to an earlier leader.
-   */
-  private boolean upgraded;
-
-  KeyGuard(Context context) {
+  KeyGuard(Context context, BooleanSupplier hasOlderWorkflows) {
     this.context = context;
     recheck = context.alarms.make(this::recheckHeld);
-    upgraded = context.store.haveOldClaimsEnded();
+    older = new OlderKeys(context, this::openKeys, hasOlderWorkflows);
     context.store.openKeys().forEach(key -> slot(key.id()).askHolder());
   }
 
+  private Stream<SharedKey> openKeys() {
+    return slots.values().stream()
+        .flatMap(slot -> Stream.ofNullable(slot.key))
+        .filter(key -> key.receipt() == null);
+  }
+
   void onClaim(KeyMessage.Claim claim) {
+    judge(claim, null);
+  }
+
+  private void judge(KeyMessage.Claim claim, OlderKeys.@Nullable Findings findings) {
     held.remove(claim);
-    upgraded |= claim.runbook() != null;
     if (sharesDisplaced(claim)) {
       return;
     }
     Slot slot = slot(claim.key());
     slot.someUntold |= slot.news == null;
-    slot.claim(claim);
+    slot.claim(claim, findings);
     slot.dropIfSettled();
   }
 
-  /** Where a late receipt is kept once its key has passed on. It is never claimed. */
+  /** Where a receipt is kept once its key has passed on. It is never claimed. */
   private static KeyId displacedId(KeyId key, WriteId holder) {
     String workflow = holder.workflow().id();
     String item = Integer.toString(holder.item());
@@ -77,10 +86,8 @@ final class KeyGuard {
     if (claim.doubted() == null) {
       return false;
     }
-    KeyId id = displacedId(claim.key(), claim.doubted());
-    Slot unstored = slots.get(id);
-    SharedKey kept = unstored != null ? unstored.key : context.store.key(id);
-    if (kept == null || !wasMadeWithin(claim, kept)) {
+    SharedKey kept = displaced(claim.key(), claim.doubted());
+    if (kept == null || !wasMadeWithin(claim, kept) || !isSurelyARepeat(claim, kept)) {
       return false;
     }
     tell(
@@ -91,12 +98,19 @@ final class KeyGuard {
     return true;
   }
 
-  /**
-   * Another write may have found this spelling vacant, and gone on to its new one. The claimant
-   * asks again when its own node learns of the format.
-   */
-  private boolean isOutdated(KeyMessage.Claim claim) {
-    return claim.runbook() == null && (upgraded || context.hasFormat(Formats.THIRD));
+  private @Nullable SharedKey displaced(KeyId key, WriteId holder) {
+    KeyId id = displacedId(key, holder);
+    Slot unstored = slots.get(id);
+    return unstored != null ? unstored.key : context.store.key(id);
+  }
+
+  /** Of a claim that an applied key may cover. */
+  private boolean isSurelyARepeat(KeyMessage.Claim claim, SharedKey key) {
+    SharedKey.Receipt receipt = requireNonNull(key.receipt());
+    long began = waitBegan(claim, requireNonNullElse(claim.since(), context.now()), receipt);
+    KeyMessage.Spelling spelling = key.isOlder() ? claim.spelling() : null;
+    return (receipt.earliestAt() == null || began < key.ends().earliest())
+        && (spelling == null || spelling.argsDigest().equals(Digests.ofValue(receipt.args())));
   }
 
   /** However long it then took to get here, as when a leader that knew of it was lost. */
@@ -132,25 +146,15 @@ final class KeyGuard {
     tell(claim.key(), claim.claimant(), new KeyMessage.Taken(claim.key(), claim.claimant(), null));
   }
 
-  /** That binds later leaders too, which may not have heard of the format yet. So it is logged. */
-  private void tellVacant(KeyMessage.Claim claim) {
-    if (!context.store.haveOldClaimsEnded()) {
-      if (!context.hasFormat(Formats.THIRD)) {
-        held.add(claim);
-        recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
-        return;
-      }
-      var ended = new Fact.OldClaimsEnded();
-      context.journal.record(claim.key().namespace(), ended, ended, 0);
+  private void onSurveyed(KeyMessage.Claim claim, OlderKeys.Findings findings) {
+    if (surveying.remove(claim)) {
+      judge(claim, findings);
     }
-    tell(claim.key(), claim.claimant(), new KeyMessage.Vacant(claim.key(), claim.claimant()));
   }
 
   private void recheckHeld() {
     for (KeyMessage.Claim claim : List.copyOf(held)) {
-      if (claim.former() != null) {
-        onClaim(claim);
-      } else if (isHeld(claim)) {
+      if (isHeld(claim)) {
         recheck.ringBy(context.now() + Backoff.RECHECK_MILLIS);
       } else {
         onClaim(claim.waitingSince(context.now()));
@@ -166,6 +170,12 @@ final class KeyGuard {
   }
 
   void onSettled(KeyMessage.Settled settled) {
+    SharedKey.Receipt receipt = settled.receipt();
+    if (receipt != null && receipt.earliestAt() != null && !context.hasFormat(Formats.FOURTH)) {
+      // Its sender has heard of the format first.
+      context.alarms.make(() -> onSettled(settled)).ringBy(context.now() + Backoff.RECHECK_MILLIS);
+      return;
+    }
     Slot slot = slots.get(settled.key());
     if (slot != null && slot.isOpenFor(settled.holder())) {
       slot.settle(settled.receipt());
@@ -179,7 +189,7 @@ final class KeyGuard {
   }
 
   void onWithdrawn(KeyMessage.Withdrawn withdrawn) {
-    held.removeIf(
+    dropClaims(
         it -> it.claimant().equals(withdrawn.claimant()) && it.key().equals(withdrawn.key()));
     Slot slot = slots.get(withdrawn.key());
     if (slot != null) {
@@ -193,13 +203,19 @@ final class KeyGuard {
 
   /** The shard's new leader claims again for those who still wait, and knows of no grant. */
   void onNewLeader(int shard) {
-    held.removeIf(claim -> shardOf(claim.claimant()) == shard);
+    dropClaims(claim -> shardOf(claim.claimant()) == shard);
+    older.onNewLeader(shard);
     for (Slot slot : slots.values()) {
       slot.waiters.keySet().removeIf(waiter -> shardOf(waiter) == shard);
       if (slot.key != null && shardOf(slot.key.holder()) == shard) {
         slot.askHolder();
       }
     }
+  }
+
+  private void dropClaims(Predicate<KeyMessage.Claim> which) {
+    held.removeIf(which);
+    surveying.removeIf(which);
   }
 
   int count() {
@@ -222,7 +238,6 @@ final class KeyGuard {
   private final class Slot {
     private final KeyId id;
     private final Map<WriteId, Waiter> waiters = new LinkedHashMap<>();
-    private final Alarms.Alarm alarm = context.alarms.make(this::askHolder);
     private @Nullable SharedKey key;
     private KeyMessage.@Nullable Unsettled news;
     private int changes;
@@ -241,70 +256,81 @@ final class KeyGuard {
       return key != null && key.receipt() == null && key.holder().equals(holder);
     }
 
-    void claim(KeyMessage.Claim claim) {
+    void claim(KeyMessage.Claim claim, OlderKeys.@Nullable Findings findings) {
       WriteId claimant = claim.claimant();
       // The holder's shard timed the window, on its own clock.
       boolean free = key == null || context.now() - context.seat.skewMillis() >= key.expiresAt();
-      // A key of the third format with the text of a former spelling is another key.
-      boolean other = claim.former() != null && key != null && key.revised() != null;
-      if (!other && key != null && key.receipt() != null && wasMadeWithin(claim, key)) {
-        tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
-      } else if (other || (free && claim.former() != null)) {
-        tellVacant(claim);
-      } else if (free && isOutdated(claim)) {
-        tell(id, claimant, new KeyMessage.Taken(id, claimant, null));
-      } else if (free && isHeld(claim)) {
-        keepWaiting(claim);
-      } else if (key == null || free) {
-        Boolean revised = claim.runbook() == null ? null : true;
-        displaceLateReceipt();
-        change(new SharedKey(id, claimant, claim.windowMillis(), null, revised, null));
-        askHolder();
+      boolean covered =
+          key != null
+              && key.receipt() != null
+              && (wasMadeWithin(claim, key) || context.now() < key.expiresAt());
+      if (claim.former() != null && (key == null || !key.isOlder() || (free && !covered))) {
+        tell(id, claimant, new KeyMessage.Vacant(id, claimant));
+      } else if (key != null && covered && isSurelyARepeat(claim, key)) {
+        share(claimant, key);
+      } else if (key == null || free || covered) {
+        offer(claim, covered ? key : null, findings);
       } else if (context.now() >= key.expiresAt()) {
         // Too late to share, and maybe too early to send.
         context
             .alarms
             .make(() -> onClaim(claim))
             .ringBy(key.expiresAt() + context.seat.skewMillis());
-      } else if (key.receipt() != null) {
-        tell(id, claimant, new KeyMessage.Shared(id, claimant, key.holder(), key.receipt()));
       } else if (!key.holder().equals(claimant)) {
         Waiter known = waiters.get(claimant);
         long since =
             known == null ? requireNonNullElse(claim.since(), context.now()) : known.since();
-        waiters.put(claimant, new Waiter(claim, since, context.now()));
-        if (claim.former() != null && news != null && news.argsDigest() == null) {
-          // That news may be from before the upgrade had ended.
-          news = null;
-          someUntold = true;
-          askHolder();
-        }
-        tellTaken(claimant);
+        waiters.put(claimant, new Waiter(claim, since));
+        tellTaken(claim);
       }
     }
 
-    private void displaceLateReceipt() {
-      if (key != null && key.keptUntil() != null && context.now() < key.keptUntil()) {
+    private void share(WriteId claimant, SharedKey applied) {
+      SharedKey.Receipt receipt = requireNonNull(applied.receipt());
+      tell(id, claimant, new KeyMessage.Shared(id, claimant, applied.holder(), receipt));
+    }
+
+    /** {@code rival} is the applied key itself, if it may or may not cover the claim. */
+    private void offer(
+        KeyMessage.Claim claim, @Nullable SharedKey rival, OlderKeys.@Nullable Findings findings) {
+      KeyMessage.Spelling spelling = claim.spelling();
+      if (isHeld(claim) || (spelling != null && !context.hasFormat(Formats.FOURTH))) {
+        keepWaiting(claim);
+      } else if (spelling != null && spelling.older()) {
+        grant(claim, SharedKey.Ends.UNKNOWN, rival);
+      } else if (spelling == null || OlderKeys.haveEnded(context)) {
+        grant(claim, null, rival);
+      } else if (findings != null) {
+        grant(claim, findings.endsFor(id), rival);
+      } else if (surveying.add(claim)) {
+        older.survey(found -> onSurveyed(claim, found));
+      }
+    }
+
+    private void grant(
+        KeyMessage.Claim claim, SharedKey.@Nullable Ends others, @Nullable SharedKey rival) {
+      SharedKey.Precursors precursors =
+          Stream.concat(Stream.ofNullable(others), Stream.ofNullable(rival).map(SharedKey::ends))
+              .reduce(SharedKey.Ends::and)
+              .map(ends -> new SharedKey.Precursors(ends, rival == null ? null : rival.holder()))
+              .orElse(null);
+      if (key != null
+          && (rival != null || context.now() < requireNonNullElse(key.keptUntil(), 0L))) {
         Slot kept = slot(displacedId(id, key.holder()));
-        kept.change(
-            new SharedKey(
-                kept.id,
-                key.holder(),
-                key.windowMillis(),
-                key.receipt(),
-                key.revised(),
-                key.keptUntil()));
+        kept.change(key.movedTo(kept.id));
         kept.dropIfSettled();
       }
+      Boolean revised = (claim.spelling() != null && claim.spelling().older()) ? null : true;
+      change(
+          new SharedKey(
+              id, claim.claimant(), claim.windowMillis(), null, revised, null, precursors));
+      askHolder();
     }
 
     void askHolder() {
       if (key != null && key.receipt() == null) {
-        tell(id, key.holder(), new KeyMessage.Granted(id, key.holder()));
-        alarm.ringBy(context.keyLinks.repeatAt());
-        if (!context.keyLinks.isReliable()) {
-          waiters.values().removeIf(w -> context.now() - w.heardAt() > WAITER_SILENCE_MILLIS);
-        }
+        Boolean mayRepeat = key.precursors() == null ? null : true;
+        tell(id, key.holder(), new KeyMessage.Granted(id, key.holder(), mayRepeat));
       }
     }
 
@@ -314,35 +340,62 @@ final class KeyGuard {
         if (someUntold || !Objects.equals(latest.doubt(), told)) {
           someUntold = false;
           told = latest.doubt();
-          waiters.keySet().forEach(this::tellTaken);
+          waiters.values().forEach(waiter -> tellTaken(waiter.claim()));
         }
       }
     }
 
-    private void tellTaken(WriteId claimant) {
+    private void tellTaken(KeyMessage.Claim claim) {
       if (news != null) {
-        tell(id, claimant, new KeyMessage.Taken(id, claimant, news.doubt(), news.argsDigest()));
+        Doubt doubt = news.doubt();
+        if (doubt != null && claim.spelling() != null && requireNonNull(key).isOlder()) {
+          doubt = doubt.ofLookalike();
+        }
+        tell(id, claim.claimant(), new KeyMessage.Taken(id, claim.claimant(), doubt));
       }
     }
 
-    void settle(SharedKey.@Nullable Receipt receipt) {
+    void settle(SharedKey.@Nullable Receipt reported) {
       SharedKey open = requireNonNull(key);
-      change(receipt == null ? null : open.withReceipt(receipt, keptUntil(open, receipt)));
-      alarm.clear();
+      SharedKey.Receipt receipt = reported == null ? null : dated(reported, open);
+      SharedKey applied =
+          receipt == null ? null : open.withReceipt(receipt, keptUntil(open, receipt));
+      change(applied != null ? applied : supplantedBy(open));
       List<Waiter> waiting = List.copyOf(waiters.values());
       waiters.clear();
       for (Waiter waiter : waiting) {
-        WriteId claimant = waiter.claim().claimant();
         // The receipt may have been long on its way, and the window over before this one asked.
-        if (receipt == null
-            || waitBegan(waiter.claim(), waiter.since(), receipt)
-                >= receipt.at() + open.windowMillis()) {
-          claim(waiter.claim());
+        if (applied != null
+            && waitBegan(waiter.claim(), waiter.since(), receipt) < applied.expiresAt()
+            && isSurelyARepeat(waiter.claim(), applied)) {
+          share(waiter.claim().claimant(), applied);
         } else {
-          tell(id, claimant, new KeyMessage.Shared(id, claimant, open.holder(), receipt));
+          claim(waiter.claim(), null);
         }
       }
       dropIfSettled();
+    }
+
+    private @Nullable SharedKey supplantedBy(SharedKey freed) {
+      WriteId holder = freed.precursors() == null ? null : freed.precursors().supplanted();
+      SharedKey kept = holder == null ? null : displaced(id, holder);
+      return kept == null ? null : kept.movedTo(id);
+    }
+
+    /** A write that never left was called applied since a precursor was, so it ends with those. */
+    private SharedKey.Receipt dated(SharedKey.Receipt receipt, SharedKey open) {
+      if (!Objects.equals(receipt.earliestAt(), 0L)) {
+        return receipt;
+      }
+      if (open.precursors() == null) {
+        return receipt.between(receipt.at(), receipt.at());
+      }
+      SharedKey.Ends ends = open.precursors().ends();
+      long latest =
+          receipt.restored() != null
+              ? receipt.at()
+              : Math.min(receipt.at(), ends.latest() - open.windowMillis());
+      return receipt.between(ends.earliest() - open.windowMillis(), latest);
     }
 
     /** Its waiters may be unknown to this leader, or lose theirs before they log the receipt. */
@@ -351,9 +404,7 @@ final class KeyGuard {
           receipt.resolved() != null
               || told != null
               || context.now() >= receipt.at() + open.windowMillis();
-      return late && context.hasFormat(Formats.THIRD)
-          ? Long.valueOf(context.now() + LATE_RECEIPT_MILLIS)
-          : null;
+      return late ? Long.valueOf(context.now() + LATE_RECEIPT_MILLIS) : null;
     }
 
     private void change(@Nullable SharedKey changed) {
@@ -361,6 +412,9 @@ final class KeyGuard {
       news = null;
       changes++;
       SharedKey.Receipt receipt = changed == null ? null : changed.receipt();
+      if (changed != null && receipt != null) {
+        older.onApplied(changed);
+      }
       context.journal.record(
           id.namespace(),
           id,

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A leader loses what it was told when its term ends. So each new leader greets every shard, and
  * the others then say again where they stand. A receipt is given only after a round of the log, or
  * a deposed leader could swallow a greeting that its successor needs.
- *
- * <p>Until the cluster has the second format, messages go bare, and their senders repeat them.
  */
 final class KeyLinks {
   static final long REPEAT_MILLIS = 1000;
@@ -27,60 +24,28 @@ final class KeyLinks {
 
   private final Context context;
   private final Map<Integer, KeyLink> links = new TreeMap<>();
-  private final Alarms.Alarm upgrade;
   private IntConsumer onNewLeader = _ -> {};
-  private boolean reliable;
 
   KeyLinks(Context context) {
     this.context = context;
-    upgrade = context.alarms.make(this::awaitFormat);
   }
 
   /** {@code listener} hears of each shard whose leader has forgotten what it was told. */
   void start(IntConsumer listener) {
     onNewLeader = listener;
-    awaitFormat();
-  }
-
-  private void awaitFormat() {
-    if (context.node.catalog().format() >= Formats.SECOND) {
-      becomeReliable();
-    } else if (!reliable) {
-      upgrade.ringBy(context.now() + REPEAT_MILLIS);
-    }
-  }
-
-  private void becomeReliable() {
-    if (!reliable) {
-      reliable = true;
-      for (int shard = 0; context.seat.term() > 1 && shard < context.seat.shards(); shard++) {
-        if (shard != context.seat.shard()) {
-          link(shard).add(null);
-        }
+    for (int shard = 0; context.seat.term() > 1 && shard < context.seat.shards(); shard++) {
+      if (shard != context.seat.shard()) {
+        link(shard).add(null);
       }
     }
   }
 
-  /** When to say again what is said now: never, unless messages can be lost. */
-  long repeatAt() {
-    return reliable ? Alarms.NEVER : context.now() + REPEAT_MILLIS;
-  }
-
-  boolean isReliable() {
-    return reliable;
-  }
-
   void send(int shard, KeyMessage message) {
-    if (reliable) {
-      link(shard).add(message);
-    } else {
-      context.emit(new Effect.Tell(shard, message));
-    }
+    link(shard).add(message);
   }
 
   /** The message in it, unless that is a greeting, a repeat, early, or of an earlier leader. */
   @Nullable KeyMessage open(KeyMessage.Numbered numbered) {
-    becomeReliable(); // Its sender knows the format, and will not ask again.
     KeyLink link = link(numbered.from());
     return link.isLedIn(numbered.term()) ? link.receive(numbered) : null;
   }

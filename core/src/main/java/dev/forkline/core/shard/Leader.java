@@ -57,7 +57,7 @@ public final class Leader {
       context.keyLinks.start(this::onNewLeader);
       attempts = new Attempts(context);
       writes = new Writes(context);
-      keys = new KeyGuard(context);
+      keys = new KeyGuard(context, this::hasOlderWorkflows);
       watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
       var services = new Services(context, attempts, writes, watchers);
       runs = new Runs(services);
@@ -130,6 +130,10 @@ public final class Leader {
     return runs.progress(key);
   }
 
+  private boolean hasOlderWorkflows() {
+    return runs.hasOlderWorkflows();
+  }
+
   private @Nullable Run run(WorkflowKey key) {
     return runs.get(key);
   }
@@ -170,8 +174,10 @@ public final class Leader {
       case KeyMessage.Recorded recorded -> writes.onRecorded(recorded.holder());
       case KeyMessage.Taken taken ->
           runs.claimOf(taken.claimant(), taken.key()).ifPresent(c -> c.on(taken));
-      case KeyMessage.Vacant vacant ->
-          runs.claimOf(vacant.claimant(), vacant.key()).ifPresent(c -> c.on(vacant));
+      case KeyMessage.Vacant _ -> {} // An earlier leader asked.
+      case KeyMessage.Survey survey -> keys.older.on(survey);
+      case KeyMessage.Surveyed answer -> keys.older.on(answer);
+      case KeyMessage.NoOlderKeys _ -> keys.older.onEnded();
       case KeyMessage.Shared shared ->
           runs.claimOf(shared.claimant(), shared.key()).ifPresent(c -> c.on(shared));
     }
@@ -193,7 +199,7 @@ public final class Leader {
     KeyClaim claim = runs.claimOf(granted.holder(), granted.key()).orElse(null);
     ParkedRun parked = runs.parked(granted.holder().workflow());
     if (claim != null) {
-      claim.onGranted(granted.key());
+      claim.on(granted);
     } else if (!writes.isParked(granted.holder()) && (parked == null || !parked.keeps(granted))) {
       // A step never claims again once it has moved on, so a grant that finds neither a write nor a
       // claim will never be used. If that write was applied, its receipt is already recorded.

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Doubt;
@@ -176,11 +175,6 @@ final class ParkedRun {
     String error = reason + unshown;
     if (!logbook.isCancelled()) {
       error = Run.DEADLINE_PASSED + " while " + error;
-      // A leader of an earlier release would resume it.
-      if (unrecorded && !context.hasFormat(Formats.THIRD)) {
-        alarm.ringBy(context.now() + KeyLinks.REPEAT_MILLIS);
-        return;
-      }
       if (!tell(false, true, step, error)) {
         return;
       }

@@ -226,6 +226,14 @@ final class Runs {
         .filter(claim -> claim.isOf(write, key));
   }
 
+  /** Whether one of them reads its expressions by the rules of release 0.1. */
+  boolean hasOlderWorkflows() {
+    return live.values().stream().anyMatch(run -> run.prefix().submission().rules() == null)
+        || parked.keySet().stream()
+            .map(context.store::submission)
+            .anyMatch(submission -> submission != null && submission.rules() == null);
+  }
+
   List<KeyClaim> claims() {
     return live.values().stream().map(Run::claim).filter(Objects::nonNull).toList();
   }

@@ -32,12 +32,16 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * After a restore, a write that the old cluster may have made goes to InDoubt in place of Released.
- * Only a person's resolve clears it, or a cancel if that frees no shared key.
+ * Only a person's resolve clears it, or a cancel if that frees no shared key. A write that may
+ * repeat one from before an upgrade begins in InDoubt.
  */
 final class WriteMachine {
   private static final String NOT_SENT = "its worker did not send it";
   private static final String NOT_RESENT =
       "an earlier attempt may have been applied, and the latest was not sent";
+
+  private static final String KEY_REUSED =
+      "its tool may have applied an earlier attempt, which had the same key and another secret";
 
   /** Allows for a request's way to the tool. */
   private static final long WINDOW_SLACK_MILLIS = 5000;
@@ -174,13 +178,13 @@ final class WriteMachine {
     }
   }
 
-  /** The old cluster's attempt, if it made one, gets a number for the person's word to name. */
-  void askPerson() {
+  /** An attempt that may have been made elsewhere gets a number for the person's word to name. */
+  void askPerson(String reason) {
     if (wasOnlyWithheld()) {
       firstAt = 0; // As if none was released, so that it may still follow its tool's definition.
     }
     attempts++;
-    stage = new Write.Stage.InDoubt(Write.RESTORED);
+    stage = new Write.Stage.InDoubt(reason);
   }
 
   /** The last moment at which another attempt may be sent without risking a second effect. */
@@ -259,14 +263,14 @@ final class WriteMachine {
   }
 
   /**
-   * {@code dated} says whether the cluster's format can store the time. Of the time since it was
-   * due, only {@code limitedMillis} at its tool's own limits use up its retry time.
+   * Of the time since it was due, only {@code limitedMillis} at its tool's own limits use up its
+   * retry time.
    */
-  void release(Write.Attempt attempt, boolean dated, long limitedMillis, long now) {
+  void release(Write.Attempt attempt, long limitedMillis, long now) {
     invariant(stage instanceof Write.Stage.Due && !halted, "only a due write leaves", attempt);
     invariant(isCleared(), "after a restore, a person decides first", attempt);
     invariant(now < lastSafeAt(), "a write that may be applied is not sent again", attempt);
-    firstToLeave = (dated && attempts > 0 && hasNeverLeft()) ? true : null;
+    firstToLeave = (attempts > 0 && hasNeverLeft()) ? true : null;
     if (mayFail()) {
       firstAt = now;
     }
@@ -276,10 +280,10 @@ final class WriteMachine {
       retryUntil += Math.max(0, now - due.at() - limitedMillis);
     }
     if (!isUnsure()) {
-      original = dated && tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
+      original = tool.deduplicatesMillis() > 0 && tool.hasSecretInBytes() ? attempt : null;
       digest = original == null ? null : new Write.OriginalDigest.Awaited();
     }
-    lastSentAt = dated ? Long.valueOf(now) : null;
+    lastSentAt = now;
     attempts++;
     senders.add(attempt);
     stage = new Write.Stage.Released(attempt, now);
@@ -355,8 +359,14 @@ final class WriteMachine {
       // Our own delay never uses up the tool's retry time.
       case Outcome.NotSent() when decides -> sendAt(now, isUnsure() ? NOT_RESENT : NOT_SENT);
       case Outcome.Rejected(var reason, boolean conflict) when decides -> {
-        if (conflict && isResend()) {
+        boolean suspect = mayBeAboutOtherBytes(reason, conflict);
+        doubted |= suspect;
+        // No attempt of a backup's cluster is still running, so a retry would be refused alike.
+        if (conflict && isResend() && !(suspect && restore != null)) {
           retry(call, refusal(reason, current), 0, now);
+        } else if (suspect) {
+          maybeApplied = true;
+          giveUp(reason + "; " + KEY_REUSED);
         } else {
           giveUp(refusal(current ? reason : "its tool's refusal came late: " + reason, current));
         }
@@ -366,6 +376,16 @@ final class WriteMachine {
     if (first) {
       heedPause(call, outcome, current, now);
     }
+  }
+
+  /**
+   * An attempt that a person wrote off had the same key, and maybe a secret that has been rotated
+   * since. These are the statuses by which a tool says that it knows the key for another request.
+   */
+  private boolean mayBeAboutOtherBytes(String reason, boolean conflict) {
+    return resolved != null
+        && tool.hasSecretInBytes()
+        && (conflict || reason.startsWith("HTTP 422"));
   }
 
   /** Alone, one attempt's refusal would read as proof that the write was not applied. */
@@ -450,7 +470,8 @@ final class WriteMachine {
    */
   void review(long now) {
     if (stage instanceof Write.Stage.Due && halted && !isCleared()) {
-      askPerson(); // To withdraw it would say that it was not applied, and free its key.
+      askPerson(
+          Write.RESTORED); // To withdraw it would say that it was not applied, and free its key.
     } else if (stage instanceof Write.Stage.Due(long at, String reason)
         && (halted || now >= lastSafeAt())) {
       sendAt(Math.max(at, now), reason);
@@ -483,9 +504,28 @@ final class WriteMachine {
    */
   private long appliedBy() {
     long sentBy = sentBy();
-    return sentBy == Alarms.NEVER
-        ? Alarms.NEVER
-        : sentBy + longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+    return sentBy == Alarms.NEVER ? Alarms.NEVER : sentBy + longestArrivalMillis();
+  }
+
+  private long longestArrivalMillis() {
+    return longestWithinMillis() + tool.timeoutMillis() + Desk.LATE_REPLY_MILLIS;
+  }
+
+  /**
+   * The earliest that {@link #appliedBy} can really have been, if a person has called it applied
+   * and nothing tells. Release 0.1, which began an {@code older} write, dated only a first attempt.
+   */
+  @Nullable Long earliestAppliedBy(boolean older) {
+    if (resolved == null
+        || !resolved.applied()
+        || !(stage instanceof Write.Stage.Applied applied)) {
+      return null;
+    }
+    if (firstAt == 0) {
+      return 0L;
+    }
+    long earliest = firstAt + longestArrivalMillis();
+    return older && attempts > 1 && earliest < applied.at() ? Long.valueOf(earliest) : null;
   }
 
   /** A moment after which none of its attempts was released, as far as its state tells. */

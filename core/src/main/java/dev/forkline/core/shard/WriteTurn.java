@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
@@ -54,7 +53,7 @@ final class WriteTurn implements Turn {
   private final Writes writes;
 
   /** The {@code idempotency_key} of the item whose turn it is. */
-  private @Nullable KeySpellings sharedKey;
+  private @Nullable WantedKey sharedKey;
 
   private @Nullable Delivery delivery;
   private @Nullable KeyClaim claim;
@@ -85,7 +84,7 @@ final class WriteTurn implements Turn {
   private void turnToNextItem(Demand.Calls demand) {
     sharedKey =
         done().size() < items
-            ? KeySpellings.of(run.prefix(), demand.items().get(done().size()))
+            ? WantedKey.of(entry.context(), run.prefix(), demand.items().get(done().size()))
             : null;
   }
 
@@ -152,7 +151,10 @@ final class WriteTurn implements Turn {
     }
     Write.State state = delivery.state();
     boolean mayHaveArrived = state.maybeApplied() || !state.senders().isEmpty();
-    String text = sharedKey == null ? null : sharedKey.textOf(delivery.order().sharedKey());
+    String text =
+        sharedKey != null && sharedKey.id().equals(delivery.order().sharedKey())
+            ? sharedKey.text()
+            : null;
     return new NextStep.Sending(
         delivery.order().idempotencyKey(), text, mayHaveArrived ? state.firstAt() : 0);
   }
@@ -249,12 +251,15 @@ final class WriteTurn implements Turn {
         if (demand == null) {
           return Verdict.RUNNING;
         }
-        KeyId key = claim == null ? null : claim.granted();
+        KeyId key = claim == null ? null : claim.granted().key();
         Json args = demand.items().get(item).args();
         Write.Order order = prefix.order(step.id(), item, currentTool(), args, key);
         delivery = writes.begin(order, false, run.isCleared());
         delivery.prefer(run.warmWorker());
         if (claim != null) {
+          if (claim.granted().mayRepeat() != null) {
+            delivery.askWhetherItRepeats();
+          }
           claim.onUsed();
           claim = null;
         }
@@ -262,7 +267,6 @@ final class WriteTurn implements Turn {
       delivery.attach(
           step,
           run.prefix().pinnedTool(step),
-          entry.turnAt(),
           run.prefix().deadline(),
           this::currentTool,
           run::wake);
@@ -365,13 +369,13 @@ final class WriteTurn implements Turn {
   private Verdict inDoubt(
       Doubt doubt, Supplier<Json> args, @Nullable String sharedFrom, StepRecord.Timing timing) {
     // on_doubt is about a tool that went quiet. To carry on here would drop a write unasked.
-    boolean awaitsDecision = doubt.restored() != null;
+    boolean awaitsDecision = doubt.needsDecision();
     boolean waits = awaitsDecision || !step.continuesOnDoubt();
     // Only its logged item tells a new leader that the notice has been sent.
     if (!waits && step.isForEach() && calls.take() == null) {
       return Verdict.RUNNING;
     }
-    if (!awaitsDecision || run.isCleared()) {
+    if (doubt.restored() == null || run.isCleared()) {
       run.noticeDoubt(step.id(), doubt);
     }
     if (waits) {
@@ -452,7 +456,7 @@ final class WriteTurn implements Turn {
         entry.of(result, demand.args(args), output, error, sharedFrom, resolutions(tried), timing));
   }
 
-  /** The first, which lists them all once every replica can read that. */
+  /** The first, which lists them all. */
   private @Nullable Resolution resolutions(List<StepRecord> tried) {
     Resolution first = null;
     var all = new ArrayList<Resolution.Item>();
@@ -463,9 +467,7 @@ final class WriteTurn implements Turn {
         all.add(word.ofItem(rowOf(call)));
       }
     }
-    return first != null && entry.context().hasFormat(Formats.THIRD)
-        ? first.withItems(List.copyOf(all))
-        : first;
+    return first == null ? null : first.withItems(List.copyOf(all));
   }
 
   /** A failed step's status no longer says that items are in doubt, and nor do their outputs. */

@@ -20,7 +20,22 @@ public record Doubt(
     String reason,
     Json args,
     @Since(Formats.SECOND) @Nullable Boolean restored) {
+  /** Begins the reason of a doubt that an upgrade has caused. It is stored. */
+  public static final String MAY_REPEAT =
+      "an upgrade has left it unknown whether this write repeats one whose shared key still holds";
+
   private static final int NUMBERS_PER_ITEM = 1000;
+
+  /** Whether it may never have been sent, so that no step carries on past it unasked. */
+  public boolean needsDecision() {
+    return restored != null || reason.startsWith(MAY_REPEAT);
+  }
+
+  /** The same doubt, for a write that may not be this one although its key has the same text. */
+  public Doubt ofLookalike() {
+    String both = MAY_REPEAT + ", and that one is in doubt: " + reason;
+    return needsDecision() ? this : new Doubt(write, attempt, senderStopped, both, args, restored);
+  }
 
   /** The same doubt, with its attempt under another number. */
   public Doubt plus(int offset) {

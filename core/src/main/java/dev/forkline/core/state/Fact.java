@@ -53,7 +53,11 @@ public sealed interface Fact {
   /** A shared key whose holder did not apply its write. */
   record KeyFreed(KeyId id) implements Fact {}
 
-  /** No key is granted any more to a claim of the first two formats, under any leader. */
+  /** No shard has a key that release 0.1 has spelt, and none will. */
+  @Since(Formats.FOURTH)
+  record OlderKeysEnded() implements Fact {}
+
+  /** Only in logs of release 0.2. It says nothing any more. */
   @Since(Formats.THIRD)
   record OldClaimsEnded() implements Fact {}
 

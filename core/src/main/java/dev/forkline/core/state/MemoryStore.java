@@ -24,7 +24,7 @@ public final class MemoryStore implements Store {
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
   private List<Allowance> allowances = List.of();
-  private boolean oldClaimsEnded;
+  private boolean olderKeysEnded;
 
   @Override
   public void apply(Batch batch) {
@@ -52,7 +52,8 @@ public final class MemoryStore implements Store {
         case Fact.WriteForgotten(var id) -> writes.remove(id);
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
-        case Fact.OldClaimsEnded _ -> oldClaimsEnded = true;
+        case Fact.OlderKeysEnded _ -> olderKeysEnded = true;
+        case Fact.OldClaimsEnded _ -> {}
         case Fact.FiringChanged(var firing) -> firings.put(firing.alert(), firing);
         case Fact.Allowed allowed -> allowances = allowed.allowances();
         case Fact.Refills last ->
@@ -125,8 +126,13 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public boolean haveOldClaimsEnded() {
-    return oldClaimsEnded;
+  public void eachAppliedKey(Consumer<SharedKey> reader) {
+    keys.values().stream().filter(key -> key.receipt() != null).forEach(reader);
+  }
+
+  @Override
+  public boolean haveOlderKeysEnded() {
+    return olderKeysEnded;
   }
 
   @Override

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A key that is granted to one write. It is open until that write is applied.
  *
- * @param revised set if it was claimed under the third format, and so in the revised dialect
+ * @param revised set unless its text comes from the rules of release 0.1
  * @param keptUntil set if some who waited within its window may ask for its receipt after that
+ * @param precursors set while it is open, if its write may have been made already
  */
 public record SharedKey(
     KeyId id,
@@ -17,20 +18,27 @@ public record SharedKey(
     long windowMillis,
     @Nullable Receipt receipt,
     @Since(Formats.THIRD) @Nullable Boolean revised,
-    @Since(Formats.THIRD) @Nullable Long keptUntil) {
+    @Since(Formats.THIRD) @Nullable Long keptUntil,
+    @Since(Formats.FOURTH) @Nullable Precursors precursors) {
 
   public SharedKey(KeyId id, WriteId holder, long windowMillis, @Nullable Receipt receipt) {
-    this(id, holder, windowMillis, receipt, null, null);
+    this(id, holder, windowMillis, receipt, null, null, null);
   }
 
   public SharedKey withReceipt(Receipt applied, @Nullable Long until) {
-    return new SharedKey(id, holder, windowMillis, applied, revised, until);
+    return new SharedKey(id, holder, windowMillis, applied, revised, until, null);
+  }
+
+  /** The same, stored under another name. */
+  public SharedKey movedTo(KeyId other) {
+    return new SharedKey(other, holder, windowMillis, receipt, revised, keptUntil, precursors);
   }
 
   /**
    * What the holder sent and got, for all who share the key.
    *
    * @param restored set if the cluster of a backup made it, although {@code at} may be later
+   * @param earliestAt set if {@code at} is only the latest time that it can have
    */
   public record Receipt(
       Json args,
@@ -38,11 +46,48 @@ public record SharedKey(
       @Nullable String error,
       @Nullable Resolution resolved,
       long at,
-      @Since(Formats.THIRD) @Nullable Boolean restored) {
+      @Since(Formats.THIRD) @Nullable Boolean restored,
+      @Since(Formats.FOURTH) @Nullable Long earliestAt) {
     public Receipt(
         Json args, Json output, @Nullable String error, @Nullable Resolution resolved, long at) {
-      this(args, output, error, resolved, at, null);
+      this(args, output, error, resolved, at, null, null);
     }
+
+    public Receipt between(long earliest, long latest) {
+      Long differing = earliest < latest ? Long.valueOf(earliest) : null;
+      return new Receipt(args, output, error, resolved, latest, restored, differing);
+    }
+  }
+
+  /** The earliest and the latest time at which some windows can end. */
+  @Since(Formats.FOURTH)
+  public record Ends(long earliest, long latest) {
+    public static final Ends UNKNOWN = new Ends(0, Long.MAX_VALUE);
+
+    public Ends and(Ends other) {
+      return new Ends(Math.min(earliest, other.earliest), Math.max(latest, other.latest));
+    }
+  }
+
+  /**
+   * The writes of which the holder's may be a repeat.
+   *
+   * @param supplanted the one that had this very key, and gets it back if it is freed
+   */
+  @Since(Formats.FOURTH)
+  public record Precursors(Ends ends, @Nullable WriteId supplanted) {}
+
+  public boolean isOlder() {
+    return revised == null;
+  }
+
+  /** Of its own window. */
+  public Ends ends() {
+    if (receipt == null) {
+      return Ends.UNKNOWN;
+    }
+    Long earliestAt = receipt.earliestAt();
+    return new Ends(earliestAt == null ? expiresAt() : earliestAt + windowMillis, expiresAt());
   }
 
   /** When the key may be deleted. */

@@ -54,8 +54,11 @@ public interface Store {
   /** The keys without a receipt, in a repeatable order. */
   List<SharedKey> openKeys();
 
-  /** Whether it has had a {@link Fact.OldClaimsEnded}. */
-  boolean haveOldClaimsEnded();
+  /** Those with one. It can take long. */
+  void eachAppliedKey(Consumer<SharedKey> reader);
+
+  /** Whether it has had a {@link Fact.OlderKeysEnded}. */
+  boolean haveOlderKeysEnded();
 
   /** The latest firing of the alert whose fingerprint is this key's id. */
   @Nullable Firing firing(WorkflowKey alert);

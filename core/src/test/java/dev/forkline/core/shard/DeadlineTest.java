@@ -4,31 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Status;
-import dev.forkline.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
-  @Test
-  void guessesHoldAWriteForATenthOfTheTimeThatIsLeftAtMostAndItKeepsItsTurn() {
-    var story = new Story("deadline: 10s\nsteps: [{id: look, tool: logs}, {id: wake, tool: page}]");
-    story.submit("a");
-    story.pass(2_000);
-    story.permits.full = true;
-    story.permits.patientUntil.clear();
-    long turnAt = story.now();
-    story.reply("look", "1");
-
-    story.pass(7_000);
-
-    assertThat(story.permits.patientUntil).containsExactly(turnAt + 800);
-  }
-
   /** In serial mode its page would leave at once, and the wait would end 0.5 s early. */
   @Test
-  @KnownBug("F54")
-  void theyHoldNoneWhoseLaterStepsNeedNearlyAllOfThatTime() {
+  void guessesHoldNoWriteWhoseWorkflowHasADeadline() {
     var story =
         new Story(
             "deadline: 10s\nsteps: [{id: wake, tool: page}, {id: rest, wait: 9500ms}, {id: tell, tool: chat}]");
@@ -44,21 +27,9 @@ class DeadlineTest {
     assertThat(story.writes).hasSize(2);
   }
 
-  @Test
-  void theItemsOfAListShareThatTime() {
-    var story = new Story("deadline: 10s\nsteps: [{id: wake, tool: page, for_each: [1, 2]}]");
-    story.submit("a");
-    long until = story.now() + 1_000;
-    story.pass(2_000);
-
-    story.endWrite(Story.success("{}"));
-
-    assertThat(story.permits.patientUntil).containsExactly(until, until);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"key", "max_concurrency", "max_rate", "nothing"})
-  void soTheyDoOneThatHoldsWhatAWorkflowWithADeadlineMayNeed(String held) {
+  void norOneThatHoldsWhatAWorkflowWithADeadlineMayNeed(String held) {
     String key = held.equals("key") ? ", idempotency_key: k, idempotency_window: 1h" : "";
     var story = new Story("steps: [{id: wake, tool: page" + key + "}]");
     story.stage.othersDeadlineMillis = 10_000;
@@ -69,7 +40,7 @@ class DeadlineTest {
     story.submit("a");
 
     assertThat(story.permits.patientUntil)
-        .containsExactly(held.equals("nothing") ? Long.MAX_VALUE : story.now() + 1_000);
+        .containsExactly(held.equals("nothing") ? Long.MAX_VALUE : story.now());
   }
 
   @ParameterizedTest

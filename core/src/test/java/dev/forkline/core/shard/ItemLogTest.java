@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Status;
@@ -32,18 +31,13 @@ class ItemLogTest {
   }
 
   @Test
-  void itemsSurviveANewFormatANewLeaderAndAResume() {
+  void itemsSurviveANewLeaderAndAResume() {
     Story story = writing(5);
-    story.stage.format = Formats.FIRST;
     story.submit("a");
     story.endWrite(Story.success("0"));
     story.failOver();
     story.replicating = false;
     story.endWrite(Story.success("1"));
-    assertThat(story.batches)
-        .allMatch(batch -> Codec.formatOf(Codec.encode(batch)) == Formats.FIRST);
-
-    story.stage.format = Formats.SECOND;
     story.stage.holding = true;
     story.replicating = true;
     story.pass(1);

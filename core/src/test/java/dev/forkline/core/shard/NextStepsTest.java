@@ -3,7 +3,6 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.state.Resolution;
@@ -57,19 +56,11 @@ class NextStepsTest {
 
   @Test
   void everyResolutionOfAStepIsKeptWithItsItem() {
-    assertThat(resolvedTwice(Formats.THIRD).items())
-        .extracting(Resolution.Item::index)
-        .containsExactly(1, 3);
+    assertThat(resolvedTwice().items()).extracting(Resolution.Item::index).containsExactly(1, 3);
   }
 
-  @Test
-  void onlyTheFirstIsWhileAnOlderReplicaMayReadTheStep() {
-    assertThat(resolvedTwice(Formats.SECOND).items()).isNull();
-  }
-
-  private static Resolution resolvedTwice(int format) {
+  private static Resolution resolvedTwice() {
     var story = new Story(ONE_ITEM_HAS_NO_CALL.replace("{v: 2}", "{v: 2}, {v: 3}, {v: 4}"));
-    story.stage.format = format;
     story.submit("a");
     resolveTheNext(story);
     story.endWrite(Story.success("{}"));

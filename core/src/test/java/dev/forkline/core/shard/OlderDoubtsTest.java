@@ -3,18 +3,16 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
-import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,12 +28,14 @@ class OlderDoubtsTest {
   private Story story = keyed("page");
 
   private static Story keyed(String tool) {
-    var story =
-        new Story(
-            "steps: [{id: wake, idempotency_key: k, idempotency_window: 10m, tool: %s}]"
-                .formatted(tool));
-    story.stage.format = Formats.SECOND;
-    return story;
+    return new Story(
+        "steps: [{id: wake, idempotency_key: k, idempotency_window: 10m, tool: %s}]"
+            .formatted(tool));
+  }
+
+  private void upgrade() {
+    FirstRelease.leftItsWrites(story);
+    story.failOver();
   }
 
   @Test
@@ -78,7 +78,7 @@ class OlderDoubtsTest {
     story.endWrite(LOST);
     assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
     story.passUnnoticed(HOUR);
-    story.stage.format = Formats.THIRD;
+    upgrade();
 
     assertThat(pagesAfterAResolve()).isTrue();
   }
@@ -114,7 +114,7 @@ class OlderDoubtsTest {
   @ValueSource(booleans = {false, true})
   void anAttemptThatWasNeverDatedCountsAsSentBeforeTheUpgradeEnded(boolean byPerson) {
     resendAfter(0, byPerson);
-    story.stage.format = Formats.THIRD;
+    upgrade();
     story.pass(20_000);
     story.passUnnoticed(HOUR);
     story.failOver();
@@ -126,7 +126,7 @@ class OlderDoubtsTest {
   @ValueSource(booleans = {false, true})
   void andNoEarlierSinceItMayHaveLeftLongAfterTheFirst(boolean byPerson) {
     resendAfter(HOUR, byPerson);
-    story.stage.format = Formats.THIRD;
+    upgrade();
     story.pass(20_000);
 
     assertThat(pagesAfterAResolve()).isFalse();
@@ -148,8 +148,7 @@ class OlderDoubtsTest {
     story.log(
         new Fact.StepCommitted(submission.key(), 0, step),
         new Fact.Advanced(submission.key(), "story", submission.startedAt(), ended));
-    story.failOver();
-    story.stage.format = Formats.THIRD;
+    upgrade();
     story.pass(20_000);
     story.submit("b");
 
@@ -159,16 +158,28 @@ class OlderDoubtsTest {
     assertThat(story.writes).hasSize(2);
   }
 
-  /** What is stored is just as for a resend that left long after the first, whose key must hold. */
+  /** A resend that left at once and one that a hold kept back for an hour are stored alike. */
   @Test
-  @KnownBug("G4")
-  void butThatIsTooLateIfItLeftLongBeforeTheUpgrade() {
+  void aPersonIsAskedBetweenTheEarliestAndTheLatestEndOfItsWindow() {
     resendAfter(0, false);
     story.passUnnoticed(HOUR);
-    story.stage.format = Formats.THIRD;
-    story.pass(20_000);
+    upgrade();
 
-    assertThat(pagesAfterAResolve()).isTrue();
+    assertThat(pagesAfterAResolve()).isFalse();
+    assertThat(story.doubt("b").reason()).isEqualTo(Doubt.MAY_REPEAT);
+
+    story.resolve("b", "wake", 1, null, false);
+    assertThat(story.writes).hasSize(3);
+  }
+
+  @Test
+  void butNotBeforeTheEarliest() {
+    resendAfter(0, false);
+    story.passUnnoticed(5 * 60_000);
+    upgrade();
+
+    assertThat(pagesAfterAResolve()).isFalse();
+    assertThat(story.get("b").steps().getFirst().sharedFrom()).isEqualTo("a");
   }
 
   @Test
@@ -179,44 +190,18 @@ class OlderDoubtsTest {
     story.passUnnoticed(HOUR);
     story.resolve("a", "wake", 1, null, false);
     story.endWrite(LOST);
-    asTheSecondReleaseLeftIt(firstAt);
-    story.stage.format = Formats.THIRD;
+    // After a resolve, it kept the time of the first attempt.
+    FirstRelease.leftWrite(story, story.store().writes().getFirst(), firstAt);
     story.failOver();
 
     assertThat(pagesAfterAResolve()).isFalse();
   }
 
-  /** After a resolve, it kept the time of the first attempt. */
-  private void asTheSecondReleaseLeftIt(long firstAt) {
-    Write write = story.store().writes().getFirst();
-    Write.State now = write.state();
-    var then =
-        new Write.State(
-            now.stage(),
-            now.attempts(),
-            now.senders(),
-            now.maybeApplied(),
-            now.doubted(),
-            now.halted(),
-            now.detached(),
-            firstAt,
-            now.retryUntil(),
-            now.resolved(),
-            now.revision(),
-            now.clearedFor(),
-            null,
-            null,
-            null,
-            null);
-    story.log(new Fact.WriteMoved(write.order().id(), then));
-  }
-
   private void assertALateResolveSwallowsNoPage() {
     story.endWrite(LOST);
     int attempts = story.writes.size();
-    story.stage.format = Formats.THIRD;
     story.passUnnoticed(HOUR);
-    story.failOver();
+    upgrade();
 
     assertThat(pagesAfterAResolve()).isTrue();
     assertThat(story.writes).hasSize(attempts + 1);

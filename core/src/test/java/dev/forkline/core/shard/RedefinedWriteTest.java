@@ -162,20 +162,4 @@ class RedefinedWriteTest {
 
     assertThat(story.writes).hasSize(format == Formats.THIRD ? 2 : 1);
   }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"body", "query", "headers"})
-  void duringAnUpgradeAWriteIsResentOnlyIfNoSecretCanChangeItsBytes(String field) {
-    var story = new Story("steps: [{id: act, tool: ticket}]");
-    story.stage.format = Formats.SECOND;
-    story.stage.redefine("ticket", field, Map.of("key", "${{ secrets.ROUTING }}"));
-    story.submit("a");
-
-    story.endWrite(new Outcome.Unknown("500", 0));
-    story.pass(1000);
-
-    assertThat(story.status("a"))
-        .isEqualTo(field.equals("headers") ? Status.RUNNING : Status.IN_DOUBT);
-    assertThat(story.writes).hasSize(field.equals("headers") ? 2 : 1);
-  }
 }

@@ -12,7 +12,6 @@ import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -241,8 +240,7 @@ class RestoreTest {
   }
 
   @Test
-  @KnownBug("F321")
-  void evenIfANewWriteHasTakenTheKeySince() {
+  void butAPersonIsAskedIfANewWriteHasTakenTheKeySince() {
     Story story = heldAtAKey();
     submitUnheld(story);
     story.restore(story.batches.size());
@@ -255,7 +253,8 @@ class RestoreTest {
 
     releaseAfter(story, 20_000);
 
-    assertThat(story.status("held")).isEqualTo(Status.COMPLETED);
+    assertThat(story.status("held")).isEqualTo(Status.IN_DOUBT);
+    assertThat(story.writes).noneMatch(it -> it.write().workflow().id().equals("held"));
   }
 
   @Test

@@ -56,6 +56,9 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   /** Whoever asks whether this tool is held meets a bug. */
   @Nullable String brokenTool;
 
+  /** Whether the cluster may once have run release 0.1. */
+  boolean upgraded;
+
   boolean pausing;
   boolean stale;
   boolean workerStopped;
@@ -173,6 +176,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public @Nullable Restore restore() {
     return restore;
+  }
+
+  @Override
+  public boolean mayHaveOlderKeys() {
+    return upgraded;
   }
 
   @Override

@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
  * change within a workflow, since a step that has begun must give the same under every leader.
  */
 public enum Dialect {
-  /** Of the first release. No workflow has it now, but a shared key may have been spelt in it. */
-  FIRST,
   /** Of a workflow that began before its cluster had format 3. */
   ORIGINAL,
   /** Gives the right value, or an error, where the original gives a wrong one. */

@@ -39,8 +39,7 @@ public final class Expression {
       MaskWatch masks,
       Supplier<Set<Long>> written,
       CelRuntime.Program revised,
-      Supplier<CelRuntime.Program> original,
-      Supplier<CelRuntime.Program> first) {
+      Supplier<CelRuntime.Program> original) {
     static Program of(Hoisting hoisting) {
       return new Program(
           hoisting.rewritten().getExpr(),
@@ -48,8 +47,7 @@ public final class Expression {
           new MaskWatch(hoisting.rewritten()),
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
           plan(hoisting, Dialect.REVISED),
-          Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)),
-          Suppliers.memoize(() -> plan(hoisting, Dialect.FIRST)));
+          Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
     }
 
     private static CelRuntime.Program plan(Hoisting hoisting, Dialect dialect) {
@@ -60,7 +58,6 @@ public final class Expression {
       return switch (dialect) {
         case REVISED -> revised;
         case ORIGINAL -> original.get();
-        case FIRST -> first.get();
       };
     }
   }
@@ -114,6 +111,13 @@ public final class Expression {
 
   public String source() {
     return source;
+  }
+
+  /** Whether it only names a value, which every dialect then gives alike. */
+  public boolean isPlainPath() {
+    return isPath()
+        && !accesses.getFirst().isOptional()
+        && accesses.getFirst().purpose() == Access.Purpose.VALUE;
   }
 
   boolean isPath() {

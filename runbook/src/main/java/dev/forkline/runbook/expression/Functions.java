@@ -116,9 +116,6 @@ final class Functions {
 
   /** The name of our own code for a call, or null if the library's serves. */
   static @Nullable String find(String function, int operands, Dialect dialect) {
-    if (dialect == Dialect.FIRST && function.equals("string")) {
-      return null; // The library's gives a large or small fraction an exponent.
-    }
     String revised = overload(REVISED + function, operands);
     if (dialect == Dialect.REVISED && BINDINGS.containsKey(revised)) {
       return revised;

@@ -34,6 +34,12 @@ final class CatalogCopy implements Catalog {
     return serverLimits;
   }
 
+  /** As in a cluster that was upgraded, so that the survey of older keys meets every fault. */
+  @Override
+  public boolean mayHaveOlderKeys() {
+    return true;
+  }
+
   @Override
   public @Nullable Restore restore() {
     return restore;
