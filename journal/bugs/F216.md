@@ -8,4 +8,4 @@ Found by reading the code. It came with [K4](K4.md)'s fix.
 - **Test.** `HeldPauseTest.anEarlyReadsOutlastsTheWorkersOtherResults` and `otherResultsDoNotPushItOut`, which failed before.
 - **Case.** None of 18 came early, in one run.
 - **Cost.** Up to 8 MiB more at a worker.
-- **What remains.** An early read's pause is still lost at a change of leader if its worker is lost too, or, from reading, if the read was dropped while open, as at a `wait`. `HeldPauseTest.anEarlyReadsOutlastsItsLeaderAndItsWorker` shows the first, and is expected to fail. To log early pauses would close that, and was not tried. Nor does a worker keep every dropped read's refusal: it cannot tell a hedge, whose pause a poll must not wait out.
+- **What remained,** until [the logged table](../pauses.md) replaced this fix. An early read's pause is still lost at a change of leader if its worker is lost too, or, from reading, if the read was dropped while open, as at a `wait`. `HeldPauseTest.anEarlyReadsOutlastsItsLeaderAndItsWorker` shows the first, and is expected to fail. To log early pauses would close that, and was not tried. Nor does a worker keep every dropped read's refusal: it cannot tell a hedge, whose pause a poll must not wait out.

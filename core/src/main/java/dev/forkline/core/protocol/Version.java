@@ -18,10 +18,6 @@ public record Version(
     return new Version(workflow, nonce, step, round, tool, other, after);
   }
 
-  public Version withTool(String digest) {
-    return new Version(workflow, nonce, step, round, digest, args, after);
-  }
-
   @Override
   public String toString() {
     return workflow + " step " + step;

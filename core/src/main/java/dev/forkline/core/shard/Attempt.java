@@ -31,11 +31,6 @@ final class Attempt {
   /** No earlier than the moment at which its tool replied. A pause runs from here. */
   long pausedAt;
 
-  @Nullable Pause pause;
-
-  /** What it had taken when it got that pause. One that is overdue goes on. */
-  long pausedAfterMillis;
-
   /** Its worker is out of touch. A result may still come, but nobody waits for it. */
   boolean lost;
 

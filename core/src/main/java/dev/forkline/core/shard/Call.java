@@ -1,9 +1,9 @@
 package dev.forkline.core.shard;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Handover;
 import dev.forkline.core.protocol.Outcome;
@@ -14,6 +14,7 @@ import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner.HedgeWatcher;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.RequestPause.Origin;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.CallLimits;
 import dev.forkline.runbook.Json;
@@ -79,9 +80,6 @@ final class Call implements Outlook.Call {
 
   /** The latest attempt that failed by the step's own time-out, while the tool still has it. */
   private @Nullable Attempt abandoned;
-
-  /** The attempt that got the longest pause. Its worker keeps that refusal for a new leader. */
-  private @Nullable Attempt refused;
 
   /** Whether the next attempt follows a time-out, and so waits until the gate takes it. */
   private boolean timedOut;
@@ -149,6 +147,9 @@ final class Call implements Outlook.Call {
   /** Goes on with the retries that an earlier leader logged. */
   void inherit(Progress.Retry logged, long skewMillis) {
     time.inherit(logged, skewMillis, context.now());
+    if (logged.notBefore() > 0) {
+      reads.pauses.inheritEnd(version, tool, logged.notBefore() + skewMillis);
+    }
     tries = Math.max(tries, requireNonNullElse(logged.tries(), 0));
     countsOn = true;
     failures++;
@@ -163,7 +164,8 @@ final class Call implements Outlook.Call {
       return null;
     }
     long since = ticket != null && isQueueingExcused() ? queuedAt : room.waitingSince();
-    return time.toLog(item, version.tool(), since, abandoned == null ? null : abandoned.id, tries);
+    long notBefore = context.hasFormat(Formats.FOURTH) ? 0 : hold(true).until();
+    return time.toLog(item, version.tool(), notBefore, since, abandoned == null ? null : abandoned.id, tries);
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */
@@ -185,21 +187,19 @@ final class Call implements Outlook.Call {
     // It keeps no permit that it cannot use now: if no plan wants it again, nothing would free
     // that.
     long now = context.now();
+    Pauses.Hold hold = hold(true);
+    time.waitUntil(hold.until());
     if (!reads.maySend(version)) {
       time.stalledSince(Math.max(now, time.retryAt()));
       leaveQueue();
       return;
     }
-    if (inTurn && failsUnsent(now)) {
+    if (inTurn && failsUnsent(hold)) {
       reads.wake();
       return;
     }
     if (unsendable != null) {
       return;
-    }
-    long pausedUntil = reads.pauses.endOf(version, tool);
-    if (pausedUntil - RetryTime.CROWDED_MILLIS <= time.until(now + retryMillisLeft())) {
-      time.allowFrom(pausedUntil);
     }
     if (time.takeIfDue(now) && timedOut) {
       askToRetry(now);
@@ -220,27 +220,26 @@ final class Call implements Outlook.Call {
   }
 
   /** Fails it if it must not be sent, or not before its time is over. Returns whether it did. */
-  private boolean failsUnsent(long now) {
+  private boolean failsUnsent(Pauses.Hold hold) {
     if (unsendable != null) {
-      win(standIn(context.nextCall(), now), null, unsendable);
-    } else if (refused != null) {
-      Pause pause = requireNonNull(refused.pause);
-      // By the earliest that it can have begun, so that a slow report fails no step.
-      long endsAt = pause.endsAt(refused.sentAt + refused.pausedAfterMillis);
-      // Serial mode may never have met a refusal of a guess, or one that guesses caused.
-      boolean excused = refused.guessed || refused.wasCrowdedOut();
-      long allowed = time.until(now + retryMillisLeft());
-      if ((isExtra(refused) && isPressed())
-          || endsAt - (excused ? RetryTime.CROWDED_MILLIS : 0) > allowed) {
-        if (isExtra(refused)) {
-          time.dropPause();
-          forgetRefusal();
-        } else {
-          giveUp(refused, pause.reason());
-        }
-      }
+      win(standIn(context.nextCall(), context.now()), null, unsendable);
+    } else if (hold.failure() != null) {
+      tries = Math.max(tries, 1); // The refused attempt may have been under another name.
+      giveUp(standIn(context.nextCall(), context.now()), hold.failure());
     }
     return isSettled();
+  }
+
+  /** The only place that reads the pauses. Every order passes it just before it leaves. */
+  private Pauses.Hold hold(boolean confirmed) {
+    long now = context.now();
+    return confirmed && inTurn
+        ? reads.pauses.ofNeeded(version, tool, time.until(now + retryMillisLeft()), isPressed(), now)
+        : reads.pauses.ofOptional(version, tool);
+  }
+
+  boolean isPaused(boolean confirmed) {
+    return hold(confirmed).until() > context.now();
   }
 
   private void queueOrSend() {
@@ -329,7 +328,7 @@ final class Call implements Outlook.Call {
             && (bid.hedge() ? (bid.isRescue() || open() == 1) && waiting() > 0 : ownOpen() == 0);
     if (!useful
         || failures > 0
-        || reads.pauses.endOf(version, tool) > context.now()
+        || isPaused(false)
         || unsendable != null
         || !reads.maySend(version)) {
       return;
@@ -424,12 +423,12 @@ final class Call implements Outlook.Call {
   void onOverdue(Attempt attempt, long pauseMillis) {
     var outcome = new Outcome.Unknown(limits.timeoutReason(), pauseMillis);
     attempt.pausedAt = context.now();
+    attempt.tookMillis = limits.timeoutMillis();
     notePause(attempt, outcome);
     if (attempt.repliedAt == 0) {
       attempt.repliedAt = context.now();
-      attempt.tookMillis = limits.timeoutMillis();
       onEnded(attempt, outcome);
-      if (attempt.equals(refused)) {
+      if (pauseMillis > 0) {
         reads.forget(attempt); // That stops its job. Its worker keeps the pause all the same.
       }
       attempt.overdue = true;
@@ -445,7 +444,7 @@ final class Call implements Outlook.Call {
     if (retired || isSettled() || attempt.overdue) {
       return;
     }
-    heedPause(attempt, outcome);
+    Pause pause = Pause.in(outcome);
     if (attempt.sentAt >= freshFrom) {
       switch (unlessTooSlow(attempt, outcome)) {
         case Outcome.Succeeded(Json real, _) -> {
@@ -460,8 +459,8 @@ final class Call implements Outlook.Call {
           time.waitUntil(Backoff.retryAt(attempt.id, ++failures, 0, now, latest));
         }
         case Outcome.Rejected(String reason, _) -> win(attempt, null, reason);
-        case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason);
-        case Outcome.Unknown(String reason, _) -> retry(attempt, reason);
+        case Outcome.NotApplied(String reason, _, _) -> retry(attempt, reason, pause);
+        case Outcome.Unknown(String reason, _) -> retry(attempt, reason, pause);
         case Outcome.NotSent() -> {
           unsent++;
           excuse(attempt);
@@ -475,8 +474,10 @@ final class Call implements Outlook.Call {
       }
       attempts.remove(attempt);
       attempt.settle(false, context.now());
-      if (!attempt.equals(refused)) {
+      if (pause == null) {
         reads.forget(attempt);
+      } else {
+        reads.forgetOnceLogged(attempt);
       }
     }
     account();
@@ -504,36 +505,20 @@ final class Call implements Outlook.Call {
     return step.poll() != null || reads.hasDeadline();
   }
 
-  /** Whether the step may do without the pause that this attempt got, as no serial run made it. */
-  private boolean isExtra(Attempt attempt) {
-    return attempt.guessed || (attempt.kind == Attempt.Kind.HEDGE && isPressed());
-  }
-
-  /** Also for an attempt that no longer counts. A tool may refuse a guess for being one. */
+  /** A {@code Retry-After} holds whichever attempt got it, even one that no longer counts. */
   void notePause(Attempt attempt, Outcome outcome) {
     Pause pause = Pause.in(outcome);
-    if (pause != null && !isExtra(attempt)) {
-      reads.pauses.note(version, tool, pause.endsAt(attempt.pausedAt));
+    if (pause != null && reads.isToCome(version)) {
+      reads.pauses.note(attempt, tool, pause, originOf(attempt));
+      reads.wake();
     }
   }
 
-  /** A {@code Retry-After} holds whichever attempt got it, and however early. */
-  private void heedPause(Attempt attempt, Outcome outcome) {
-    Pause pause = Pause.in(outcome);
-    if (pause != null && pause.endsAt(attempt.pausedAt) > time.allowedAt()) {
-      time.allowFrom(pause.endsAt(attempt.pausedAt));
-      forgetRefusal();
-      attempt.pause = pause;
-      attempt.pausedAfterMillis = attempt.tookMillis;
-      refused = attempt;
+  private Origin originOf(Attempt refused) {
+    if (refused.guessed || (refused.kind == Attempt.Kind.HEDGE && isPressed())) {
+      return Origin.EXTRA;
     }
-  }
-
-  private void forgetRefusal() {
-    if (refused != null && !attempts.contains(refused)) {
-      reads.forget(refused);
-    }
-    refused = null;
+    return refused.wasCrowdedOut() || refused.overdue || retired ? Origin.UNSURE : Origin.SERIAL;
   }
 
   /** The attempt has told nothing of its tool, so the time since its order is the cluster's. */
@@ -604,7 +589,7 @@ final class Call implements Outlook.Call {
     return limits.retryForMillis() - (sharer == null ? 0 : sharer.lostMillis());
   }
 
-  private void retry(Attempt failed, String reason) {
+  private void retry(Attempt failed, String reason, @Nullable Pause pause) {
     long now = context.now();
     failures++;
     setback = reason;
@@ -629,12 +614,12 @@ final class Call implements Outlook.Call {
       restedAt = now + Backoff.restMillis(failed.id, ++timeouts, limits.timeoutMillis());
     }
     // Another attempt's pause is judged by itself, once the next attempt is due.
-    long pauseMillis = failed.equals(refused) ? time.allowedAt() - now : 0;
+    long pauseMillis = pause == null ? 0 : pause.endsAt(failed.pausedAt) - now;
     long retryAt = Backoff.retryAt(failed.id, failures, pauseMillis, now, time.until());
     if (retryAt == Alarms.NEVER) {
-      giveUp(failed, failed.pause == null ? reason : failed.pause.reason());
+      giveUp(failed, pause == null ? reason : pause.reason());
     } else {
-      time.pauseUntil(retryAt);
+      time.pauseUntil(Math.max(retryAt, hold(true).until()));
     }
   }
 
@@ -661,10 +646,6 @@ final class Call implements Outlook.Call {
   List<Attempt> retire(boolean used) {
     retired = true;
     stopSeeking();
-    // While its step is still to come, the worker keeps a running pause for the next leader.
-    if (reads.pauses.endOf(version, tool) <= context.now()) {
-      forgetRefusal();
-    }
     account();
     // If a hedge won, the guess beside it was still needed: only one of the two is waste.
     for (Attempt attempt : attempts) {

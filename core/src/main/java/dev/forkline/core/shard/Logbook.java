@@ -8,6 +8,7 @@ import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.core.state.Submission;
@@ -116,6 +117,11 @@ final class Logbook {
       progress = progress.withRetries(retries).withRound(round);
       log();
     }
+  }
+
+  void notePauses(List<RequestPause> running) {
+    progress = progress.withPauses(running.isEmpty() ? null : running);
+    log();
   }
 
   /** Whether the step is committed. If not, that is hurried, and the workflow is woken for it. */
@@ -279,7 +285,8 @@ final class Logbook {
             progress.round(),
             progress.carriedDoubts(),
             progress.owedNotice(),
-            progress.keyWait());
+            progress.keyWait(),
+            phase instanceof Phase.Ended ? null : progress.pauses());
     log();
     watchers.onChange(submission.key(), progress);
   }

@@ -18,6 +18,7 @@ import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Priority;
+import dev.forkline.core.state.RequestPause;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Invocation;
@@ -56,6 +57,10 @@ final class Reads {
   private final List<Phase.Discarded> discarded = new ArrayList<>(0);
   private final Errands errands;
   final Pauses pauses = new Pauses();
+
+  /** Ended attempts whose workers keep their refusals for a new leader, until those are logged. */
+  private final List<Attempt> refused = new ArrayList<>(0);
+
   private final @Nullable Precedents precedents;
 
   /** In serial mode, the latest term whose reply a step has used. Older calls came before it. */
@@ -164,6 +169,10 @@ final class Reads {
     }
   }
 
+  boolean isToCome(Version version) {
+    return version.step() >= prefix.length();
+  }
+
   /** A call must use the definition that its name says, and the catalog can change at any time. */
   private boolean isCurrent(Version version) {
     Step step = prefix.runbook().steps().get(version.step());
@@ -222,9 +231,10 @@ final class Reads {
     }
   }
 
-  /** The log may have stalled, and an operator have changed the tool or switched guessing off. */
+  /** The log may have stalled. A tool may have asked for a pause since, or an operator stepped in. */
   private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
-    if (usesLatest(order.version()) && (attempt.kind == Attempt.Kind.CONFIRMED || mayGuess(tool))) {
+    boolean confirmed = attempt.kind == Attempt.Kind.CONFIRMED;
+    if (usesLatest(order.version()) && (confirmed || mayGuess(tool)) && !attempt.call.isPaused(confirmed)) {
       send(attempt, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
@@ -259,9 +269,6 @@ final class Reads {
     Outcome outcome = held.outcome();
     long repliedBy = context.now() - held.ageMillis() + held.tookMillis();
     Pause pause = outcome == null ? null : Pause.in(outcome);
-    if (pause != null && sendsAsPinned(step, version)) {
-      version = version.withTool(prefix.tool(step).digest());
-    }
     boolean matters =
         ((outcome == null || outcome instanceof Outcome.Succeeded) && !isOutOfSerialOrder(held))
             || (pause != null && pause.endsAt(repliedBy) > context.now());
@@ -288,17 +295,6 @@ final class Reads {
       call.onEnded(attempt, outcome);
     }
     return true;
-  }
-
-  /**
-   * Whether it names the workflow's first definition of its tool, whose request is still the
-   * current one. A new leader knows no other earlier definition.
-   */
-  private boolean sendsAsPinned(Step step, Version version) {
-    Tool pinned = prefix.pinnedTool(step);
-    return !isCurrent(version)
-        && pinned.digest().equals(version.tool())
-        && RequestDigest.of(pinned).equals(RequestDigest.of(prefix.tool(step)));
   }
 
   /** Whether serial mode has used a reply, for an earlier step, that is newer than this read. */
@@ -341,22 +337,14 @@ final class Reads {
                     call.version().step(),
                     attempt.sentAt,
                     attempt.repliedAt,
-                    refuted ? refuterOf(call) : null));
+                    refuted ? owner.refuterOf(call.version()) : null));
           }
         }
       }
     }
     if (!spent.isEmpty()) {
-      // Until the step is committed, a new leader may need these results again.
-      context.journal.eventually(
-          prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
+      forgetOnceCommitted(spent); // Until then, a new leader may need these results again.
     }
-  }
-
-  private @Nullable Integer refuterOf(Call call) {
-    return context.node.catalog().format() < Formats.SECOND
-        ? null
-        : owner.refuterOf(call.version());
   }
 
   /**
@@ -385,6 +373,30 @@ final class Reads {
     } else {
       attempt.offering.whenOver(() -> forget(attempt));
     }
+  }
+
+  /** The third format logs no early pause, so its worker keeps the refusal as long as it will. */
+  void forgetOnceLogged(Attempt attempt) {
+    if (context.hasFormat(Formats.FOURTH)) {
+      refused.add(attempt);
+    }
+  }
+
+  void logPauses(Logbook logbook) {
+    List<RequestPause> running =
+        context.hasFormat(Formats.FOURTH) ? pauses.takeChanges(context.now()) : null;
+    if (running != null) {
+      logbook.notePauses(running);
+    }
+    if (!refused.isEmpty()) {
+      forgetOnceCommitted(List.copyOf(refused));
+      refused.clear();
+    }
+  }
+
+  private void forgetOnceCommitted(List<Attempt> spent) {
+    context.journal.eventually(
+        prefix.submission().key().namespace(), () -> spent.forEach(this::forget));
   }
 
   Gate.Target target(Tool tool, Version version) {

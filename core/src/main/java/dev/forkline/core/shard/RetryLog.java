@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Progress;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries the retries and the round of the read whose turn it is from one leader to the next. */
 final class RetryLog {
-  private final Context context;
   private final Logbook logbook;
   private final long skewMillis;
 
@@ -20,7 +18,6 @@ final class RetryLog {
   private final Map<Integer, Progress.Retry> inherited = new TreeMap<>();
 
   RetryLog(Context context, Logbook logbook, long turnCameAt) {
-    this.context = context;
     this.logbook = logbook;
     skewMillis = context.skewAt(turnCameAt);
     requireNonNullElse(logbook.progress().retries(), List.<Progress.Retry>of())
@@ -66,16 +63,10 @@ final class RetryLog {
               ? new Progress.Round(0, 0, crowdedMillis)
               : new Progress.Round(round.number(), round.dueAt(), crowdedMillis);
     }
-    log(retries.isEmpty() ? null : List.copyOf(retries), round);
+    logbook.noteReads(retries.isEmpty() ? null : List.copyOf(retries), round);
   }
 
   void noteRound(int number, long dueAt, long crowdedMillis) {
-    log(null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
-  }
-
-  private void log(@Nullable List<Progress.Retry> retries, Progress.@Nullable Round round) {
-    if (context.node.catalog().format() >= Formats.THIRD) {
-      logbook.noteReads(retries, round);
-    }
+    logbook.noteReads(null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
   }
 }

@@ -29,9 +29,6 @@ final class RetryTime {
   /** The latest that it can be made to end at: a poll's {@code for}. */
   private long latest = Alarms.NEVER;
 
-  /** The end of the pause that the tool itself asked for. */
-  private long allowedAt;
-
   private long retryAt;
 
   /** Since when only the cluster has kept the next attempt from leaving. */
@@ -58,10 +55,10 @@ final class RetryTime {
     return hasStarted() ? until : Math.min(endsAt, latest);
   }
 
-  /** The step's turn has come. No pause from before counts, unless the tool asked for it. */
+  /** The step's turn has come. No backoff from before counts. */
   void takeTurn(long endsBy) {
     latest = endsBy;
-    retryAt = allowedAt;
+    retryAt = 0;
     dueAt = NOT_DUE;
   }
 
@@ -104,19 +101,15 @@ final class RetryTime {
     return retryAt;
   }
 
-  /** A pause that counts. It is never shorter than the tool's own. */
+  /** A pause that counts. */
   void pauseUntil(long time) {
-    retryAt = Math.max(time, allowedAt);
+    retryAt = time;
     dueAt = retryAt;
   }
 
-  /** A pause that only the cluster needs, and that so does not count. */
+  /** Puts the next attempt off, without ending a stall or a pause that counts. */
   void waitUntil(long time) {
     retryAt = Math.max(time, retryAt);
-  }
-
-  long allowedAt() {
-    return allowedAt;
   }
 
   /** Goes on from what an earlier leader logged, by a clock that may be this far off. */
@@ -127,9 +120,6 @@ final class RetryTime {
       extend(logged.waitingSince() == 0 ? 0 : now - logged.waitingSince());
       unknownFrom = Math.max(now, logged.waitingSince());
     }
-    if (logged.notBefore() > 0) {
-      allowFrom(logged.notBefore() + skew);
-    }
   }
 
   /**
@@ -137,27 +127,17 @@ final class RetryTime {
    * began a wait that does not count, or the end of time.
    */
   Progress.@Nullable Retry toLog(
-      int item, String tool, long waitingSince, @Nullable CallId abandoned, int tries) {
+      int item, String tool, long notBefore, long waitingSince, @Nullable CallId abandoned, int tries) {
     if (!hasStarted()) {
-      return allowedAt == 0
+      return notBefore == 0
           ? null
-          : new Progress.Retry(item, tool, until, allowedAt, 0, null, tries);
+          : new Progress.Retry(item, tool, until, notBefore, 0, null, tries);
     }
     long rounded = Math.ceilDiv(until - skewMillis, LOGGED_MILLIS) * LOGGED_MILLIS;
     // The time of an attempt that it has given up on is the tool's, with or without a leader.
     boolean unknown = dueAt == NOT_DUE && unknownFrom > 0 && abandoned == null;
     long since = Math.min(waitingSince, unknown ? unknownFrom : dueAt);
     since = since == NOT_DUE ? 0 : Math.floorDiv(since, LOGGED_MILLIS) * LOGGED_MILLIS;
-    return new Progress.Retry(item, tool, rounded, allowedAt, since, abandoned, tries);
-  }
-
-  void dropPause() {
-    allowedAt = 0;
-    retryAt = 0;
-  }
-
-  void allowFrom(long time) {
-    allowedAt = Math.max(allowedAt, time);
-    retryAt = Math.max(retryAt, allowedAt);
+    return new Progress.Retry(item, tool, rounded, notBefore, since, abandoned, tries);
   }
 }

@@ -99,6 +99,9 @@ final class Run implements ReadsOwner {
     alarm = context.alarms.make(this::wake);
     warming = new Warming(context);
     reads = prepared != null ? prepared.passTo(this, prefix) : new Reads(this, services, prefix);
+    if (progress.pauses() != null) {
+      reads.pauses.inherit(progress.pauses(), context.seat.skewMillis());
+    }
     notices = new Notices(services, prefix, logbook, reads.errands());
 
     claimant = context.agenda.enter(prefix.submission().key().namespace());
@@ -226,6 +229,9 @@ final class Run implements ReadsOwner {
     alarm.clear();
     while (!over && takeTurn()) {
       context.journal.boundary();
+    }
+    if (!over) {
+      reads.logPauses(logbook);
     }
     if (over || readsBug != null || progress().stop() != null || progress().owedNotice() != null) {
       return;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param carriedDoubts the latest doubts about shared keys that its steps have carried on past
  * @param owedNotice a notice whose cause is logged, and whose write is not yet
  * @param keyWait set once the step whose turn it is has shown another write's doubt
+ * @param pauses those that tools have asked of its reads, for this step and later ones
  */
 public record Progress(
     String request,
@@ -32,17 +33,19 @@ public record Progress(
     @Since(Formats.THIRD) @Nullable Round round,
     @Since(Formats.THIRD) @Nullable List<CarriedDoubt> carriedDoubts,
     @Since(Formats.THIRD) @Nullable OwedNotice owedNotice,
-    @Since(Formats.THIRD) @Nullable KeyWait keyWait) {
+    @Since(Formats.THIRD) @Nullable KeyWait keyWait,
+    @Since(Formats.FOURTH) @Nullable List<RequestPause> pauses) {
 
   public Progress(
       String request, int committed, Phase phase, List<StepRecord> items, @Nullable Stop stop) {
-    this(request, committed, phase, items, stop, null, null, null, null, null, null, null);
+    this(request, committed, phase, items, stop, null, null, null, null, null, null, null, null);
   }
 
   /**
-   * One item's read may be tried again from {@code notBefore}, and fails at {@code until}.
+   * One item's read fails at {@code until}.
    *
    * @param tool the digest of the definition that was called
+   * @param notBefore the end of its pause in the third format, which has no {@code pauses}; else 0
    * @param waitingSince from when on a next leader counts none of the time, or 0
    * @param abandoned an attempt whose outcome no longer counts
    * @param tries how many attempts have been made
@@ -136,7 +139,8 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withPhase(Phase next) {
@@ -152,7 +156,8 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withItems(List<StepRecord> finished) {
@@ -168,7 +173,8 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withClearedFor(@Nullable String restore) {
@@ -184,7 +190,8 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withRetries(@Nullable List<Retry> open) {
@@ -200,7 +207,8 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withRound(@Nullable Round next) {
@@ -216,7 +224,8 @@ public record Progress(
         next,
         carriedDoubts,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withCarriedDoubts(@Nullable List<CarriedDoubt> carried) {
@@ -232,7 +241,8 @@ public record Progress(
         round,
         carried,
         owedNotice,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withOwedNotice(@Nullable OwedNotice owed) {
@@ -248,7 +258,8 @@ public record Progress(
         round,
         carriedDoubts,
         owed,
-        keyWait);
+        keyWait,
+        pauses);
   }
 
   public Progress withKeyWait(@Nullable KeyWait wait) {
@@ -264,7 +275,25 @@ public record Progress(
         round,
         carriedDoubts,
         owedNotice,
-        wait);
+        wait,
+        pauses);
+  }
+
+  public Progress withPauses(@Nullable List<RequestPause> running) {
+    return new Progress(
+        request,
+        committed,
+        phase,
+        items,
+        stop,
+        numbering,
+        clearedFor,
+        retries,
+        round,
+        carriedDoubts,
+        owedNotice,
+        keyWait,
+        running);
   }
 
   /** The size of its JSON values. */
@@ -275,6 +304,9 @@ public record Progress(
     }
     for (StepRecord item : items) {
       bytes += item.bytes();
+    }
+    if (pauses != null) {
+      bytes += pauses.stream().mapToLong(RequestPause::bytes).sum();
     }
     return bytes + (retries == null ? 0 : (long) Retry.BYTES * retries.size());
   }

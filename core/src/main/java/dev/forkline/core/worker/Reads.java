@@ -32,9 +32,6 @@ final class Reads {
 
   static final long MAX_KEPT_MILLIS = 120_000;
 
-  /** Refusals with a pause are kept beside those, until it is over. Past this the oldest goes. */
-  private static final long MAX_REFUSAL_BYTES = 8L << 20;
-
   private static final long REMIND_AGAIN_MILLIS = 1_000;
 
   /** A leader allows for this much delay without being told. */
@@ -46,9 +43,6 @@ final class Reads {
 
   private final Map<CallId, Read> open = new LinkedHashMap<>();
   private final SequencedMap<CallId, Read> finished = new LinkedHashMap<>();
-
-  /** Finished with a {@code Retry-After}, which may be in no log. No result pushes one out. */
-  private final SequencedMap<CallId, Read> refusals = new LinkedHashMap<>();
 
   /** Those of the finished that go first, so that they push out no ordinary result. */
   private final SequencedSet<CallId> large = new LinkedHashSet<>();
@@ -68,7 +62,6 @@ final class Reads {
   private final RunningClock clock;
   private final int smallBytes;
   private long keptBytes;
-  private long refusalBytes;
   private long reportedStallMillis;
 
   Reads(Consumer<DeskEffect> effects, RunningClock clock, int smallBytes) {
@@ -82,7 +75,7 @@ final class Reads {
   }
 
   int size() {
-    return open.size() + finished.size() + refusals.size();
+    return open.size() + finished.size();
   }
 
   boolean hasDelayed() {
@@ -91,7 +84,7 @@ final class Reads {
 
   void asked(String from, ToWorker.Read order, boolean refused, long now) {
     CallId call = order.call().id();
-    Read known = finished.getOrDefault(call, refusals.getOrDefault(call, open.get(call)));
+    Read known = finished.getOrDefault(call, open.get(call));
     if (known != null && !known.version.equals(order.version())) {
       // A shard that has lost its log can use an id twice. Its leader asks again under another.
       tell(from, new FromWorker.ReadEnded(call, new Outcome.NotSent(), 0));
@@ -135,25 +128,13 @@ final class Reads {
       if (read.overdue && last.retryAfterMillis() > 0) {
         read.outcome = last;
         read.forgotten = false;
-        keepRefusal(call, read);
+        keepResult(call, read);
       }
       return;
     }
     read.outcome = outcome;
     report(read.leader, call, read, now);
-    if (outcome.retryAfterMillis() > 0) {
-      keepRefusal(call, read);
-    } else {
-      keepResult(call, read);
-    }
-  }
-
-  private void keepRefusal(CallId call, Read read) {
-    refusals.put(call, read);
-    refusalBytes += read.bytes();
-    while (refusalBytes > MAX_REFUSAL_BYTES) {
-      forget(refusals.firstEntry().getKey());
-    }
+    keepResult(call, read);
   }
 
   private void keepResult(CallId call, Read read) {
@@ -230,7 +211,7 @@ final class Reads {
 
   private void cancelEach(Predicate<CallId> lost) {
     for (CallId call :
-        Stream.of(finished, refusals, open)
+        Stream.of(finished, open)
             .flatMap(reads -> reads.keySet().stream())
             .filter(lost)
             .toList()) {
@@ -249,10 +230,6 @@ final class Reads {
       keptBytes -= kept.bytes();
       large.remove(call);
       kept.outcome = null;
-    }
-    Read refusal = refusals.remove(call);
-    if (refusal != null) {
-      refusalBytes -= refusal.bytes();
     }
     Read running = open.get(call);
     if (running != null) {
@@ -273,7 +250,7 @@ final class Reads {
     var held = new ArrayList<FromWorker.HeldRead>();
     var following = new ArrayList<Runnable>(0);
     var atTools = new ArrayList<FromWorker.OpenRead>();
-    for (Map<CallId, Read> reads : List.of(finished, refusals, open)) {
+    for (Map<CallId, Read> reads : List.of(finished, open)) {
       reads.forEach(
           (call, read) -> {
             if (call.shard() == shard && call.term() < term) {
@@ -346,11 +323,6 @@ final class Reads {
     while (!finished.isEmpty() && finished.firstEntry().getValue().expiredAt(now)) {
       forget(finished.firstEntry().getKey());
     }
-    refusals.entrySet().stream()
-        .filter(each -> each.getValue().expiredAt(now))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::forget);
   }
 
   private void tell(String coordinator, FromWorker message) {
@@ -408,7 +380,7 @@ final class Reads {
     }
 
     boolean expiredAt(long now) {
-      return now - endedAt >= Math.max(MAX_KEPT_MILLIS, requireNonNull(outcome).retryAfterMillis());
+      return now - endedAt >= MAX_KEPT_MILLIS;
     }
 
     FromWorker.HeldRead held(CallId call, @Nullable Outcome shown, long now) {

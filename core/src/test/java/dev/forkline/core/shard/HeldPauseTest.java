@@ -2,6 +2,8 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
@@ -11,14 +13,13 @@ import dev.forkline.core.worker.Desk;
 import dev.forkline.core.worker.DeskEffect;
 import dev.forkline.core.worker.DeskEvent;
 import dev.forkline.runbook.Json;
-import dev.forkline.testkit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A real desk keeps a {@code Retry-After} that is in no log, and a new leader waits it out. */
+/** A {@code Retry-After} is in the log, or until then at a real desk, and every leader waits it out. */
 class HeldPauseTest {
   private final Desk desk = new Desk();
   private Story story = started("{id: look, tool: logs, retry_for: 1m}");
@@ -209,7 +210,6 @@ class HeldPauseTest {
   }
 
   @Test
-  @KnownBug("F216")
   void anEarlyReadsOutlastsItsLeaderAndItsWorker() {
     refuseAnEarlyRead(true, 30_000);
     long endsAt = story.now() + 30_000;
@@ -268,7 +268,6 @@ class HeldPauseTest {
   }
 
   @Test
-  @KnownBug("F619")
   void aGuessesOutlastsANewLimit() {
     refuseAnEarlyRead(false, 30_000);
 
@@ -279,7 +278,6 @@ class HeldPauseTest {
   }
 
   @Test
-  @KnownBug("F619")
   void oneThatIsTooLongForItsStepOutlastsANewLimit() {
     refuseAnEarlyRead(true, 3_600_000);
 
@@ -287,6 +285,117 @@ class HeldPauseTest {
     story.reply("slow", "1");
 
     assertThat(story.readsOf("look")).hasSize(1);
+    assertThat(story.status("a")).isEqualTo(Status.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, FAILED, 1", "false, RUNNING, 2"})
+  void underANewLeaderTooOnlyAGuessesIsPassedOver(boolean sure, Status status, int reads) {
+    refuseAnEarlyRead(sure, 3_600_000);
+
+    story.failOver();
+    story.reply("slow", "1");
+
+    assertThat(story.status("a")).isEqualTo(status);
+    assertThat(story.readsOf("look")).hasSize(reads);
+  }
+
+  @Test
+  void itOutlastsTwoChangesOfItsToolAndTwoLeaders() {
+    story = started("{id: slow, tool: owners}, {id: look, tool: logs, retry_for: 10m}");
+    story.stage.redefine("logs", "timeout", "8s");
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    story.end(story.readsOf("look").getLast(), refusal(30_000));
+    long endsAt = story.now() + 30_000;
+
+    story.failOver();
+    story.stage.redefine("logs", "timeout", "9s");
+    story.failOver();
+    story.reply("slow", "1");
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void aNewLeaderMakesNoGuessAtTheSameRequest() {
+    story = started("{id: look, tool: logs, retry_for: 1m}, {id: last, tool: owners}");
+    story.end(story.readsOf("look").getLast(), refusal(30_000));
+    story.failOver();
+
+    story.stage.redefine("logs", "timeout", "9s");
+    story.guess("a", "look", "{}");
+
+    assertThat(story.readsOf("look")).hasSize(1);
+  }
+
+  @Test
+  void anOrderThatHasWaitedForTheLogDoesNotLeaveInAPause() {
+    story = started("{id: look, tool: scarce, timeout: 1s, retry_for: 1m}");
+    ToWorker.Read first = story.readsOf("look").getLast();
+    story.pass(20_000); // The next order needs a new allowance.
+    story.replicating = false;
+    story.report(new FromWorker.ReadOverdue(first.call().id()));
+    story.pass(3_000);
+    assertThat(story.permits.open).isEqualTo(2);
+    assertThat(story.readsOf("look")).hasSize(1);
+
+    story.end(first, refusal(30_000));
+    long endsAt = story.now() + 30_000;
+    story.replicating = true;
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void oneOfAReadThatWasDroppedWhileOpenIsLoggedToo() {
+    story = started("{id: slow, tool: owners}, {id: nap, wait: 5s}, {id: look, tool: logs, retry_for: 10m}");
+    story.guess("a", "look", "{}");
+    story.stage.planning = false;
+    story.reply("slow", "1");
+    story.report(new FromWorker.ReadEnded(order("look"), refusal(30_000), 1).dropped());
+    long endsAt = story.now() + 30_000;
+
+    story.failOver();
+
+    assertRetriedAt(endsAt);
+  }
+
+  @Test
+  void itsWorkerKeepsItUntilItIsCommitted() {
+    story.replicating = false;
+    CallId call = order("look");
+    heard(new DeskEvent.CallEnded(call, refusal(30_000)));
+    story.pass(2_000);
+    assertThat(story.forgotten()).isEmpty();
+
+    story.replicating = true;
+    story.pass(2_000);
+
+    assertThat(story.forgotten()).contains(call);
+  }
+
+  @Test
+  void theLogHoldsNothingOfAGuess() {
+    story = started("{id: slow, tool: owners}, {id: look, tool: logs, args: {who: '${{ steps.slow }}'}}");
+    story.guess("a", "look", "{'who':'mallory'}");
+    story.end(story.readsOf("look").getLast(), new Outcome.NotApplied("no mallory", 30_000, true));
+
+    assertThat(story.get("a").progress().pauses()).hasSize(1);
+    assertThat(story.batches.toString()).doesNotContain("mallory");
+  }
+
+  @Test
+  void inTheThirdFormatOneFromItsStepsTurnOutlastsItsLeaderAndItsWorker() {
+    story.stage.format = Formats.THIRD;
+    story.end(story.readsOf("look").getLast(), refusal(30_000));
+    long endsAt = story.now() + 30_000;
+    assertThat(story.get("a").progress().pauses()).isNull();
+
+    story.stage.format = Formats.FOURTH;
+    story.failOver();
+
+    assertRetriedAt(endsAt);
   }
 
   @Test
@@ -305,7 +414,7 @@ class HeldPauseTest {
   void endlessOnesAreBoundedInBytes() {
     endOthers(100_000, refusal(Long.MAX_VALUE));
 
-    assertThat(desk.remembered()).isBetween(10_000, 20_000);
+    assertThat(desk.remembered()).isBetween(10_000, 70_000);
   }
 
   /** They are another shard's. */

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
@@ -88,15 +87,6 @@ class InheritedRetriesTest {
         .isBetween(9_000L, 9_010L);
     assertThat(story.reads).hasSize(4);
     assertThat(story.get("a").steps().getFirst().error()).endsWith("after 4 tries");
-  }
-
-  @Test
-  void aPollKeepsItsForInAnOlderFormatToo() {
-    var story = started("tool: logs, until: output.ok, every: 3s, for: 10s");
-    story.stage.format = Formats.SECOND;
-
-    assertThat(millisUntilItEnds(story, Story.success("{'ok': false}"), 800))
-        .isBetween(10_000L, 10_800L);
   }
 
   @Test

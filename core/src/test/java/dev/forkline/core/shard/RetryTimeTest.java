@@ -373,7 +373,7 @@ class RetryTimeTest {
   }
 
   @Test
-  void aWorkerKeepsAnEarlyReadsPauseWhileItsWorkflowRests() {
+  void anEarlyReadsPauseOutlastsAFailOverWhileItsWorkflowRests() {
     var story = started("{id: one, tool: logs}, {id: rest, wait: 1s}, {id: two, tool: metrics}");
     story.stage.planning = true;
     story.guess("a", "two", "{}");
@@ -384,9 +384,7 @@ class RetryTimeTest {
     story.reply("one", "1");
     story.pass(900);
 
-    assertThat(story.otherOrders)
-        .noneMatch(order -> order instanceof ToWorker.Forget(var calls) && calls.contains(id));
-    story.failOver(new FromWorker.HeldRead(id, early.version(), false, 900, refusal(3_000), 0));
+    story.failOver(); // No worker holds it now.
     story.pass(2_099);
     assertThat(story.readsOf("two")).hasSize(1);
     story.pass(1);
