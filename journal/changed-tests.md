@@ -153,3 +153,16 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `LeadDuringAppendTest`, a deposed leader | Its leader was a majority by itself, so it could commit its last entry before it was deposed, and then rightly answered `Mismatch`: 8 times in 400 on two cores. | The group has a second member, which is dead. The assertions are the same, and it still fails without the fix of F111. |
 | The checker's V89 | It charged a whole backoff to `retry_for`, though the power was cut 0.2 s into it. A new leader cannot know how much of it had passed. | In a gap that outlasts the backoff, the cluster's delay begins when a coordinator stops. Looser by at most one backoff for each such stop. |
 | The checker's R71 | It promised more than docs/tools.md. | Only time in which the worker ran counts. V54 is unchanged. |
+
+## Pauses, and three rules of the simulator
+
+With only the new rules on 467f7b0b, the four seeds below pass, and the three that were the product's fault still fail.
+
+| Test or rule | What was wrong, or has changed | What is demanded now |
+| --- | --- | --- |
+| `ReadRules`, why a read may fail (seeds 30050384, 30053157) | It judged a pause by the `retry_for` of the refused call, though that had since been cut. | A definition of the same request counts too, if it came before the pause ended. Any other failure is judged as before. |
+| `RetryRules`, crowding (seed 30117746) | It knew only of guesses that had been sent. A leader counts one that waits at its worker too. | A guess counts from its order. |
+| `PaceRules`, `Retry-After` (seed 30011919) | It blamed the leader for a hedge that was ordered before the 429, and then waited for room at its worker. | A call is judged as it reaches its worker, both ways: a wait there no longer hides an early order. Stricter too: under one leader, a guess's pause counts, and so does one from before a change of the tool's limits. |
+| `RetryTimeTest`, an early pause while its workflow rests | It demanded that the worker keep the refusal. | Stricter: the pause holds though no worker has it. |
+| `HeldPauseTest.endlessOnesAreBoundedInBytes` | Refusals had 8 MiB of their own. | They are within the 32 MiB of all results. |
+| `InheritedRetriesTest` and `RateThroughFaultsTest`, in format 2 | No shard is led in that format. | Removed. The same stories run in the newest. |

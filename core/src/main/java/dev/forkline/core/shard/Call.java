@@ -165,7 +165,8 @@ final class Call implements Outlook.Call {
     }
     long since = ticket != null && isQueueingExcused() ? queuedAt : room.waitingSince();
     long notBefore = context.hasFormat(Formats.FOURTH) ? 0 : hold(true).until();
-    return time.toLog(item, version.tool(), notBefore, since, abandoned == null ? null : abandoned.id, tries);
+    return time.toLog(
+        item, version.tool(), notBefore, since, abandoned == null ? null : abandoned.id, tries);
   }
 
   /** An attempt that no worker keeps for this leader, and so none to forget. */
@@ -234,7 +235,8 @@ final class Call implements Outlook.Call {
   private Pauses.Hold hold(boolean confirmed) {
     long now = context.now();
     return confirmed && inTurn
-        ? reads.pauses.ofNeeded(version, tool, time.until(now + retryMillisLeft()), isPressed(), now)
+        ? reads.pauses.ofNeeded(
+            version, tool, time.until(now + retryMillisLeft()), isPressed(), now)
         : reads.pauses.ofOptional(version, tool);
   }
 

@@ -53,7 +53,9 @@ final class Pauses {
   /** Takes over a pause that the third format logged, which says only when it ends. */
   void inheritEnd(Version version, Tool tool, long endsAt) {
     String digest = request(version, tool).digest();
-    add(new RequestPause(version.step(), digest, UNKNOWN_BARRIER, Origin.UNSURE, endsAt, endsAt, ""));
+    add(
+        new RequestPause(
+            version.step(), digest, UNKNOWN_BARRIER, Origin.UNSURE, endsAt, endsAt, ""));
   }
 
   void note(Attempt refused, Tool tool, Pause pause, Origin origin) {

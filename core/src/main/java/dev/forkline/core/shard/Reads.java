@@ -231,10 +231,14 @@ final class Reads {
     }
   }
 
-  /** The log may have stalled. A tool may have asked for a pause since, or an operator stepped in. */
+  /**
+   * The log may have stalled. A tool may have asked for a pause since, or an operator stepped in.
+   */
   private void sendLate(Attempt attempt, ToWorker.Read order, Tool tool) {
     boolean confirmed = attempt.kind == Attempt.Kind.CONFIRMED;
-    if (usesLatest(order.version()) && (confirmed || mayGuess(tool)) && !attempt.call.isPaused(confirmed)) {
+    if (usesLatest(order.version())
+        && (confirmed || mayGuess(tool))
+        && !attempt.call.isPaused(confirmed)) {
       send(attempt, order);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);

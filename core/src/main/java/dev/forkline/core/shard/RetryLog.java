@@ -67,6 +67,7 @@ final class RetryLog {
   }
 
   void noteRound(int number, long dueAt, long crowdedMillis) {
-    logbook.noteReads(null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
+    logbook.noteReads(
+        null, new Progress.Round(number, dueAt, crowdedMillis == 0 ? null : crowdedMillis));
   }
 }

@@ -127,7 +127,12 @@ final class RetryTime {
    * began a wait that does not count, or the end of time.
    */
   Progress.@Nullable Retry toLog(
-      int item, String tool, long notBefore, long waitingSince, @Nullable CallId abandoned, int tries) {
+      int item,
+      String tool,
+      long notBefore,
+      long waitingSince,
+      @Nullable CallId abandoned,
+      int tries) {
     if (!hasStarted()) {
       return notBefore == 0
           ? null

@@ -211,10 +211,7 @@ final class Reads {
 
   private void cancelEach(Predicate<CallId> lost) {
     for (CallId call :
-        Stream.of(finished, open)
-            .flatMap(reads -> reads.keySet().stream())
-            .filter(lost)
-            .toList()) {
+        Stream.of(finished, open).flatMap(reads -> reads.keySet().stream()).filter(lost).toList()) {
       cancel(call);
       Read running = open.get(call);
       if (running != null) {

@@ -19,7 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A {@code Retry-After} is in the log, or until then at a real desk, and every leader waits it out. */
+/**
+ * A {@code Retry-After} is in the log, or until then at a real desk, and every leader waits it out.
+ */
 class HeldPauseTest {
   private final Desk desk = new Desk();
   private Story story = started("{id: look, tool: logs, retry_for: 1m}");
@@ -349,7 +351,9 @@ class HeldPauseTest {
 
   @Test
   void oneOfAReadThatWasDroppedWhileOpenIsLoggedToo() {
-    story = started("{id: slow, tool: owners}, {id: nap, wait: 5s}, {id: look, tool: logs, retry_for: 10m}");
+    story =
+        started(
+            "{id: slow, tool: owners}, {id: nap, wait: 5s}, {id: look, tool: logs, retry_for: 10m}");
     story.guess("a", "look", "{}");
     story.stage.planning = false;
     story.reply("slow", "1");
@@ -377,7 +381,9 @@ class HeldPauseTest {
 
   @Test
   void theLogHoldsNothingOfAGuess() {
-    story = started("{id: slow, tool: owners}, {id: look, tool: logs, args: {who: '${{ steps.slow }}'}}");
+    story =
+        started(
+            "{id: slow, tool: owners}, {id: look, tool: logs, args: {who: '${{ steps.slow }}'}}");
     story.guess("a", "look", "{'who':'mallory'}");
     story.end(story.readsOf("look").getLast(), new Outcome.NotApplied("no mallory", 30_000, true));
 

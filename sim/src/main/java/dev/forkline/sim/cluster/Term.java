@@ -168,6 +168,7 @@ final class Term {
     for (Effect effect : decide(event)) {
       if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
+        cluster.oracle.guessOrdered();
       }
       if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
         cluster.oracle.released(release.call());

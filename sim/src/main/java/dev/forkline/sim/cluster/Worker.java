@@ -113,7 +113,10 @@ final class Worker extends Host {
           tell(cluster.coordinator(coordinator), report);
       case DeskEffect.TellAll(var report) ->
           cluster.coordinators.forEach(node -> tell(node, report));
-      case DeskEffect.MakeRead(var call, long deadline) -> makeRead(call, deadline);
+      case DeskEffect.MakeRead(var call, long deadline) -> {
+        cluster.oracle.arrived(call);
+        makeRead(call, deadline);
+      }
       case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
       case DeskEffect.StopJob(var call, var outcome) -> stopJob(call, outcome);
       case DeskEffect.Connect _, DeskEffect.Discard _ -> {}

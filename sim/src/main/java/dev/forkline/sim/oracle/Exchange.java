@@ -1,11 +1,13 @@
 package dev.forkline.sim.oracle;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.ScriptStep;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One request to a tool, and what truly became of it. */
@@ -19,6 +21,9 @@ public final class Exchange {
   final WorkerId worker;
   final long sentAt;
   final int step;
+
+  /** When its worker took it on. Its leader could hold it back no longer. */
+  long arrivedAt;
 
   /** Whether its worker was paused between its last look at the deadline and the sending. */
   boolean overdue;
@@ -76,6 +81,14 @@ public final class Exchange {
   public void ended(Outcome first, long now) {
     endedAt = now;
     outcome = first;
+  }
+
+  /** Whether the definition makes this request too, whatever its limits and times. */
+  boolean isRequestOf(Tool other) {
+    JsonNode ours = tool.source().tree();
+    JsonNode theirs = other.source().tree();
+    return Stream.of("name", "url", "query", "job")
+        .allMatch(field -> ours.path(field).equals(theirs.path(field)));
   }
 
   boolean isOpen(long now) {
