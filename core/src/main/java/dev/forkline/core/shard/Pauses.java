@@ -114,7 +114,8 @@ final class Pauses {
       long grace = mayFail && pause.origin() == Origin.SERIAL ? 0 : RetryTime.CROWDED_MILLIS;
       if (pause.endsBy() <= now || (extra && pressed)) {
         continue;
-      } else if (pause.endsFrom() - grace <= allowed) {
+      }
+      if (pause.endsFrom() - grace <= allowed) {
         until = Math.max(until, pause.endsBy());
       } else if (mayFail) {
         return new Hold(pause.endsBy(), pause.reason());
