@@ -166,3 +166,12 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `RetryTimeTest`, an early pause while its workflow rests | It demanded that the worker keep the refusal. | Stricter: the pause holds though no worker has it. |
 | `HeldPauseTest.endlessOnesAreBoundedInBytes` | Refusals had 8 MiB of their own. | They are within the 32 MiB of all results. |
 | `InheritedRetriesTest` and `RateThroughFaultsTest`, in format 2 | No shard is led in that format. | Removed. The same stories run in the newest. |
+
+## Workers' trust, and tokens after a restore
+
+| Test | What changed | Why |
+| --- | --- | --- |
+| `FingerprintsTest`, two in `RotatedSecretTest`, one in `SecretInBytesTest` | Deleted, or cut to the part that remains. | They tested the copying of digests between nodes, which is gone. `SecretInBytesTest` now demands the resend from the log alone. |
+| `WriteAsGivenTest`, two stories of F25 | Moved into `SecretInBytesTest`. | The one that was marked as failing now also demands that the write is never doubted. |
+| `RouteTableTest` | Its walks over the roles leave out `worker`. | Every route must answer that role with 401, which its first walk checks. |
+| `RestoreTest`, `StoredFormatTest`, the fault run's drill, the checker's restore | They keep or drop the backup's tokens before they release the cluster. | The release is refused otherwise. The first and the last also demand that refusal. |
