@@ -22,8 +22,8 @@ None was timed. Choosing a tool costs two more map look-ups, and a cache look-up
 - **Where the record lives.** On the kept versions it would have gone after 20 edits, or with a deletion, and a workflow would have gone back to a request that had been mended.
   `RetiredRunbooks` is apart from those, holds each former tool once, and has its own bound. Past that, a workflow makes the request with which it began, which also stood beside its runbook.
 - **A `url` is half address and half request.** `url: /shop/pods` can become `url: /` with a `path`, and the old request under the new `url` would then be `DELETE /`. So only the scheme, host and port are current.
-  The first rule took a change of the `url` alone for a mend. A tester then changed `/scale/by` to `/scale/to` with its runbook, and an old workflow scaled to 1. Now the new path reaches an older version only if the
-  current one passes the same `args`, which shows that the path is meant for them. That needs the older version's text, so it ends with the 20 that are kept.
+  The first rule took any change of the `url` alone for a mend. A tester changed `/scale/by` to `/scale/to` with its runbook, and an old workflow scaled to 1. The second rule asked whether both versions
+  wrote the same `args`, and the tester changed an input's default instead. Both inferred. Now the catalog goes by what was done: a `url` that changes by itself, with no caller, is a mend (`UrlMends`).
 - **`max_rate_per`** names an argument that the old steps still pass, so it counts as used. The limits are the current ones.
 - **Headers** can pick an operation (`X-Amz-Target`) or a tenant. Only credentials are current. A key written out in another header than `Authorization` stays old, and fails aloud.
 - **Declarations** such as `deduplicates` may be true only of the new request, which may carry the key in its body. With a changed request, only what both definitions declare counts.
@@ -33,6 +33,6 @@ None was timed. Choosing a tool costs two more map look-ups, and a cache look-up
 ## What cannot be told apart
 
 A tool that is put by itself is a mend, or the first half of a change made by hand. It is taken for a mend. It is refused if it would drop an argument that a caller passes, or a parameter that it has always sent.
-A new host is the same server moved, or another vendor's. It is taken for a move, so another vendor needs a tool of another name.
+The same holds for a `url` that is put by itself after its runbook was. A new host is the same server moved, or another vendor's. It is taken for a move, so another vendor needs a tool of another name.
 
 `Ties`, `Undo`, `Rollout`, `ProgramSize` and `allow_unused_args` are gone.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tools and runbooks that change together. */
@@ -50,17 +49,32 @@ class ApplyTest {
     assertThat(answer.at("/older/0/runbook").asText()).isEqualTo("clean");
   }
 
-  @ParameterizedTest
-  @CsvSource({"apply-by, 7, /scale/by", "apply-to, 1, /scale/to"})
-  void aNewPathInAUrlIsTakenOnlyIfTheNewVersionSendsItTheSame(String id, int count, String path) {
-    String scale = "{'kind': 'tool', 'name': 'evict', 'effect': 'write', 'url': '%s'}";
-    apply(runbook("{'n': 1}"), scale.formatted(rig.tools.url("/scale/by"))).expect(200);
-    in.run(id, "clean");
+  private String toolAt(String path) {
+    return "{'kind': 'tool', 'name': 'evict', 'effect': 'write', 'url': '%s'}"
+        .formatted(rig.tools.url(path));
+  }
 
-    String next = runbook("{'n': " + count + "}").replace("Sure?", "Really?");
-    apply(next, scale.formatted(rig.tools.url("/scale/to"))).expect(200);
+  @Test
+  void aUrlsPathThatChangesWithItsCallerIsNotTheOldVersions() {
+    apply(runbook("{'n': 1}"), toolAt("/scale/by")).expect(200);
+    in.run("apply-by", "clean");
 
-    assertThat(pathOfApproved(id)).isEqualTo(path);
+    apply(runbook("{'n': 1}").replace("Sure?", "Really?"), toolAt("/scale/to")).expect(200);
+    apply(toolAt("/v2/scale/to")).expect(200);
+
+    assertThat(pathOfApproved("apply-by")).isEqualTo("/scale/by");
+  }
+
+  @Test
+  void aUrlThatIsMendedByItselfReachesEveryVersionThatHadIt() {
+    apply(runbook("{'n': 1}"), toolAt("/sclae")).expect(200);
+    in.run("apply-mended", "clean");
+
+    apply(runbook("{'n': 2}"), toolAt("/sclae").replace("'url'", "'path': '/to', 'url'"))
+        .expect(200);
+    apply(toolAt("/scale").replace("'url'", "'path': '/to', 'url'")).expect(200);
+
+    assertThat(pathOfApproved("apply-mended")).isEqualTo("/scale");
   }
 
   @Test

@@ -7,12 +7,10 @@ import com.google.common.cache.CacheBuilder;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.net.URI;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,29 +66,6 @@ public final class RequestShape {
     return JOINED
         .asMap()
         .computeIfAbsent(List.of(older.digest(), current.digest()), _ -> join(older, current));
-  }
-
-  /**
-   * The older definition with the path and query of the current {@code url}, if that is the only
-   * change of its request, and else as it is. It is for a runbook that {@link #callsAlike}.
-   */
-  public static Tool withMendedUrl(Tool older, Tool current) {
-    ObjectNode moved = source(older).put("url", originOf(older.url()) + restOf(current.url()));
-    Tool mended = Tool.of(KeyOrder.ofDefinition(moved));
-    return requestOf(mended).equals(requestOf(current)) ? mended : older;
-  }
-
-  /** Whether a runbook's current version writes every call of a tool that an older one does. */
-  public static boolean callsAlike(Json older, Json current, String tool) {
-    return callsOf(current, tool).containsAll(callsOf(older, tool));
-  }
-
-  private static Set<List<JsonNode>> callsOf(Json runbook, String tool) {
-    return UnusedArgs.callsOf(runbook, new ArrayList<>()).stream()
-        .map(Field::node)
-        .filter(call -> call.path("tool").asText().equals(tool))
-        .map(call -> List.of(call.path("for_each"), call.path("args")))
-        .collect(Collectors.toSet());
   }
 
   private static Tool join(Tool older, Tool current) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +50,38 @@ public record RetiredRunbooks(List<Retired> versions, Map<String, Json> formerTo
               }
             });
     all.removeIf(version -> after.isCurrent(version.runbook, version.source));
-    return all.isEmpty() ? null : latestOf(all, before, after);
+    if (all.isEmpty()) {
+      return null;
+    }
+    var mends = new UrlMends(before, after);
+    var mended = new HashMap<String, Json>();
+    all.replaceAll(version -> mend(version, mends, before, mended));
+    var made = new HashMap<String, Json>();
+    mended.values().forEach(source -> made.put(source.digest(), source));
+    return latestOf(
+        all,
+        (name, digest) ->
+            made.containsKey(digest) ? made.get(digest) : toolIn(before, name, digest),
+        after);
   }
 
-  private static RetiredRunbooks latestOf(List<Retired> all, Namespace before, Namespace after) {
+  /** {@code mended} has what each source has become so far, by its digest. */
+  private static Retired mend(
+      Retired version, UrlMends mends, Namespace in, Map<String, Json> mended) {
+    if (Collections.disjoint(mends.tools(), version.tools.keySet())) {
+      return version;
+    }
+    var tools = new TreeMap<>(version.tools);
+    tools.replaceAll(
+        (name, digest) ->
+            mended
+                .computeIfAbsent(digest, _ -> mends.applyTo(name, toolIn(in, name, digest)))
+                .digest());
+    return new Retired(version.runbook, version.source, Collections.unmodifiableMap(tools));
+  }
+
+  private static RetiredRunbooks latestOf(
+      List<Retired> all, BiFunction<String, String, Json> sources, Namespace after) {
     var former = new TreeMap<String, Json>();
     long bytes = 0;
     int kept = 0;
@@ -61,7 +90,7 @@ public record RetiredRunbooks(List<Retired> versions, Map<String, Json> formerTo
       version.tools.forEach(
           (name, digest) -> {
             if (!former.containsKey(digest) && current(after, name, digest) == null) {
-              added.put(digest, toolIn(before, name, digest));
+              added.put(digest, sources.apply(name, digest));
             }
           });
       bytes += added.values().stream().mapToLong(Json::size).sum();
