@@ -171,7 +171,11 @@ final class Trial {
       case ToWorker.Adopt(int shard, long term) ->
           report(new FromWorker.Holding(shard, term, List.of()));
       // Every call ends at once, so there is never anything to ask about, forget or prepare.
-      case ToWorker.Inquire _, ToWorker.Forget _, ToWorker.Acknowledge _, ToWorker.Warm _ -> {}
+      case ToWorker.Inquire _,
+          ToWorker.Forget _,
+          ToWorker.Renew _,
+          ToWorker.Acknowledge _,
+          ToWorker.Warm _ -> {}
     }
   }
 

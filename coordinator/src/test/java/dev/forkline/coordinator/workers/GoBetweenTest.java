@@ -13,7 +13,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
-import dev.forkline.testkit.KnownBug;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
@@ -56,17 +55,6 @@ class GoBetweenTest {
 
     assertThat(cutOff.reports).containsExactly(outcome);
     assertThat(orders).containsExactly(new Downlink.Order(inquiry), new Downlink.Order(receipt));
-  }
-
-  @Test
-  @KnownBug("F413")
-  void itAlsoTellsThatWorkerOfAReadThatNobodyWants() {
-    var forget = new ToWorker.Forget(List.of(CALL));
-
-    send(forget);
-    send(forget);
-
-    assertThat(orders).contains(new Downlink.Order(forget));
   }
 
   private void send(ToWorker order) {

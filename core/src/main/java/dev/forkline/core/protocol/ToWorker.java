@@ -1,5 +1,7 @@
 package dev.forkline.core.protocol;
 
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
@@ -14,7 +16,7 @@ public sealed interface ToWorker {
       case Read read -> read.call().tool();
       case Release release -> release.call().tool();
       case Warm(var tool) -> tool;
-      case Forget _, Adopt _, Inquire _, Acknowledge _ -> null;
+      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _ -> null;
     };
   }
 
@@ -25,7 +27,7 @@ public sealed interface ToWorker {
       case Release(var call, var write, long deadline) ->
           new Release(call.withTool(tool), write, deadline);
       case Warm _ -> new Warm(tool);
-      case Forget _, Adopt _, Inquire _, Acknowledge _ -> this;
+      case Forget _, Renew _, Adopt _, Inquire _, Acknowledge _ -> this;
     };
   }
 
@@ -45,6 +47,18 @@ public sealed interface ToWorker {
    * finish, and reported as dropped, since the leader counts it against the tool's limit.
    */
   record Forget(List<CallId> calls) implements ToWorker {}
+
+  /**
+   * The leader counts these jobs as open. Say again how each has ended, if it has. Once a job has
+   * been named here, cancel it unless it is named again in time.
+   */
+  @Since(Formats.FOURTH)
+  record Renew(List<CallId> jobs) implements ToWorker {
+    public static final long EVERY_MILLIS = 2_000;
+
+    /** Long enough for an election, after which the new leader renews. */
+    public static final long LASTS_MILLIS = 10_000;
+  }
 
   /**
    * A new leader asks for the shard's reads. Unless the worker has seen a higher term, it answers

@@ -33,11 +33,13 @@ final class Attempts {
   /** The open reads and strays whose workers were told to drop them, and may not have heard. */
   private final Map<CallId, WorkerId> unwanted = new LinkedHashMap<>();
 
+  private final JobRenewals renewals;
   private final Alarms.Alarm forgetting;
   private boolean adopting;
 
   Attempts(Context context) {
     this.context = context;
+    renewals = new JobRenewals(context);
     forgetting = context.alarms.make(this::sendForgets);
   }
 
@@ -56,6 +58,13 @@ final class Attempts {
     open.put(attempt.id, new Open(attempt, lease));
   }
 
+  /** An open read's order has left, or its worker has shown that it has it. */
+  void onAtWorker(CallId id, WorkerId worker, Tool tool) {
+    if (tool.endpoint().job() != null && isOpen(id)) {
+      renewals.add(id, worker);
+    }
+  }
+
   /** Counts an earlier leader's read against its tool, unless a step has adopted it. */
   void countStray(WorkerId worker, FromWorker.OpenRead read, long sentAt) {
     CallId id = read.call();
@@ -66,6 +75,7 @@ final class Attempts {
       var lease = new Lease(context, permit, place, () -> onStrayExpired(id));
       lease.expireAfter(sentAt, 0, target.tool().timeoutMillis());
       strays.put(id, lease);
+      onAtWorker(id, worker, target.tool());
     }
   }
 
@@ -119,10 +129,12 @@ final class Attempts {
   private void onStrayExpired(CallId id) {
     strays.remove(id);
     unwanted.remove(id);
+    renewals.remove(id);
   }
 
   private @Nullable Attempt close(CallId id, Outcome outcome, long tookMillis) {
     unwanted.remove(id);
+    renewals.remove(id);
     Lease stray = strays.remove(id);
     if (stray != null) {
       stray.end(outcome, tookMillis);

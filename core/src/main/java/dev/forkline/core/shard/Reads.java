@@ -224,7 +224,7 @@ final class Reads {
             submission.rules());
     var order = new ToWorker.Read(call, version, deadline);
     if (context.allowances.allow(place, within)) {
-      send(attempt, order);
+      send(attempt, order, tool);
     } else {
       context.journal.then(
           submission.key().namespace(), () -> guarded(() -> sendLate(attempt, order, tool)));
@@ -239,14 +239,15 @@ final class Reads {
     if (usesLatest(order.version())
         && (confirmed || mayGuess(tool))
         && !attempt.call.isPaused(confirmed)) {
-      send(attempt, order);
+      send(attempt, order, tool);
     } else {
       attempts.onEnded(attempt.id, new Outcome.NotSent(), 0);
     }
   }
 
-  private void send(Attempt attempt, ToWorker.Read order) {
+  private void send(Attempt attempt, ToWorker.Read order, Tool tool) {
     context.send(attempt.worker, order);
+    attempts.onAtWorker(attempt.id, attempt.worker, tool);
     requireNonNull(attempt.permit).dispatched();
   }
 
@@ -291,6 +292,7 @@ final class Reads {
       // The worker may have got to it as late as this, and its time-out runs from then.
       long within = context.now() - held.ageMillis() - sentAt;
       attempts.track(attempt, within, place(attempt, step.limits(tool).tool()));
+      attempts.onAtWorker(attempt.id, worker, tool);
     } else {
       attempt.tookMillis = held.tookMillis();
       attempt.repliedAt = Math.min(context.now(), sentAt + held.tookMillis());

@@ -117,6 +117,7 @@ public final class Desk {
           reads.asked(
               from, read, isRefused(read, now) || reads.mayBeForgotten(read.call().id()), now);
       case ToWorker.Forget(var calls) -> calls.forEach(reads::cancel);
+      case ToWorker.Renew(var jobs) -> jobs.forEach(job -> reads.renewed(from, job, now));
       case ToWorker.Adopt(var shard, var term) -> adopt(from, shard, term, now);
       case ToWorker.Release release -> {
         leaders.heard(release.call().id().shard(), release.call().id().term());

@@ -37,6 +37,9 @@ final class Reads {
   /** A leader allows for this much delay without being told. */
   private static final long BRIEF_WAIT_MILLIS = 250;
 
+  /** A refusal, since nothing about the tool's speed or room is to be learned from it. */
+  private static final Outcome NOT_WANTED = new Outcome.Rejected("not wanted", false);
+
   private static final int OVERHEAD_BYTES = 512;
   private static final Comparator<CallId> ISSUED =
       Comparator.comparingLong(CallId::term).thenComparingLong(CallId::number);
@@ -60,12 +63,14 @@ final class Reads {
 
   private final Consumer<DeskEffect> effects;
   private final RunningClock clock;
+  private final RenewedJobs jobs;
   private final int smallBytes;
   private long keptBytes;
   private long reportedStallMillis;
 
   Reads(Consumer<DeskEffect> effects, RunningClock clock, int smallBytes) {
     this.clock = clock;
+    jobs = new RenewedJobs(clock);
     this.smallBytes = smallBytes;
     this.effects = effects;
   }
@@ -104,6 +109,23 @@ final class Reads {
     }
   }
 
+  /** Its leader has not heard of the job's end, if it has ended. That report may have been lost. */
+  void renewed(String from, CallId job, long now) {
+    Read running = open.get(job);
+    Read kept = finished.get(job);
+    if (running != null) {
+      if (running.leader.equals(from)) {
+        jobs.renewed(job, now);
+      }
+    } else if (kept == null) {
+      if (jobs.hasEnded(job)) {
+        tell(from, new FromWorker.ReadDropped(job, NOT_WANTED, 0));
+      }
+    } else if (!isLarge(kept)) { // A large one may still be on its way, and is soon forgotten.
+      report(from, job, kept, now);
+    }
+  }
+
   /** Were a read made twice, a new leader could take the first's result with the second's age. */
   boolean mayBeForgotten(CallId call) {
     CallId floor = floors.get(call.shard());
@@ -118,6 +140,7 @@ final class Reads {
     while (!reminders.isEmpty() && !open.containsKey(reminders.element().call())) {
       reminders.remove();
     }
+    jobs.ended(call);
     read.endedAt = now;
     read.tookMillis = read.timer.toolMillis(now);
     read.tool = null;
@@ -231,8 +254,7 @@ final class Reads {
     Read running = open.get(call);
     if (running != null) {
       running.forgotten = true;
-      // A refusal, since nothing about the tool's speed or room is to be learned from it.
-      effects.accept(new DeskEffect.StopJob(call, new Outcome.Rejected("not wanted", false)));
+      effects.accept(new DeskEffect.StopJob(call, NOT_WANTED));
     }
   }
 
@@ -252,6 +274,7 @@ final class Reads {
           (call, read) -> {
             if (call.shard() == shard && call.term() < term) {
               read.leader = leader;
+              jobs.adopted(call, now);
               if (!read.forgotten) {
                 held.add(read.held(call, isLarge(read) ? null : read.outcome, now));
               } else if (read.overdue && read.pauseLeft(now) > 0) {
@@ -317,6 +340,9 @@ final class Reads {
 
   void sweep(long now) {
     reportDelays(now);
+    jobs.lapsed(now).stream()
+        .filter(job -> !requireNonNull(open.get(job)).forgotten)
+        .forEach(this::cancel);
     while (!finished.isEmpty() && finished.firstEntry().getValue().expiredAt(now)) {
       forget(finished.firstEntry().getKey());
     }

@@ -1,0 +1,129 @@
+package dev.forkline.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.protocol.ToWorker;
+import dev.forkline.core.state.CallId;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.worker.Desk;
+import dev.forkline.core.worker.DeskEffect;
+import dev.forkline.core.worker.DeskEvent;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A leader and a real desk, with a job of half an hour, and a link that can be cut. */
+class CutOffJobTest {
+  private final Story story = new Story("steps: [{id: search, tool: search}]");
+  private final Desk desk = new Desk();
+  private final List<CallId> stopped = new ArrayList<>();
+  private boolean linked = true;
+
+  private CallId start() {
+    story.stage.redefine("search", "timeout", "30m");
+    story.submit("w");
+    ToWorker.Read job = story.reads.getFirst();
+    atWorker(new DeskEvent.Ordered("c0", job));
+    pass(100);
+    return job.call().id();
+  }
+
+  private void atWorker(DeskEvent event) {
+    for (DeskEffect effect : desk.on(event, story.now())) {
+      if (effect instanceof DeskEffect.Tell(_, var report) && linked) {
+        story.report(report);
+      } else if (effect instanceof DeskEffect.StopJob(var job, var outcome)
+          && !stopped.contains(job)) {
+        stopped.add(job);
+        atWorker(new DeskEvent.CallEnded(job, outcome));
+      }
+    }
+  }
+
+  private void pass(long millis) {
+    for (long passed = 0; passed < millis; passed += 100) {
+      List<ToWorker> orders = linked ? List.copyOf(story.otherOrders) : List.of();
+      story.otherOrders.clear();
+      orders.forEach(order -> atWorker(new DeskEvent.Ordered("c0", order)));
+      story.pass(100);
+      atWorker(new DeskEvent.TimePassed());
+    }
+  }
+
+  @Test
+  void aJobThatIsWantedRunsOnUnderEachLeader() {
+    start();
+    pass(60_000);
+    linked = false;
+    pass(6_000);
+    linked = true;
+    story.elect();
+    pass(60_000);
+
+    assertThat(stopped).isEmpty();
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void oneWhoseLeaderIsOutOfReachIsCancelledAndItsPlaceIsFreedOnceTheLinkIsBack() {
+    CallId job = start();
+    linked = false;
+    story.ask(new Request.Cancel(Story.key("w"), "test"));
+
+    pass(10_500);
+    assertThat(stopped).containsExactly(job);
+    pass(600_000);
+    assertThat(story.permits.open).isOne();
+    linked = true;
+    pass(2_500);
+
+    assertThat(story.permits.open).isZero();
+  }
+
+  @Test
+  void oneThatIsStillWantedIsThenMadeAgain() {
+    start();
+    linked = false;
+    pass(11_000);
+    linked = true;
+    pass(2_500);
+
+    assertThat(story.reads).hasSize(2);
+    assertThat(story.permits.open).isOne();
+  }
+
+  @Test
+  void aResultWhoseReportWasLostIsReportedAgain() {
+    CallId job = start();
+    linked = false;
+    atWorker(new DeskEvent.CallEnded(job, Story.success("1")));
+    linked = true;
+    pass(2_500);
+
+    assertThat(story.status("w")).isEqualTo(Status.COMPLETED);
+    assertThat(story.reads).hasSize(1);
+  }
+
+  @Test
+  void aPauseOfTheWorkerCancelsNothing() {
+    start();
+    story.pass(30_000);
+    atWorker(new DeskEvent.Stalled(30_000));
+    atWorker(new DeskEvent.TimePassed());
+
+    assertThat(stopped).isEmpty();
+  }
+
+  @Test
+  void aLeaderOfTheThirdFormatRenewsNothingAndLosesNothing() {
+    story.stage.format = Formats.THIRD;
+    start();
+    story.pass(30_000);
+    assertThat(story.otherOrders).noneMatch(ToWorker.Renew.class::isInstance);
+    pass(100);
+
+    assertThat(stopped).isEmpty();
+  }
+}
