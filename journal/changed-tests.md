@@ -154,6 +154,9 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | The checker's V89 | It charged a whole backoff to `retry_for`, though the power was cut 0.2 s into it. A new leader cannot know how much of it had passed. | In a gap that outlasts the backoff, the cluster's delay begins when a coordinator stops. Looser by at most one backoff for each such stop. |
 | The checker's R71 | It promised more than docs/tools.md. | Only time in which the worker ran counts. V54 is unchanged. |
 
+A model that wrote none of these accepted each, by reading. It noted that a write released up to 3 s into a hold, whose turn came before the hold, now passes on real processes,
+and that V89 counts the stop of any coordinator, since the checker does not know which one leads.
+
 ## Pauses, and three rules of the simulator
 
 With only the new rules on 467f7b0b, the four seeds below pass, and the three that were the product's fault still fail.

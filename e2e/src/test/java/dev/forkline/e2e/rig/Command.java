@@ -24,6 +24,8 @@ public record Command(int exit, String printed) {
     var builder = new ProcessBuilder(Stream.of(words).map(Object::toString).toList());
     // No variable of the developer's may point a test at a cluster of theirs.
     builder.environment().keySet().removeIf(name -> name.startsWith("FORKLINE_"));
+    // These nodes live too briefly to earn back what the optimizing compiler costs.
+    builder.environment().put("FORKLINE_JAVA_OPTS", "-XX:TieredStopAtLevel=1");
     try {
       Process process = builder.redirectErrorStream(true).start();
       process.getOutputStream().close();
