@@ -106,7 +106,6 @@ final class Parts {
   private static final long STATUS_MILLIS = 1_500;
 
   final NodeConfig config;
-  private final List<String> digestKeys;
   private final Network network;
   private final Deque<AutoCloseable> started;
   private final long startedAt = ClusterClock.monotonicMillis();
@@ -157,7 +156,6 @@ final class Parts {
       throws IOException {
     this.config = config;
     this.started = started;
-    digestKeys = new ClusterTokens(config.token()).keysFor("digests of writes");
     data = own(new DataDirectory(duties.data()));
     dataSize = new DataSize(data.root());
     Metadata founding = data.founding();
@@ -195,6 +193,7 @@ final class Parts {
             new Shards(
                 stores,
                 mesh,
+                new ClusterTokens(config.token()),
                 workers ->
                     new Services(
                         mesh,
@@ -400,7 +399,7 @@ final class Parts {
     Halt.onFailure("joining the cluster", () -> OlderSeeds.requireUpgraded(copy)).run();
     format.reached(copy.format());
     if (copy.format() >= Formats.FOURTH) {
-      shards.workers().shareDigestKeys(digestKeys);
+      shards.workers().useKeys();
     }
     quotas.expect(namespace -> quotaIn(copy.catalog(), namespace) != null);
     door.closeFor(

@@ -29,6 +29,7 @@ import dev.forkline.replication.Machine;
 import dev.forkline.runbook.Json;
 import dev.forkline.store.ShardStore;
 import dev.forkline.store.Stores;
+import dev.forkline.transport.ClusterTokens;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -72,9 +73,10 @@ public final class Shards implements WorkerPool.Listener, AutoCloseable {
   private volatile long tailDelayMillis;
 
   /** The services are made from the pool of workers, which reports to these shards. */
-  public Shards(Stores stores, Peers peers, Function<WorkerPool, Services> services) {
+  public Shards(
+      Stores stores, Peers peers, ClusterTokens tokens, Function<WorkerPool, Services> services) {
     this.stores = stores;
-    node = services.apply(new WorkerPool(this, peers));
+    node = services.apply(new WorkerPool(this, peers, tokens));
     side =
         new SideThreads(
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2), node.admission()::used);

@@ -7,6 +7,7 @@ import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.status.NodeStatus;
 import dev.forkline.core.codec.Codec;
 import dev.forkline.core.port.ArgsRoom;
+import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
@@ -16,6 +17,7 @@ import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
 import dev.forkline.runbook.Json;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Incarnations;
 import dev.forkline.transport.Link;
 import java.util.Comparator;
@@ -71,6 +73,8 @@ public final class WorkerPool implements Workers, Link.Handler {
 
   private final ReplyIntake intake = new ReplyIntake();
   private final String self;
+  private final List<SealKey> sealKeys;
+  private final Downlink.DigestKeys digestKeys;
   private final Listener listener;
   private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
@@ -78,11 +82,13 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final Departed departed = new Departed();
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
-  private Downlink.@Nullable DigestKeys digestKeys;
+  private volatile boolean usesKeys;
   private volatile boolean cutOff;
   private volatile long usualLateMillis;
 
-  public WorkerPool(Listener listener, Peers peers) {
+  public WorkerPool(Listener listener, Peers peers, ClusterTokens tokens) {
+    sealKeys = tokens.keysFor("seals of calls").stream().map(SealKey::parse).toList();
+    digestKeys = new Downlink.DigestKeys(tokens.keysFor("digests of writes"));
     this.listener = listener;
     self = peers.self();
     roster = new Roster(List.of(), new WorkerOrder(self, List.of()));
@@ -137,6 +143,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   }
 
   @Override
+  public List<SealKey> sealKeys() {
+    return usesKeys ? sealKeys : List.of();
+  }
+
+  @Override
   public boolean hasStopped(WorkerId worker) {
     return !hears(worker) && departed.hasExited(worker);
   }
@@ -184,12 +195,13 @@ public final class WorkerPool implements Workers, Link.Handler {
     }
   }
 
-  /** Gives them to every worker, now and when it connects. All must read the fourth format. */
-  public synchronized void shareDigestKeys(List<String> keys) {
-    if (digestKeys == null) {
-      var message = new Downlink.DigestKeys(keys);
-      digestKeys = message;
-      byId.values().forEach(worker -> worker.send(message));
+  /**
+   * From now on calls are sealed, and workers get the keys of digests. It needs the fourth format.
+   */
+  public synchronized void useKeys() {
+    if (!usesKeys) {
+      usesKeys = true;
+      byId.values().forEach(worker -> worker.send(digestKeys));
     }
   }
 
@@ -247,7 +259,7 @@ public final class WorkerPool implements Workers, Link.Handler {
     if (coordinators != null) {
       worker.send(coordinators);
     }
-    if (digestKeys != null) {
+    if (usesKeys) {
       worker.send(digestKeys);
     }
   }

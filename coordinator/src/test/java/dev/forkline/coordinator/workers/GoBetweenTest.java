@@ -13,6 +13,7 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.io.IOException;
@@ -28,8 +29,9 @@ class GoBetweenTest {
 
   @AutoClose private final Trio trio = new Trio();
   private final Leaders cutOff = new Leaders();
-  private final WorkerPool a = new WorkerPool(cutOff, trio.mesh("a"));
-  private final WorkerPool b = new WorkerPool(new Leaders(), trio.mesh("b"));
+  private final WorkerPool a = new WorkerPool(cutOff, trio.mesh("a"), new ClusterTokens("token"));
+  private final WorkerPool b =
+      new WorkerPool(new Leaders(), trio.mesh("b"), new ClusterTokens("token"));
   private final List<Downlink> orders = new ArrayList<>();
   private final Trio.Wire link =
       new Trio.Wire(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.forkline.coordinator.clock.ClusterClock;
 import dev.forkline.coordinator.peers.Mesh;
 import dev.forkline.coordinator.placement.Contact;
+import dev.forkline.transport.ClusterTokens;
 import dev.forkline.transport.Network;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
@@ -31,7 +32,7 @@ class HearingTest {
     network = new Network(new Peer("c0", Role.COORDINATOR, "a", "1"), "a-token-for-tests", null, 1);
     var self = new Contact("c0", "a", "127.0.0.1:1", "127.0.0.1:2");
     var mesh = new Mesh(self, network, new ClusterClock(0, () -> 0));
-    pool = new WorkerPool(new Leaders(), mesh);
+    pool = new WorkerPool(new Leaders(), mesh, new ClusterTokens("token"));
     hearing = new Hearing(mesh, pool, () -> first(members));
   }
 

@@ -29,6 +29,11 @@ public record LoneWorker(LongSupplier clock) implements Workers {
   }
 
   @Override
+  public List<SealKey> sealKeys() {
+    return List.of(SealKey.PUBLIC);
+  }
+
+  @Override
   public boolean hasStopped(WorkerId worker) {
     return false;
   }

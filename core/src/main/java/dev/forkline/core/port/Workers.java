@@ -34,6 +34,12 @@ public interface Workers {
     return ArgsRoom.unlimited();
   }
 
+  /**
+   * The first seals this node's calls, and any may have sealed an earlier leader's. There is none
+   * until the cluster has the fourth format.
+   */
+  List<SealKey> sealKeys();
+
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
   boolean hasStopped(WorkerId worker);
 }

@@ -199,6 +199,13 @@ final class Attempts {
     return open.containsKey(id) || strays.containsKey(id);
   }
 
+  /** Whether it is open, and at this worker. */
+  boolean isWith(WorkerId worker, CallId id) {
+    Open read = open.get(id);
+    Lease lease = read == null ? strays.get(id) : read.lease();
+    return lease != null && lease.isAt(worker);
+  }
+
   int count() {
     return open.size();
   }

@@ -384,7 +384,14 @@ final class Call implements Outlook.Call {
       return false;
     }
     var attempt =
-        new Attempt(context.nextCall(), worker, this, kind, guessed, context.now(), permit);
+        new Attempt(
+            new Seals(context).nextRead(worker, version(), limits.tool().source()),
+            worker,
+            this,
+            kind,
+            guessed,
+            context.now(),
+            permit);
     add(attempt);
     reads.wakeAt(permit.lostAt());
     if (sharer != null) {

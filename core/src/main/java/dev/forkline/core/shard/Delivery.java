@@ -475,7 +475,8 @@ final class Delivery {
     long deadline = context.node.workers().clockMillis(worker) + within;
     boolean resend = machine().isResend();
     Long forgottenAt = machine().forgottenAt();
-    var attempt = new Write.Attempt(context.nextCall(), worker, deadline);
+    var attempt =
+        new Write.Attempt(new Seals(context).nextWrite(worker, order().id()), worker, deadline);
     boolean limited = tool().maxConcurrency() > 0 || tool().maxRate() > 0;
     Gate.Permit permit = granted.use();
     long limitedMillis = limited ? Math.max(0, now - queuedAt - permit.guessWaitMillis()) : 0;

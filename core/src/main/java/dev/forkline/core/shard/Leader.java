@@ -25,6 +25,7 @@ public final class Leader {
   private final Context context;
   private final Attempts attempts;
   private final Writes writes;
+  private final ReportFilter filter;
   private final KeyGuard keys;
   private final Watchers watchers;
   private final Runs runs;
@@ -57,6 +58,7 @@ public final class Leader {
       context.keyLinks.start(this::onNewLeader);
       attempts = new Attempts(context);
       writes = new Writes(context);
+      filter = new ReportFilter(context, attempts, writes);
       keys = new KeyGuard(context, this::hasOlderWorkflows);
       watchers = new Watchers(context, writes, this::progress, this::run, this::parked);
       var services = new Services(context, attempts, writes, watchers);
@@ -104,7 +106,8 @@ public final class Leader {
       case Event.Abandoned(long id, var workflow) -> watchers.drop(id, workflow);
       case Event.Committed() -> context.journal.committed();
       case Event.TimePassed() -> context.alarms.takeDue(context.now()).forEach(context::soon);
-      case Event.Reported(var worker, var message) -> onReport(worker, message);
+      case Event.Reported(var worker, var message) ->
+          onReport(worker, filter.believed(worker, message));
       case Event.Digested(var worker, var fingerprint) -> writes.onDigest(worker, fingerprint);
       case Event.Told(var message) -> onKeyMessage(message);
       case Event.Admitted(long ticket) -> context.admitted(ticket);
@@ -142,8 +145,9 @@ public final class Leader {
     return runs.parked(key);
   }
 
-  private void onReport(WorkerId worker, FromWorker message) {
+  private void onReport(WorkerId worker, @Nullable FromWorker message) {
     switch (message) {
+      case null -> {}
       case FromWorker.ReadEnded(var call, var outcome, long took) ->
           attempts.onEnded(call, outcome, took);
       case FromWorker.ReadOverdue(var call, var pause) ->

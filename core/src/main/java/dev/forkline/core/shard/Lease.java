@@ -2,6 +2,7 @@ package dev.forkline.core.shard;
 
 import dev.forkline.core.guard.Gate;
 import dev.forkline.core.protocol.Outcome;
+import dev.forkline.core.state.WorkerId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,5 +74,9 @@ final class Lease {
       }
       permit.end(outcome, tookMillis, context.now());
     }
+  }
+
+  boolean isAt(WorkerId worker) {
+    return place != null && place.worker().equals(worker);
   }
 }

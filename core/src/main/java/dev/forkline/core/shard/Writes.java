@@ -173,7 +173,11 @@ final class Writes {
           ended.tookMillis(),
           requireNonNullElse(ended.ageMillis(), 0L));
     }
-    // Until this, the worker is the only one who knows, and a new leader will ask it.
+    acknowledge(worker, ended);
+  }
+
+  /** Until this, the worker is the only one who knows, and a new leader will ask it. */
+  void acknowledge(WorkerId worker, FromWorker.WriteEnded ended) {
     var ack = new ToWorker.Acknowledge(ended.call(), ended.outcome() instanceof Outcome.Succeeded);
     String namespace = ended.write().workflow().namespace();
     context.journal.eventually(namespace, () -> context.send(worker, ack));

@@ -8,6 +8,7 @@ import dev.forkline.core.guard.Gate;
 import dev.forkline.core.port.Admission;
 import dev.forkline.core.port.ArgsRoom;
 import dev.forkline.core.port.Catalog;
+import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
@@ -39,6 +40,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+  List<SealKey> sealKeys = List.of(SealKey.PUBLIC);
   long othersDeadlineMillis = Long.MAX_VALUE;
 
   /** Who gets the next call that any worker may have. */
@@ -236,6 +238,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public boolean isCutOff() {
     return cutOff;
+  }
+
+  @Override
+  public List<SealKey> sealKeys() {
+    return format >= Formats.FOURTH ? sealKeys : List.of();
   }
 
   @Override

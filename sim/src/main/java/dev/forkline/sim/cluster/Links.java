@@ -3,6 +3,7 @@ package dev.forkline.sim.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.core.port.ArgsRoom;
+import dev.forkline.core.port.SealKey;
 import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.BulkPace;
 import dev.forkline.core.room.ReadRoom;
@@ -118,6 +119,11 @@ final class Links implements Workers {
       readings.put(id, worker.clock() - dice.between(0, (int) Uplink.HEARTBEAT_MILLIS));
     }
     return requireNonNull(readings.get(id));
+  }
+
+  @Override
+  public List<SealKey> sealKeys() {
+    return List.of(SealKey.PUBLIC);
   }
 
   @Override

@@ -26,7 +26,7 @@ final class Narrator {
 
   static String of(Object thing) {
     return switch (thing) {
-      case CallId(int shard, long term, long number) -> "s" + shard + "t" + term + "." + number;
+      case CallId(int shard, long term, long number, _) -> "s" + shard + "t" + term + "." + number;
       case WriteId id -> id.workflow() + ":" + id.step() + "[" + id.item() + "]";
       case WorkerId(String name, String incarnation, _) -> name + "." + incarnation;
       case WorkflowKey key -> key.toString();
