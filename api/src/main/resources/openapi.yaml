@@ -141,6 +141,9 @@ paths:
         "200":
           description: The state.
           content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "400":
+          description: The output lacks what is read of it later, or would make an expression fail.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "409":
           description: That attempt is not in doubt, or its sender might still send it.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -1365,6 +1368,26 @@ components:
             step: {type: string}
             attempts: {type: integer, description: How many have failed.}
             reason: {type: string, description: Why the last one did.}
+        resolved_later:
+          description: The words on doubts that a step had carried on past, whose entries never change.
+          type: array
+          items:
+            type: object
+            required: [step, write, resolved]
+            properties:
+              step: {type: string}
+              write: {type: integer, description: Its place among the calls of its step.}
+              resolved: {$ref: "#/components/schemas/Step/properties/resolved"}
+        undelivered_notices:
+          description: The notices that are not known to have reached their tools. Only one that is `sending` is tried again.
+          type: array
+          items:
+            type: object
+            required: [status]
+            properties:
+              tool: {$ref: "#/components/schemas/Name"}
+              status: {enum: [sending, in_doubt, failed]}
+              error: {type: string}
         cancelled:
           description: Set from the cancel on, while a released write may keep the workflow from ending.
           type: object
@@ -1396,6 +1419,10 @@ components:
         args: {description: The arguments that this workflow sent. Lists leave them out. With shared_from they are in that workflow.}
         reason: {type: string}
         restored: {const: true, description: "The cluster of a backup may have made this write. An ended workflow shows such a doubt about a notice."}
+        halted: {const: true, description: "This workflow sends it no more, so `not_applied` only records that, and frees its shared key. Lists leave it out."}
+        tool: {$ref: "#/components/schemas/Name", description: "As in next_step, for an ended workflow."}
+        idempotency_key: {type: string, description: The same.}
+        sent_at: {$ref: "#/components/schemas/Time", description: The same.}
         needed_by_sharers:
           description: As in next_step, where there is none, as for an ended workflow that holds a key. Lists leave it out.
           type: array
@@ -1442,7 +1469,7 @@ components:
         attempt: {type: integer}
         outcome: {enum: [applied, not_applied]}
         output: {description: "With `applied`: what to commit as the tool's reply.", default: null}
-        force: {type: boolean, description: "With `not_applied`: even if the sender might still send."}
+        force: {type: boolean, description: "With `not_applied`, even if the sender might still send. With `applied`, even if the output does not fit what reads it later."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     Decision:
       type: object
@@ -1544,7 +1571,7 @@ components:
         workflows: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BulkItem"}}
         outcome: {enum: [applied, not_applied]}
         output: {default: null}
-        force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output lacks what is read of it later."}
+        force: {type: boolean, description: "With `not_applied`, even if a worker might still send it. With `applied`, even if the output does not fit what reads it later."}
         send_rest: {type: boolean, description: "After a restore: the old cluster made none of this workflow's later writes, so they are sent without asking."}
     BulkItem:
       type: object

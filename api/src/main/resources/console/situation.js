@@ -10,6 +10,22 @@ import { decisionButtons, resolveButtons, resumeButton, UNLESS_IT_CARRIES_ON } f
 
 /** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
 export function situation(visit, workflow) {
+  return [standing(visit, workflow), (workflow.undelivered_notices ?? []).map(undelivered)];
+}
+
+/** @param {UndeliveredNotice} notice */
+function undelivered({ tool, status, error }) {
+  const fate = { sending: "is not delivered yet", in_doubt: "may have reached nobody", failed: "was not delivered" };
+  return callout(
+    status === "sending" ? "warn" : "bad",
+    `Its notice ${tool ? `to “${tool}” ` : ""}${fate[status]}`,
+    error && h("blockquote", { tabIndex: 0 }, error),
+    status !== "sending" && p("Tell whoever it was meant for."),
+  );
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @returns {Child} */
+function standing(visit, workflow) {
   const { status, waiting, in_doubt, retrying, cancelled, next_step: next } = workflow;
   if (in_doubt?.restored) return restoredDoubt(visit, workflow, in_doubt);
   if (in_doubt) return doubt(visit, workflow, in_doubt);
@@ -68,7 +84,7 @@ function sentSoFar(next) {
   ];
 }
 
-/** What a person needs to find the write in its tool. @param {NextStep} next */
+/** What a person needs to find the write in its tool. @param {Partial<NextStep>} next */
 function whereToLook({ tool, sent_at, idempotency_key, shared_key, items, items_done = 0 }) {
   return factList({
     Tool: tool,
@@ -116,11 +132,12 @@ function wait(visit, workflow, waiting) {
 function doubt(visit, workflow, doubt) {
   const next = workflow.next_step;
   const { step, attempt, reason, shared_from, sender_stopped } = doubt;
+  if (reason.startsWith("an upgrade has left it unknown")) return possibleRepeat(visit, workflow, doubt);
   return callout(
     "bad",
     `Did the write of step “${step}” take effect?`,
     h("blockquote", { tabIndex: 0 }, reason),
-    next && whereToLook(next),
+    whereToLook(next ?? doubt),
     doubt.args &&
       h(
         "div",
@@ -136,7 +153,26 @@ function doubt(visit, workflow, doubt) {
         link(workflowLink(visit.namespace, shared_from), shared_from),
         ", which shows the arguments. Your answer settles both. ",
       ],
-      workflow.cancelled && `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
+      workflow.cancelled &&
+        !workflow.ended_at &&
+        `${workflow.cancelled.by} has cancelled the workflow, which ends once this is settled.`,
+    ),
+    actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
+  );
+}
+
+/** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
+function possibleRepeat(visit, workflow, doubt) {
+  const { step, reason, args, shared_from } = doubt;
+  return callout(
+    "bad",
+    `Has the write of step “${step}” been made already?`,
+    h("blockquote", { tabIndex: 0 }, reason),
+    whereToLook(workflow.next_step ?? doubt),
+    args && h("div", "sent", p("It would send:"), payload(args, `${step}-arguments`)),
+    p(
+      "This workflow has not sent it. Look in the system that it writes to for the same write, made within its key's window. ",
+      shared_from && ["Your answer is about ", link(workflowLink(visit.namespace, shared_from), shared_from), "."],
     ),
     actions(visit, "approve", resolveButtons(visit, workflow, doubt)),
   );
@@ -147,11 +183,11 @@ function restoredDoubt(visit, workflow, doubt) {
   const { step, args, shared_from } = doubt;
   return callout(
     "bad",
-    workflow.ended_at
+    step.startsWith("notice:")
       ? "Did the old cluster send its notice?"
       : `Did the old cluster make the write of step “${step}”?`,
     workflow.error && h("blockquote", { tabIndex: 0 }, workflow.error),
-    workflow.next_step && whereToLook(workflow.next_step),
+    whereToLook(workflow.next_step ?? doubt),
     args && h("div", "sent", p("This cluster would send:"), payload(args, `${step}-arguments`)),
     p(
       "This cluster was restored from a backup. The old one may have made this write since, perhaps with other arguments. Look in the system that it writes to, then say what you found. ",

@@ -1,4 +1,4 @@
-// One committed step. It never changes, and its values are laid out only when it is opened.
+// One committed step. Its values are laid out only when it is opened.
 
 import { h } from "./dom.js";
 import { clip, dateAndClock } from "./format.js";
@@ -7,20 +7,25 @@ import { workflowLink } from "./place.js";
 import { statusBadge } from "./status.js";
 import { badge, link } from "./widgets.js";
 
-/** @param {string} namespace @param {Step} step */
-export function stepEntry(namespace, step) {
+/**
+ * @param {string} namespace @param {Step} step
+ * @param {LateResolution[]} [late] the words on its doubts that came after it had carried on
+ */
+export function stepEntry(namespace, step, late = []) {
+  // A list's other items may still be in doubt.
+  const settled = late.length > 0 && !step.args?.startsWith("[") && late.at(-1)?.resolved.outcome;
   const summary = h(
     "summary",
     {},
     h("strong", {}, step.id),
     h("code", {}, clip(step.error ?? step.output ?? "", 120)),
-    step.resolved && badge("warn", "Resolved"),
+    (step.resolved || late.length > 0) && badge("warn", "Resolved"),
     step.shared_from && badge("plain", "Shared"),
     step.carried_on && badge("warn", "Carried on"),
-    statusBadge(step),
+    settled ? badge("plain", settled === "applied" ? "Applied" : "Not applied") : statusBadge(step),
   );
-  const entry = h("details", { open: step.status === "failed" }, summary);
-  entry.addEventListener("toggle", () => entry.append(contents(namespace, step)), { once: true });
+  const entry = h("details", { open: step.status === "failed" || late.length > 0 }, summary);
+  entry.addEventListener("toggle", () => entry.append(contents(namespace, step, late)), { once: true });
   return h("li", {}, entry);
 }
 
@@ -30,8 +35,8 @@ function whoResolved({ index, by, at, outcome, forced }) {
   return `${by} resolved ${what} as ${outcome.replace("_", " ")}${forced ? ", by force," : ""} on ${dateAndClock(at)}.`;
 }
 
-/** @param {string} namespace @param {Step} step */
-function contents(namespace, { id, status, args, output, error, resolved, shared_from, carried_on }) {
+/** @param {string} namespace @param {Step} step @param {LateResolution[]} late */
+function contents(namespace, { id, status, args, output, error, resolved, shared_from, carried_on }, late) {
   const remarks = [
     status === "skipped" && "Its condition was false.",
     carried_on && "The runbook says to go on, so later steps read its output as null.",
@@ -41,6 +46,9 @@ function contents(namespace, { id, status, args, output, error, resolved, shared
       ", which has the same key.",
     ],
     ...(resolved ? (resolved.items ?? [resolved]).map(whoResolved) : []),
+    ...late.map(({ write, resolved }) =>
+      whoResolved({ ...resolved, index: args?.startsWith("[") ? write : undefined }),
+    ),
   ];
   return h(
     "div",

@@ -42,7 +42,21 @@ interface Doubt {
   reason: string;
   shared_from?: string;
   restored?: true;
+  halted?: true;
   needed_by_sharers?: string[];
+  tool?: string;
+  idempotency_key?: string;
+  sent_at?: string;
+}
+interface LateResolution {
+  step: string;
+  write: number;
+  resolved: Resolution;
+}
+interface UndeliveredNotice {
+  tool?: string;
+  status: "sending" | "in_doubt" | "failed";
+  error?: string;
 }
 interface Summary {
   id: string;
@@ -72,6 +86,8 @@ interface Workflow extends Summary {
   dry_run?: true;
   resumed_from?: string;
   trace_id?: string;
+  resolved_later?: LateResolution[];
+  undelivered_notices?: UndeliveredNotice[];
   cancelled?: { by: string; at: string };
   output?: Payload;
   error?: string;

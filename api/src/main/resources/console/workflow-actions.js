@@ -41,7 +41,7 @@ export function decisionButtons(visit, workflow, { step, message }) {
 }
 
 /** @param {Visit} visit @param {Workflow} workflow @param {Doubt} doubt */
-export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, shared_from }) {
+export function resolveButtons(visit, workflow, { step, attempt, sender_stopped, restored, halted, shared_from }) {
   function applied() {
     const next = workflow.next_step;
     const output = outputForm(next?.needed_output ?? [], (next ?? workflow.in_doubt)?.needed_by_sharers ?? []);
@@ -52,8 +52,9 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
         h(
           "p",
           {},
-          `It is not sent again. Later steps read this as ${whose}`,
-          next?.shared_key || shared_from ? ", in every workflow that shares its key." : ".",
+          workflow.ended_at
+            ? "It is not sent again. This workflow has ended, so only others that share its key read this output."
+            : `It is not sent again. Later steps read this as ${whose}${next?.shared_key || shared_from ? ", in every workflow that shares its key." : "."}`,
         ),
         output.body,
       ],
@@ -69,18 +70,14 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
     const force = h("input", { type: "checkbox" });
     const rest = h("input", { type: "checkbox" });
     const hasRest = restored && !shared_from && !workflow.ended_at && !workflow.cancelled;
-    const verb = workflow.cancelled ? "Record as not applied" : "Send again";
+    const verb = halted ? "Record as not applied" : "Send again";
     ask({
-      title: workflow.cancelled
-        ? `Record the write of “${step}” as not applied?`
-        : `Send the write of “${step}” again?`,
+      title: halted ? `Record the write of “${step}” as not applied?` : `Send the write of “${step}” again?`,
       body: [
         h(
           "p",
           {},
-          workflow.cancelled
-            ? "The workflow then ends as cancelled."
-            : `If attempt ${attempt} did take effect, it will have happened twice.`,
+          halted ? whyUnsent(workflow) : `If attempt ${attempt} did take effect, it will have happened twice.`,
         ),
         !sender_stopped &&
           h("label", "choice", force, "Go ahead even if its worker might still send the first attempt"),
@@ -89,22 +86,32 @@ export function resolveButtons(visit, workflow, { step, attempt, sender_stopped,
       verb,
       danger: true,
       act: async () => {
-        const { cancelled } = await post(visit, workflow, "resolve", {
+        const after = await post(visit, workflow, "resolve", {
           step,
           attempt,
           outcome: "not_applied",
           force: force.checked,
           send_rest: rest.checked || undefined,
         });
-        if (cancelled && !workflow.cancelled && !shared_from)
+        if (!halted && !shared_from && !workflow.ended_at && (after.cancelled || after.status === "failed"))
           throw new Error(
-            `It is recorded as not applied, but not sent again: ${cancelled.by} has cancelled the workflow.`,
+            `It is recorded as not applied, but not sent again: ${after.cancelled ? `${after.cancelled.by} has cancelled the workflow` : after.error}.`,
           );
       },
     });
   }
 
   return [button("It took effect…", applied), button("It did not…", notApplied)];
+}
+
+/** @param {Workflow} workflow one whose write in doubt is halted */
+function whyUnsent({ ended_at, cancelled }) {
+  const own = ended_at
+    ? "This workflow has ended. To make the write, start a new one."
+    : cancelled
+      ? "The workflow then ends as cancelled."
+      : "The workflow's deadline has passed, so it then fails. A resume makes the write.";
+  return `That is only recorded, and this workflow sends nothing. ${own} If it has a shared key, the next workflow that wants that sends its own write.`;
 }
 
 /** @param {Visit} visit @param {Workflow} workflow */

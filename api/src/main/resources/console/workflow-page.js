@@ -26,6 +26,8 @@ export function workflowPage(visit, id) {
   let timed = -1;
   /** @type {Workflow | undefined} */
   let state;
+  /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
+  const drawn = [];
 
   const advise = () => update(advice, state && situation(visit, state));
 
@@ -33,10 +35,24 @@ export function workflowPage(visit, id) {
   function show(workflow) {
     update(top, heading(id, statusBadge(workflow), cancelButton(visit, workflow, showCancel)), facts(workflow));
     if (!state) begin(workflow);
+    if (!state?.ended_at) showResult(workflow);
     state = workflow;
-    if (workflow.output && workflow.output !== "null")
-      values.prepend(card("Output", payload(workflow.output, `${id}-output`)));
-    if (workflow.would_write) values.prepend(card("It would write", payload(workflow.would_write, `${id}-write`)));
+    drawSteps();
+  }
+
+  /** @param {Workflow} workflow */
+  function showResult({ output, would_write }) {
+    if (output && output !== "null") values.prepend(card("Output", payload(output, `${id}-output`)));
+    if (would_write) values.prepend(card("It would write", payload(would_write, `${id}-write`)));
+  }
+
+  function drawSteps() {
+    drawn.forEach((entry, index) => {
+      const late = (state?.resolved_later ?? []).filter(({ step }) => step === entry.step.id);
+      if (late.length === entry.late) return;
+      entry.late = late.length;
+      steps.children[index]?.replaceWith(stepEntry(visit.namespace, entry.step, late));
+    });
   }
 
   /** A cancel that must wait for a write changes no status, so the stream is slow to tell. @param {Workflow} answer */
@@ -52,15 +68,27 @@ export function workflowPage(visit, id) {
     values.append(card("Input", payload(workflow.input, `${id}-input`)));
   }
 
+  /** The stream is over, but a doubt or a notice can outlast its workflow. @param {AbortSignal} signal */
+  async function followTheRest(signal) {
+    // What has just been settled is stored a moment later, so it looks once more.
+    const wasSettled = isSettled(state);
+    show(await get(`${url}?from=${drawn.length}`, signal).then((rest) => ({ ...rest, steps: state?.steps })));
+    advise();
+    return wasSettled && isSettled(state) ? "ended" : undefined;
+  }
+
   const notice = keepCurrent(visit.signal, async (signal, reached) => {
+    if (state?.ended_at) return followTheRest(signal);
     for await (const { name, data } of events(`${url}/events?statuses=true`, steps.childElementCount, signal)) {
       reached();
-      if (name === "step") steps.append(stepEntry(visit.namespace, data));
-      else show(data);
+      if (name === "step") {
+        steps.append(stepEntry(visit.namespace, data));
+        drawn.push({ step: data, late: 0 });
+      } else show(data);
       advise();
       if (name !== "step") refreshNow();
     }
-    return state?.ended_at ? "ended" : undefined;
+    return undefined;
   });
 
   keepCurrent(visit.signal, async (signal) => {
@@ -81,6 +109,11 @@ export function workflowPage(visit, id) {
     timeline,
     body,
   ];
+}
+
+/** @param {Workflow} [workflow] */
+function isSettled(workflow) {
+  return !workflow?.in_doubt && !workflow?.undelivered_notices?.some(({ status }) => status === "sending");
 }
 
 /** @param {Workflow} workflow */

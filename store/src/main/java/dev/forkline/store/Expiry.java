@@ -92,6 +92,7 @@ final class Expiry {
     for (int slot = 0; slot < Keys.FIRST_STEP_SLOT + ended.committed(); slot++) {
       change.delete(history.and(slot));
     }
+    change.delete(history.and(Keys.POSTSCRIPTS_SLOT));
     change.deleteAll(history.and(Keys.PIECES_SLOT));
     for (Key row : Keys.rows(ended)) {
       change.delete(row);

@@ -30,6 +30,7 @@ import dev.forkline.core.state.WriteId;
  *          f alert                              Firing
  *          y expiry alert                       Expiry.FiringDue
  * HISTORY  h start workflow slot                Submission, last Progress, then each StepRecord
+ *          h start workflow POSTSCRIPTS         one Fact.PostscriptsAdded with them all
  *          h start workflow PIECES value number the bytes of a ValuePiece
  * </pre>
  */
@@ -37,6 +38,7 @@ final class Keys {
   static final int SUBMISSION_SLOT = 0;
   static final int END_SLOT = 1;
   static final int FIRST_STEP_SLOT = 2;
+  static final int POSTSCRIPTS_SLOT = Integer.MAX_VALUE - 1;
   static final int PIECES_SLOT = Integer.MAX_VALUE;
 
   static final Key ALL_LIVE = new Key(Family.OPEN, 'l');

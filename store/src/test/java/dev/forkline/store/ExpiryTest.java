@@ -1,11 +1,13 @@
 package dev.forkline.store;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.Fact;
 import dev.forkline.core.state.Firing;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.SharedKey;
 import dev.forkline.core.state.Status;
@@ -45,6 +47,26 @@ class ExpiryTest extends StoreFixture {
         .extracting(Summary::key)
         .containsExactly(live.key());
     assertThat(store.steps(live.key(), 0, 1)).hasSize(1);
+  }
+
+  @Test
+  void postscriptsComeAfterTheEndAndGoWithTheHistory() throws Exception {
+    var ended = Facts.of("ended", 0);
+    ended.run(store, Json.NULL, HOUR);
+    String nonce = requireNonNull(store.submission(ended.key())).nonce();
+    Postscript lost = new Postscript.Undelivered("chat", Postscript.Fate.FAILED, "HTTP 403");
+    var own = new Fact.PostscriptsAdded(ended.key(), nonce, List.of(lost));
+    var stray = new Fact.PostscriptsAdded(ended.key(), "of an earlier workflow", List.of(lost));
+
+    store.apply(new Batch(List.of(own, stray, own)));
+    store.apply(new Batch(List.of(own)));
+    store.restore(snapshot("s"));
+    assertThat(store.postscripts(ended.key())).containsExactly(lost, lost, lost);
+
+    expireAt(8 * DAY);
+    store.apply(new Batch(List.of(own)));
+    ended.run(store, Json.NULL, HOUR);
+    assertThat(store.postscripts(ended.key())).isEmpty();
   }
 
   @Test

@@ -4,11 +4,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.client.Workflows;
+import dev.forkline.core.state.Doubt;
 import dev.forkline.runbook.OutputCheck;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -17,6 +20,7 @@ final class WorkflowView {
   private static final int DETAIL_CHARS = 100;
 
   private final Terminal terminal;
+  private final Set<String> postscriptsShown = new HashSet<>();
   private int stepsShown = -1;
   private String statusShown = "";
 
@@ -113,6 +117,35 @@ final class WorkflowView {
       terminal.line(status);
       advise(state);
     }
+    Stream.concat(
+            state.path("resolved_later").valueStream().map(WorkflowView::lateResolution),
+            state.path("undelivered_notices").valueStream().map(WorkflowView::undelivered))
+        .filter(postscriptsShown::add)
+        .forEach(terminal::line);
+  }
+
+  private static String lateResolution(JsonNode late) {
+    JsonNode word = late.path("resolved");
+    return "%s resolved a write of %s as %s at %s."
+        .formatted(
+            text(word, "by"),
+            text(late, "step"),
+            text(word, "outcome").replace('_', ' '),
+            text(word, "at"));
+  }
+
+  private static String undelivered(JsonNode notice) {
+    String fate =
+        switch (text(notice, "status")) {
+          case "sending" -> "is not delivered yet";
+          case "in_doubt" -> "may have reached nobody";
+          default -> "was not delivered";
+        };
+    return "Its notice%s %s%s"
+        .formatted(
+            notice.has("tool") ? " to " + text(notice, "tool") : "",
+            fate,
+            notice.has("error") ? ": " + text(notice, "error") : ".");
   }
 
   private void showStep(JsonNode step) {
@@ -171,15 +204,21 @@ final class WorkflowView {
       terminal.line(
           doubt.has("shared_from")
               ? "For what was sent, see: forkline get " + text(doubt, "shared_from")
-              : (doubt.has("restored") ? "This cluster would send: " : "It was sent with: ")
+              : (doubt.has("restored") || text(doubt, "reason").startsWith(Doubt.MAY_REPEAT)
+                      ? "This cluster would send: "
+                      : "It was sent with: ")
                   + doubt.path("args"));
-      showWrite(state.path("next_step"));
+      showWrite(state.has("next_step") ? state.path("next_step") : doubt);
       terminal.line("Look at the tool to see whether the write took effect. Then one of:");
       terminal.line(
           "  "
               + resolve
               + (needed.isEmpty() ? " --applied [--output JSON]" : " --applied --output JSON"));
-      terminal.line("  " + resolve + " --not-applied");
+      terminal.line(
+          "  "
+              + resolve
+              + " --not-applied"
+              + (doubt.has("halted") ? "    # this workflow will not send it again" : ""));
       if (!needed.isEmpty()) {
         terminal.line(
             (state.path("next_step").has("needed_by_sharers") || doubt.has("needed_by_sharers")

@@ -71,7 +71,12 @@ public record AnswerPlan(
         });
     return steps.size() < stepCount()
         ? new Reply.Expired(progress.status())
-        : new Reply.Found(submission.withInput(input), shown, steps, created, remarks);
+        : new Reply.Found(
+            submission.withInput(input),
+            shown,
+            steps,
+            created,
+            remarks.after(store.postscripts(key)));
   }
 
   /** The id may have come free since the plan was made, and have been taken again. */

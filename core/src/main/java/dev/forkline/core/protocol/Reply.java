@@ -4,6 +4,7 @@ import dev.forkline.core.codec.Formats;
 import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Firing;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.StepRecord;
@@ -27,13 +28,27 @@ public sealed interface Reply {
    * What only this leader knows of a workflow. It helps a person, and no promise rests on it.
    *
    * @param endCommittedAt when its end became durable, or 0
-   * @param notice one that a restore keeps back, if the workflow has ended
+   * @param notice a doubt that no step waits for, if the workflow has ended
+   * @param left the write of that doubt
+   * @param postscripts those that are stored, and the notices that are under way
    */
   record Remarks(
       long endCommittedAt,
       @Nullable Retrying retrying,
       @Since(Formats.SECOND) @Nullable Doubt notice,
-      @Since(Formats.SECOND) @Nullable NextStep next) {}
+      @Since(Formats.SECOND) @Nullable NextStep next,
+      @Since(Formats.FOURTH) @Nullable LeftWrite left,
+      @Since(Formats.FOURTH) @Nullable List<Postscript> postscripts) {
+    /** The same, with these before its own. */
+    public Remarks after(List<Postscript> stored) {
+      List<Postscript> all = Postscript.join(stored, postscripts == null ? List.of() : postscripts);
+      return new Remarks(endCommittedAt, retrying, notice, next, left, all.isEmpty() ? null : all);
+    }
+  }
+
+  /** By what a person can find a write in its tool. */
+  @Since(Formats.FOURTH)
+  record LeftWrite(String tool, NextStep.Sending sending) {}
 
   /** Why the step after the committed ones is being tried again. Its arguments are real. */
   record Retrying(String step, int attempts, String reason) {}

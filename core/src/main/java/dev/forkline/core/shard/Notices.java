@@ -2,8 +2,8 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress.OwedNotice;
 import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Evaluated;
@@ -57,7 +57,7 @@ final class Notices {
 
   /** Returns false if the notice is owed instead. The workflow is then woken to {@link #pay} it. */
   boolean send(OwedNotice news) {
-    boolean mayOwe = context.hasFormat(Formats.THIRD) && logbook.progress().owedNotice() == null;
+    boolean mayOwe = logbook.progress().owedNotice() == null;
     if (mayOwe && !isReady(news)) {
       owedHere = true;
       logbook.owe(news);
@@ -97,7 +97,7 @@ final class Notices {
         ready != null ? ready : notice.args(prefix.scopeOfNotices(), news.step(), news.reason());
     errands.drop(Integer.MAX_VALUE, errand(notice, news));
     if (args.value() == null) {
-      reportLost(context, prefix.writeId(name, 0), requireNonNull(args.error()));
+      loseUnsent(context, prefix.writeId(name, 0), notice.tool(), requireNonNull(args.error()));
       return;
     }
     services
@@ -130,6 +130,16 @@ final class Notices {
 
   private static Object errand(Notice notice, OwedNotice news) {
     return List.of(notice, news.step(), news.reason());
+  }
+
+  static void loseUnsent(Context context, WriteId notice, @Nullable String tool, String reason) {
+    lose(context, notice, new Postscript.Undelivered(tool, Postscript.Fate.FAILED, reason));
+  }
+
+  /** Tells the workflow's readers and the operators that nothing more will come of it. */
+  static void lose(Context context, WriteId notice, Postscript.Undelivered how) {
+    Postscripts.add(context, notice, how);
+    reportLost(context, notice, how.error());
   }
 
   static void reportLost(Context context, WriteId notice, String reason) {

@@ -31,7 +31,7 @@ final class ParkedNotices {
       suspects.blaming(key, null, () -> notices.sendNow(news));
     } else if (notices.isWanted(news)) {
       WriteId notice = prefix.writeId(WriteId.NOTICE_PREFIX + context.nextName(), 0);
-      Notices.reportLost(context, notice, "it makes its leader meet a bug");
+      Notices.loseUnsent(context, notice, null, "it makes its leader meet a bug");
     }
     return true;
   }

@@ -151,7 +151,7 @@ final class ParkedRun {
     boolean late = context.now() >= deadline;
     if (late && unloaded.wants(news)) {
       var notice = new WriteId(key, nonce, WriteId.NOTICE_PREFIX + context.nextName(), 0);
-      Notices.reportLost(context, notice, "its workflow cannot be loaded");
+      Notices.loseUnsent(context, notice, null, "its workflow cannot be loaded");
     }
     return late;
   }

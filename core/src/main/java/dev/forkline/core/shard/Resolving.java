@@ -8,11 +8,14 @@ import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Progress.CarriedDoubt;
+import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.Write;
+import dev.forkline.core.state.WriteId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.OutputCheck;
 import dev.forkline.runbook.expression.ExpressionException;
@@ -160,6 +163,11 @@ final class Resolving {
     Reply refusal = checkOutput(word, () -> readersOf(write));
     if (refusal == null) {
       write.resolve(word);
+      WriteId id = write.order().id();
+      if (write.state().detached() && !id.isNotice()) {
+        Resolution said = requireNonNull(write.state().resolved());
+        Postscripts.add(context, id, new Postscript.LateWord(id.step(), id.item(), said));
+      }
     }
     return refusal;
   }

@@ -1,12 +1,18 @@
 package dev.forkline.core.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.AnswerPlan;
+import dev.forkline.core.protocol.NextStep;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
-import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Progress;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.Write;
+import dev.forkline.runbook.Tool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +20,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients from committed state, at once or when what they wait for has happened. */
@@ -127,20 +134,45 @@ final class Watchers {
             progress,
             Math.clamp(fromStep, 0, progress.committed()),
             created,
-            new Reply.Remarks(
-                endings.committedAt(key),
-                retrying(key, progress),
-                notice(key, progress),
-                NextSteps.of(context, live.apply(key), progress)));
+            remarks(key, progress));
+  }
+
+  private Reply.Remarks remarks(WorkflowKey key, Progress committed) {
+    // A live workflow's state has room for one doubt only, so any others wait for its end.
+    Delivery left = committed.status().isEnded() ? writes.leftInDoubt(key) : null;
+    boolean fourth = context.hasFormat(Formats.FOURTH);
+    return new Reply.Remarks(
+        endings.committedAt(key),
+        retrying(key, committed),
+        left == null ? null : requireNonNull(left.doubt()).withArgs(left.args()).onceCarriedOn(),
+        NextSteps.of(context, live.apply(key), committed),
+        left == null || !fourth ? null : describe(left),
+        fourth ? noticesUnderWay(key, committed) : null);
+  }
+
+  private static Reply.LeftWrite describe(Delivery write) {
+    Write.Order order = write.order();
+    return new Reply.LeftWrite(
+        Tool.of(order.tool()).name(),
+        new NextStep.Sending(order.idempotencyKey(), null, write.state().firstAt()));
+  }
+
+  /** A leader that is ahead of its log keeps quiet, or it would tell of their causes too soon. */
+  private @Nullable List<Postscript> noticesUnderWay(WorkflowKey key, Progress committed) {
+    List<Postscript> notices =
+        writes.of(key).stream()
+            .<Postscript>flatMap(it -> Stream.ofNullable(Postscripts.ofNotice(it)))
+            .toList();
+    Progress own = notices.isEmpty() ? null : latest.apply(key);
+    return own != null
+            && own.status() == committed.status()
+            && own.committed() == committed.committed()
+        ? notices
+        : null;
   }
 
   private void show(long id, WorkflowKey key, @Nullable AnswerPlan plan) {
     context.emit(plan == null ? new Effect.Answer(id, notFound(key)) : new Effect.Show(id, plan));
-  }
-
-  /** A live workflow's state has room for one doubt only, so any others wait for its end. */
-  private @Nullable Doubt notice(WorkflowKey key, Progress committed) {
-    return committed.status().isEnded() ? writes.leftInDoubt(key) : null;
   }
 
   /** A leader that is ahead of its log keeps quiet, or it would tell of steps not yet committed. */

@@ -7,8 +7,8 @@ import static java.util.Objects.requireNonNullElse;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.Outcome;
 import dev.forkline.core.protocol.ToWorker;
-import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.KeyId;
+import dev.forkline.core.state.Postscript;
 import dev.forkline.core.state.Submission;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.state.WorkflowKey;
@@ -113,15 +113,9 @@ final class Writes {
     digestWaits.forget(id);
     byWorkflow.computeIfPresent(
         id.workflow(), (_, its) -> its.remove(forgotten) && its.isEmpty() ? null : its);
-    Write.Stage stage = forgotten.state().stage();
-    String trouble =
-        switch (stage) {
-          case Write.Stage.Failed(String error) -> error;
-          case Write.Stage.InDoubt(String reason) -> reason;
-          default -> null;
-        };
-    if (trouble != null && id.isNotice()) {
-      Notices.reportLost(context, id, trouble);
+    Postscript.Undelivered lost = Postscripts.ofNotice(forgotten);
+    if (lost != null) {
+      Notices.lose(context, id, lost);
     }
   }
 
@@ -151,13 +145,12 @@ final class Writes {
         : of(workflow).stream().filter(Delivery::isNoticeKeptBack).toList();
   }
 
-  /** A doubt that outlives its step, under the number that resolves it. */
-  @Nullable Doubt leftInDoubt(WorkflowKey workflow) {
+  /** One whose doubt outlives its step. */
+  @Nullable Delivery leftInDoubt(WorkflowKey workflow) {
     return of(workflow).stream()
         .filter(write -> write.order().id().isNotice() || write.order().sharedKey() != null)
         .filter(write -> write.doubt() != null)
         .findFirst()
-        .map(write -> requireNonNull(write.doubt()).withArgs(write.args()).onceCarriedOn())
         .orElse(null);
   }
 

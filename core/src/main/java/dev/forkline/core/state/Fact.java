@@ -47,6 +47,10 @@ public sealed interface Fact {
   /** A write that nothing needs any more. It may never have been stored. */
   record WriteForgotten(WriteId id) implements Fact {}
 
+  /** More for a history, unless that has gone or is of another workflow with the same id. */
+  @Since(Formats.FOURTH)
+  record PostscriptsAdded(WorkflowKey key, String nonce, List<Postscript> added) implements Fact {}
+
   /** A shared key's new state. */
   record KeyChanged(SharedKey key) implements Fact {}
 

@@ -23,6 +23,7 @@ public final class MemoryStore implements Store {
   private final Map<WorkflowKey, Firing> firings = new HashMap<>();
   private final Map<ValuePiece, byte[]> pieces = new HashMap<>();
   private final Map<List<String>, Fact.Refills> refills = new LinkedHashMap<>();
+  private final Map<WorkflowKey, List<Postscript>> postscripts = new LinkedHashMap<>();
   private List<Allowance> allowances = List.of();
   private boolean olderKeysEnded;
 
@@ -34,6 +35,7 @@ public final class MemoryStore implements Store {
         case Fact.Started(var submission) -> {
           submissions.put(submission.key(), submission);
           steps.put(submission.key(), new ArrayList<>());
+          postscripts.remove(submission.key());
         }
         case Fact.StepCommitted(var key, int index, var step) -> add(key, index, step);
         case Fact.StepEncoded(var key, int index, var step) ->
@@ -50,6 +52,12 @@ public final class MemoryStore implements Store {
         case Fact.WriteMoved(var id, var state) ->
             writes.put(id, new Write(requireNonNull(writes.get(id)).order(), state));
         case Fact.WriteForgotten(var id) -> writes.remove(id);
+        case Fact.PostscriptsAdded(var key, var nonce, var added) -> {
+          Submission its = submissions.get(key);
+          if (its != null && its.nonce().equals(nonce)) {
+            postscripts.merge(key, added, Postscript::join);
+          }
+        }
         case Fact.KeyChanged(var key) -> keys.put(key.id(), key);
         case Fact.KeyFreed(var id) -> keys.remove(id);
         case Fact.OlderKeysEnded _ -> olderKeysEnded = true;
@@ -92,6 +100,11 @@ public final class MemoryStore implements Store {
   public void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader) {
     List<StepRecord> all = steps.getOrDefault(key, List.of());
     all.subList(Math.min(from, all.size()), Math.min(to, all.size())).forEach(reader);
+  }
+
+  @Override
+  public List<Postscript> postscripts(WorkflowKey key) {
+    return postscripts.getOrDefault(key, List.of());
   }
 
   @Override

@@ -35,6 +35,9 @@ public interface Store {
   /** The same steps, of which it holds only one at a time. */
   void eachStep(WorkflowKey key, int from, int to, Consumer<StepRecord> reader);
 
+  /** Oldest first. They go with the history. */
+  List<Postscript> postscripts(WorkflowKey key);
+
   /** Null unless a {@link Fact.ValueLogged} has given it. */
   byte @Nullable [] piece(ValuePiece piece);
 

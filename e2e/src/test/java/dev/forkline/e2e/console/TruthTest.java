@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The console says what really happened, also when that is not the usual thing. */
 class TruthTest extends Stage {
@@ -135,6 +137,72 @@ class TruthTest extends Stage {
     seesExactly(".heading .badge", "Completed");
     browser.find("li summary").click();
     sees("resolved item 2 as applied", "resolved item 3 as applied");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "It did not…, Record as not applied, not applied",
+    "It took effect…, Record as applied, applied"
+  })
+  void aDoubtThatOutlivesItsWorkflowIsOnlyRecordedAndThenSaysByWhom(
+      String button, String verb, String word) throws Exception {
+    var pages = new AtomicInteger();
+    tool("page", "write", _ -> new Reply(500, Integer.toString(pages.incrementAndGet())));
+    runbook(
+        "wake",
+        "{'id': 'wake', 'tool': 'page', 'idempotency_key': 'cart', 'idempotency_window': '1m', 'on_doubt': 'continue'}");
+    String key = run("w", "wake", "{}").at("/in_doubt/idempotency_key").asText();
+    assertThat(key).isNotEmpty();
+    visit("workflows/w");
+    sees("Tool\npage", "Sent\n", key);
+
+    browser.click(button);
+    browser.shoot("left");
+    browser.confirm(verb);
+
+    sees("root resolved it as " + word);
+    browser.shoot("settled");
+    assertThat(browser.find("body").getText()).doesNotContain("take effect?");
+    assertThat(browser.find(".steps").getText()).doesNotContain("In doubt");
+    assertThat(pages).hasValue(1);
+  }
+
+  @Test
+  void pastItsDeadlineAWriteIsNotOfferedForSendingAgain() throws Exception {
+    tool("page", "write", _ -> new Reply(500, "{}"));
+    send(
+        at("runbooks", "late")
+            .put(json("{'deadline': '2s', 'steps': [{'id': 'wake', 'tool': 'page'}]}")));
+    run("w", "late", "{}");
+    Browser.soon().until(() -> send(at("workflows", "w")).path("in_doubt").has("halted"));
+    visit("workflows/w");
+
+    browser.click("It did not…");
+
+    sees("this workflow sends nothing", "deadline has passed");
+    browser.confirm("Record as not applied");
+    seesExactly(".heading .badge", "Failed");
+  }
+
+  @Test
+  void aNoticeThatIsLostAfterTheEndIsShown() throws Exception {
+    var answered = new CompletableFuture<Reply>();
+    tool("chat", "write", _ -> answered.join());
+    send(
+        at("runbooks", "ends")
+            .put(
+                json(
+                    "{'steps': [{'id': 'stop', 'end': 'failed', 'reason': 'no owner'}], 'on_failure': {'tool': 'chat'}}")));
+    run("w", "ends", "{}");
+    visit("workflows/w");
+    sees("Its notice to “chat” is not delivered yet");
+
+    answered.complete(new Reply(500, "{}"));
+
+    sees("Its notice to “chat” may have reached nobody", "HTTP 500", "it would fail again");
+    browser.shoot("notice");
+    assertThat(cluster.forkline("get", "w", "-n", namespace).printed())
+        .contains("may have reached nobody");
   }
 
   @Test
