@@ -178,3 +178,4 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `WriteAsGivenTest`, two stories of F25 | Moved into `SecretInBytesTest`. | The one that was marked as failing now also demands that the write is never doubted. |
 | `RouteTableTest` | Its walks over the roles leave out `worker`. | Every route must answer that role with 401, which its first walk checks. |
 | `RestoreTest`, `StoredFormatTest`, the fault run's drill, the checker's restore | They keep or drop the backup's tokens before they release the cluster. | The release is refused otherwise. The first and the last also demand that refusal. |
+| `ExpressionsTest`, `DialectsTest` | Five rows that showed `7 == '7'` as false, `"9"` as the greatest sample, or the old error for `'7' > 1`, use other values. | Overturned by Z3's ruling. `MisreadNumbersTest` demands the error for those values, in both dialects. |

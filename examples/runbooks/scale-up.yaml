@@ -31,7 +31,7 @@ steps:
     tool: deployment
     if: steps.grow != null
     args: *deployment
-    until: output.ready >= steps.grow.replicas
+    until: int(output.ready) >= steps.grow.replicas
     every: 5s
     for: 10m
 output:

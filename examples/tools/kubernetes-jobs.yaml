@@ -32,11 +32,11 @@ query:
   fieldSelector: status.phase=Failed
 tls: {ca: KUBE_CA, cert: KUBE_CERT, key: KUBE_KEY}
 output: >
-  body.items.sortBy(pod, pod.metadata.creationTimestamp).reverse().map(pod, {
+  body.items.sortBy(pod, string(pod.metadata.creationTimestamp)).reverse().map(pod, {
     'name': pod.metadata.name,
     ?'container': ((pod.?status.?initContainerStatuses.orValue([]) + pod.?status.?containerStatuses.orValue([]))
-      .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
-      .sortBy(c, json.encode(c.state.terminated.?finishedAt.orValue(null)))
+      .filter(c, int(c.?state.?terminated.?exitCode.orValue(0)) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
+      .sortBy(c, string(json.encode(c.state.terminated.?finishedAt.orValue(null))))
       + pod.?spec.?containers.orValue([]))[?0].?name
   })
 # The pods that failed last time are no hint of those that have failed now.

@@ -29,7 +29,7 @@ headers: {Content-Type: application/json-patch+json}
 # A resourceVersion would be too strict a test: it changes with every pod's status.
 # Kubernetes leaves a zero out, here and in its reply.
 body:
-  - {op: test, path: /spec/replicas, value: "${{ args.from == 0 ? null : args.from }}"}
+  - {op: test, path: /spec/replicas, value: "${{ int(args.from) == 0 ? null : args.from }}"}
   - {op: add, path: /spec/replicas, value: "${{ args.replicas }}"}
 output: {replicas: "${{ body.spec.?replicas.orValue(0) }}"}
 # No deduplicates. A resend would fail its test, which would not say whether the first

@@ -23,8 +23,8 @@ output: >
       'name': pod.metadata.name,
       'uid': pod.metadata.uid,
       ?'container': ((pod.?status.?initContainerStatuses.orValue([]) + pod.?status.?containerStatuses.orValue([]))
-        .filter(c, c.?state.?terminated.?exitCode.orValue(0) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
-        .sortBy(c, json.encode(c.state.terminated.?finishedAt.orValue(null)))
+        .filter(c, int(c.?state.?terminated.?exitCode.orValue(0)) != 0 && c.state.terminated.?reason != 'ContainerStatusUnknown')
+        .sortBy(c, string(json.encode(c.state.terminated.?finishedAt.orValue(null))))
         + pod.?spec.?containers.orValue([]))[?0].?name
     })
 # The pods that failed last time are no hint of those that have failed now.

@@ -18,14 +18,17 @@ public final class Scope {
   private final @Nullable JsonNode[] views;
 
   private final Dialect dialect;
+  private final boolean upgraded;
 
   private Scope(
       Runbook runbook,
       JsonNode input,
       JsonNode workflow,
       @Nullable JsonNode[] views,
-      Dialect dialect) {
+      Dialect dialect,
+      boolean upgraded) {
     this.dialect = dialect;
+    this.upgraded = upgraded;
     this.runbook = runbook;
     this.input = input;
     this.workflow = workflow;
@@ -46,12 +49,17 @@ public final class Scope {
             .put("id", workflowId)
             .set("started_at", new TimeNode(Instant.ofEpochMilli(startedAtMillis)));
     return new Scope(
-        runbook, input, workflow, new @Nullable JsonNode[runbook.steps().size()], Dialect.ORIGINAL);
+        runbook,
+        input,
+        workflow,
+        new @Nullable JsonNode[runbook.steps().size()],
+        Dialect.ORIGINAL,
+        true);
   }
 
   /** The same values, for a workflow of this dialect. */
   public Scope in(Dialect other) {
-    return new Scope(runbook, input, workflow, views, other);
+    return new Scope(runbook, input, workflow, views, other, upgraded);
   }
 
   /** The same values, under a {@code workflow} that has no part in common with this one. */
@@ -62,7 +70,16 @@ public final class Scope {
             .objectNode()
             .put("id", "-" + workflow.path("id").asText() + "-")
             .set("started_at", new TimeNode(startedAt.minus(Duration.parse("P1DT1H1M1.001S"))));
-    return new Scope(runbook, input, other, views, dialect);
+    return new Scope(runbook, input, other, views, dialect, upgraded);
+  }
+
+  /** The same values, for a cluster in which a leader of release 0.2 may still come next. */
+  public Scope duringUpgrade() {
+    return new Scope(runbook, input, workflow, views, dialect, false);
+  }
+
+  boolean isUpgraded() {
+    return upgraded;
   }
 
   public Dialect dialect() {
@@ -73,7 +90,7 @@ public final class Scope {
   public Scope with(int step, JsonNode view) {
     @Nullable JsonNode[] extended = views.clone();
     extended[step] = view;
-    return new Scope(runbook, input, workflow, extended, dialect);
+    return new Scope(runbook, input, workflow, extended, dialect, upgraded);
   }
 
   /** Adds the views of the first steps. */
@@ -82,7 +99,7 @@ public final class Scope {
     for (int step = 0; step < steps; step++) {
       extended[step] = view.apply(step);
     }
-    return new Scope(runbook, input, workflow, extended, dialect);
+    return new Scope(runbook, input, workflow, extended, dialect, upgraded);
   }
 
   /** A step's view, which may be a {@link LazyView}, or null while it is unknown. */

@@ -81,6 +81,11 @@ record ScopeBindings(
   }
 
   @Override
+  public boolean refusesMisreadings() {
+    return scope.isUpgraded();
+  }
+
+  @Override
   public boolean quotesMask(Access access) {
     return switch (access.variable()) {
       case FAILURE -> true;

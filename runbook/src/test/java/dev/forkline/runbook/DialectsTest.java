@@ -55,8 +55,8 @@ class DialectsTest {
       {'n': input.?n, 'm': input.?m, 'k': input[?'n']} -> {"k":null,"m":2,"n":null} -> {"m":2}
       [input.?n.orValue(3), has(input.n), input.n] + ['n'].map(k, input[?k].orValue(3)) -> [null,true,null,null] -> [3,false,null,3]
       [{'kept': $.?none}, has($.none)] -> [{"kept":null},true] -> [{"kept":null},true]
-      math.greatest($.samples) -> "9" -> error
-      math.least($.samples[0], $.samples[1]) -> "120" -> error
+      math.greatest($.samples[0], $.state) -> "healthy" -> error
+      math.least($.samples[0], $.state) -> "9" -> error
       math.greatest($.samples.map(s, double(s))) -> 120.0 -> 120.0
       $.open.map(t, t.?owner.name.orValue('nobody')) -> error -> ["ada","nobody"]
       $.open.map(t, t.?owner).map(o, o.name.?first.orValue(1)).size() -> error -> error

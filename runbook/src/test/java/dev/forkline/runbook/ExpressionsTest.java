@@ -34,8 +34,8 @@ class ExpressionsTest {
       ${{ steps.a.n }} -> 7
       ${{ steps.a.s }} -> "7"
       ${{ steps.a.n }}${{ steps.a.s }} -> "77"
-      ${{ steps.a.n == steps.a.s }} -> false
-      ${{ 7 == '7' }} -> false
+      ${{ steps.a.n + 1 == steps.a.s }} -> false
+      ${{ 7 == '8' }} -> false
       ${{ steps.a.n == steps.a.f && steps.a.n < 7.5 && steps.a.f >= 7 && steps.a.f in [7] }} -> true
       ${{ size(steps.a.list) == 2.0 }} -> true
       ${{ steps.a.big + 1 }} -> 9007199254740994
@@ -90,7 +90,7 @@ class ExpressionsTest {
       steps.a.n / 0 -> by zero
       steps.a.n + 9223372036854775807 -> overflow
       steps.a.n + steps.a.s -> '+' does not apply
-      steps.a.s > 1 -> '>' does not apply
+      steps.a.m > 1 -> '>' does not apply
       steps.a.huge + 1 -> '+' does not apply
       steps.a.f / 0.0 -> JSON has no number
       """)

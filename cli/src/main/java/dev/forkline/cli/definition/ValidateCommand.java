@@ -5,6 +5,7 @@ import dev.forkline.cli.terminal.Exit;
 import dev.forkline.cli.terminal.Terminal;
 import dev.forkline.runbook.file.Document;
 import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Problem;
 import dev.forkline.runbook.file.Reading;
 import dev.forkline.runbook.file.SourceFile;
 import java.io.IOException;
@@ -21,9 +22,12 @@ import picocli.CommandLine.Parameters;
     name = "validate",
     description = {
       "Check tools and runbooks, without a cluster.",
+      "It warns of comparisons that fail if a number comes as text, or a quotient is cut.",
       "A tool that the files do not define is a mistake, unless they define no tool at all."
     })
 public final class ValidateCommand implements Callable<Integer> {
+  private record Report(List<Problem> errors, List<Problem> warnings) {}
+
   @Parameters(arity = "1..*", paramLabel = "FILE", description = DefinitionFiles.HELP)
   List<Path> paths;
 
@@ -43,12 +47,14 @@ public final class ValidateCommand implements Callable<Integer> {
         terminal.note("These files define no tool, so the tools' names were not checked.");
       }
     }
+    List<Problem> suspects = reading.ok() ? Documents.suspects(files) : List.of();
     if (json) {
-      terminal.json(new ObjectMapper().valueToTree(Map.of("errors", reading.problems())));
+      terminal.json(new ObjectMapper().valueToTree(new Report(reading.problems(), suspects)));
     } else if (reading.ok()) {
       reading
           .documents()
           .forEach(each -> terminal.line(each.kind().word() + " " + each.name() + " is valid"));
+      suspects.forEach(suspect -> terminal.note("Warning: " + suspect));
     } else {
       reading.problems().forEach(problem -> terminal.note(problem.toString()));
     }

@@ -3,6 +3,7 @@ package dev.forkline.core.shard;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.StoredValues;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.protocol.Version;
@@ -243,11 +244,15 @@ final class Prefix {
   }
 
   Scope scope() {
-    return values.scope();
+    return forCluster(values.scope());
   }
 
   Scope scopeOfNotices() {
-    return values.scopeOfNotices();
+    return forCluster(values.scopeOfNotices());
+  }
+
+  private Scope forCluster(Scope scope) {
+    return context.hasFormat(Formats.FOURTH) ? scope : scope.duringUpgrade();
   }
 
   Dialect dialect() {

@@ -96,6 +96,7 @@ final class Arithmetic {
               Double.class,
               Long.class,
               (a, b) -> body.apply(a, b.doubleValue())));
+      overloads.addAll(Quotient.overloadsOf(each.operator()));
       if (mends && OF_DURATIONS.containsKey(each.operator())) {
         overloads.add(OF_DURATIONS.get(each.operator()));
       }

@@ -14,6 +14,9 @@ final class Comparisons {
   private Comparisons() {}
 
   static boolean ordered(String operator, Object a, Object b, IntPredicate wanted) {
+    if (a instanceof Quotient || b instanceof Quotient) {
+      return Quotient.ordered(operator, a, b, wanted);
+    }
     boolean unordered =
         (Numbers.isNaN(a) && Numbers.isNumber(b)) || (Numbers.isNaN(b) && Numbers.isNumber(a));
     return !unordered && wanted.test(compare(operator, a, b));
@@ -30,7 +33,11 @@ final class Comparisons {
       case Duration x when b instanceof Duration y -> x.compareTo(y);
       case CelByteString x when b instanceof CelByteString y ->
           CelByteString.unsignedLexicographicalComparator().compare(x, y);
-      default -> throw Functions.misfit(function);
+      default ->
+          throw DecimalTexts.numberIn(Numbers.isNumber(a) ? b : a) != null
+                  && (Numbers.isNumber(a) || Numbers.isNumber(b))
+              ? DecimalTexts.numberAndText()
+              : Functions.misfit(function);
     };
   }
 
@@ -48,21 +55,25 @@ final class Comparisons {
         best = value;
       }
     }
-    return best;
+    return DecimalTexts.checkExtreme(best, values, sign);
   }
 
   /** Wherever NaN went, a runbook that takes the first or last would blame it for being worst. */
-  static List<Object> sortBy(Collection<?> items, Collection<?> keys) {
+  static List<Object> sortBy(Collection<?> items, Collection<?> keys, boolean byLetters) {
     List<Object> unsorted = new ArrayList<>(items);
     List<Object> order = new ArrayList<>(keys);
     if (order.size() > 1 && order.stream().map(Masked::refuse).anyMatch(Numbers::isNaN)) {
       throw new ExpressionException(
           "NaN has no place in a sorted list; leave it out with filter() and math.isNaN()");
     }
-    return IntStream.range(0, order.size())
-        .boxed()
-        .sorted((i, j) -> compare("sort", order.get(i), order.get(j)))
-        .map(unsorted::get)
-        .toList();
+    List<Integer> places =
+        IntStream.range(0, order.size())
+            .boxed()
+            .sorted((i, j) -> compare("sort", order.get(i), order.get(j)))
+            .toList();
+    if (!byLetters) {
+      DecimalTexts.checkSorted(places.stream().map(order::get).toList());
+    }
+    return places.stream().map(unsorted::get).toList();
   }
 }

@@ -17,24 +17,43 @@ enum Equality {
   REVISED;
 
   boolean equal(Object a, Object b) {
+    return equal(a, b, false);
+  }
+
+  /** The same, if a text were equal to the number that it spells. */
+  boolean equalAsNumbers(Object a, Object b) {
+    return equal(a, b, true);
+  }
+
+  private boolean equal(Object a, Object b, boolean asNumbers) {
     if (this == REVISED && (a instanceof Optional) != (b instanceof Optional)) {
-      return equal(plain(a), plain(b));
+      return equal(plain(a), plain(b), asNumbers);
     }
     if (a instanceof NullValue || b instanceof NullValue) {
       return a.equals(b);
     }
     Masked.refuse(a);
     Masked.refuse(b);
-    if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
+    if (asNumbers && DecimalTexts.spellsNumber(a, b)) {
+      return true;
+    }
+    if (isNumeric(a) && isNumeric(b)) {
       return Comparisons.ordered("==", a, b, order -> order == 0);
     }
     return switch (a) {
-      case Collection<?> items -> b instanceof Collection<?> others && equalItems(items, others);
-      case Map<?, ?> map -> b instanceof Map<?, ?> other && equalMembers(map, other);
+      case Collection<?> items ->
+          b instanceof Collection<?> others && equalItems(items, others, asNumbers);
+      case Map<?, ?> map -> b instanceof Map<?, ?> other && equalMembers(map, other, asNumbers);
       case Optional<?> maybe when maybe.isPresent() ->
-          b instanceof Optional<?> other && other.isPresent() && equal(maybe.get(), other.get());
+          b instanceof Optional<?> other
+              && other.isPresent()
+              && equal(maybe.get(), other.get(), asNumbers);
       default -> a.equals(b);
     };
+  }
+
+  private static boolean isNumeric(Object value) {
+    return Numbers.isNumber(value) || value instanceof Quotient;
   }
 
   private Object plain(Object value) {
@@ -44,19 +63,19 @@ enum Equality {
     return value;
   }
 
-  private boolean equalItems(Collection<?> items, Collection<?> others) {
+  private boolean equalItems(Collection<?> items, Collection<?> others, boolean asNumbers) {
     Iterator<?> other = others.iterator();
     return items.size() == others.size()
-        && items.stream().allMatch(item -> equal(item, other.next()));
+        && items.stream().allMatch(item -> equal(item, other.next(), asNumbers));
   }
 
-  private boolean equalMembers(Map<?, ?> map, Map<?, ?> other) {
+  private boolean equalMembers(Map<?, ?> map, Map<?, ?> other, boolean asNumbers) {
     return map.size() == other.size()
         && map.entrySet().stream()
             .allMatch(
                 member ->
                     Selections.member(other, member.getKey())
-                        .filter(value -> equal(member.getValue(), value))
+                        .filter(value -> equal(member.getValue(), value, asNumbers))
                         .isPresent());
   }
 
@@ -70,6 +89,13 @@ enum Equality {
               || items.stream().anyMatch(item -> item instanceof Masked && equal(item, value));
       default -> throw Functions.misfit("in");
     };
+  }
+
+  /** Whether a container that lacks the value has it, if a text is the number that it spells. */
+  boolean containsAsNumber(Object container, Object value) {
+    return plain(container) instanceof Map<?, ?> map
+        ? map.keySet().stream().anyMatch(key -> DecimalTexts.spellsNumber(key, plain(value)))
+        : ((Collection<?>) plain(container)).stream().anyMatch(item -> equalAsNumbers(item, value));
   }
 
   List<?> distinct(Collection<?> items) {

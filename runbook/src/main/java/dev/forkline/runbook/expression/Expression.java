@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class Expression {
       Tariff tariff,
       MaskWatch masks,
       Supplier<Set<Long>> written,
+      @Nullable Function<Dialect, CelRuntime.Program> withQuotients,
       CelRuntime.Program revised,
       Supplier<CelRuntime.Program> original) {
     static Program of(Hoisting hoisting) {
@@ -46,8 +48,16 @@ public final class Expression {
           new Tariff(hoisting.rewritten()),
           new MaskWatch(hoisting.rewritten()),
           Suppliers.memoize(() -> KeyBindings.writtenIn(hoisting.rewritten().getExpr())),
+          QuotientLinker.dividesAndCompares(hoisting.rewritten()) ? withQuotients(hoisting) : null,
           plan(hoisting, Dialect.REVISED),
           Suppliers.memoize(() -> plan(hoisting, Dialect.ORIGINAL)));
+    }
+
+    private static Function<Dialect, CelRuntime.Program> withQuotients(Hoisting hoisting) {
+      var planned = new ConcurrentHashMap<Dialect, CelRuntime.Program>();
+      return dialect ->
+          planned.computeIfAbsent(
+              dialect, _ -> Language.plan(Linker.linkWithQuotients(hoisting, dialect), dialect));
     }
 
     private static CelRuntime.Program plan(Hoisting hoisting, Dialect dialect) {
@@ -193,8 +203,12 @@ public final class Expression {
     try {
       Object value =
           ScopedValue.where(Budget.CURRENT, budget)
+              .where(DecimalTexts.REFUSED, bindings.refusesMisreadings())
               .call(() -> program.in(bindings.dialect()).trace(evaluation::resolve, evaluation));
       budget.checkSolvent(); // An || can swallow the meter's error.
+      if (program.withQuotients() != null && bindings.refusesMisreadings()) {
+        checkQuotients(program.withQuotients().apply(bindings.dialect()), program, evaluation);
+      }
       return value;
     } catch (CelEvaluationException e) {
       budget.checkSolvent();
@@ -204,6 +218,22 @@ public final class Expression {
     } catch (StackOverflowError e) {
       // RE2/J recurses once for each optional part. Thrown on, this would stop every next leader.
       throw new ExpressionException("it is nested too deeply");
+    }
+  }
+
+  /** The real run has paid for the same work, so this one has a budget of its own. */
+  private static void checkQuotients(CelRuntime.Program second, Program program, Evaluation first) {
+    var budget = new Budget();
+    try {
+      var _ =
+          ScopedValue.where(Budget.CURRENT, budget)
+              .where(DecimalTexts.REFUSED, false)
+              .call(() -> second.trace(first::resolve, program.tariff().new Meter(budget)));
+    } catch (CelEvaluationException e) {
+      // Any other failure shows only that a quotient went where it cannot be followed.
+      if (Throwables.getRootCause(e) instanceof Quotient.Misread) {
+        throw new ExpressionException(Quotient.Misread.WHY);
+      }
     }
   }
 

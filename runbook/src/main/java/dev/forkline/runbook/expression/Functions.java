@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.DoublePredicate;
 import java.util.function.Function;
@@ -43,6 +44,18 @@ final class Functions {
   /** {@code json.decodeLines(body)}. */
   static final String BODY_LINES = "bodyLines";
 
+  /** Those that order texts. {@link #BY_LETTERS} marks the one that reads no number in them. */
+  static final Set<String> ORDERING =
+      Set.of("_<_", "_<=_", "_>_", "_>=_", "sort", "@sortByAssociatedKeys");
+
+  static final String BY_LETTERS = "letters:";
+
+  /** {@link #OF_QUOTIENTS} marks the one of each that takes or gives a {@link Quotient}. */
+  static final Set<String> TAKING_QUOTIENTS = Set.of("_/_", "-_", "math.abs", "double");
+
+  static final String OF_QUOTIENTS = "quotients:";
+  static final String SETTLED = "settled";
+
   /** Marks a function that takes another's place in the revised dialect. */
   private static final String REVISED = "revised:";
 
@@ -58,10 +71,14 @@ final class Functions {
     order(">=", order -> order >= 0);
     unary("reverse", Functions::reverse);
 
-    unary("sort", items -> Comparisons.sortBy(list("sort", items), list("sort", items)));
-    binary(
-        "@sortByAssociatedKeys",
-        (items, keys) -> Comparisons.sortBy(list("sortBy", items), list("sortBy", keys)));
+    sorting("", false);
+    sorting(BY_LETTERS, true);
+
+    binary(OF_QUOTIENTS + "_/_", Quotient::divide);
+    unary(OF_QUOTIENTS + "-_", Quotient::negate);
+    unary(OF_QUOTIENTS + "math.abs", Quotient::abs);
+    unary(OF_QUOTIENTS + "double", Quotient::toFraction);
+    unary(SETTLED, Quotient::settled);
 
     binary("_[_]", Selections::require);
     binary("_[?_]", Selections::find);
@@ -150,14 +167,28 @@ final class Functions {
   }
 
   private static void order(String operator, IntPredicate wanted) {
-    binary("_" + operator + "_", (a, b) -> Comparisons.ordered(operator, a, b, wanted));
+    String function = "_" + operator + "_";
+    binary(function, (a, b) -> DecimalTexts.ordered(operator, a, b, wanted));
+    binary(BY_LETTERS + function, (a, b) -> Comparisons.ordered(operator, a, b, wanted));
+  }
+
+  private static void sorting(String mark, boolean byLetters) {
+    unary(
+        mark + "sort",
+        items -> Comparisons.sortBy(list("sort", items), list("sort", items), byLetters));
+    binary(
+        mark + "@sortByAssociatedKeys",
+        (items, keys) ->
+            Comparisons.sortBy(list("sortBy", items), list("sortBy", keys), byLetters));
   }
 
   private static void equality(String mark, Equality rules) {
-    binary(mark + "_==_", rules::equal);
-    binary(mark + "_!=_", (a, b) -> !rules.equal(a, b));
-    binary(mark + "@in", (value, container) -> rules.contains(container, value));
-    unary(mark + "distinct", items -> rules.distinct(list("distinct", items)));
+    binary(mark + "_==_", (a, b) -> DecimalTexts.equal(rules, a, b));
+    binary(mark + "_!=_", (a, b) -> !DecimalTexts.equal(rules, a, b));
+    binary(mark + "@in", (value, container) -> DecimalTexts.contains(rules, container, value));
+    unary(
+        mark + "distinct",
+        items -> DecimalTexts.checkDistinct(rules.distinct(list("distinct", items))));
   }
 
   private static void extreme(String function, String name, int sign) {

@@ -69,6 +69,11 @@ public record KeyBindings(Bindings real) implements Bindings {
   }
 
   @Override
+  public boolean refusesMisreadings() {
+    return real.refusesMisreadings();
+  }
+
+  @Override
   public boolean quotesMask(Access access) {
     return real.quotesMask(access);
   }

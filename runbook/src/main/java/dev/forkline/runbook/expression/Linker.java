@@ -1,19 +1,26 @@
 package dev.forkline.runbook.expression;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelMutableAst;
 import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.ast.CelMutableExpr;
 import dev.cel.common.ast.CelMutableExpr.CelMutableCall;
 import dev.cel.common.ast.CelMutableExpr.CelMutableSelect;
 import dev.cel.common.ast.CelMutableExprConverter;
 import dev.cel.common.ast.CelReference;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.navigation.CelNavigableMutableAst;
 import dev.cel.common.types.OptionalType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Points an expression's calls at {@link Functions}. Each node keeps its id. */
 final class Linker {
@@ -21,17 +28,45 @@ final class Linker {
   private final Dialect dialect;
   private final CelAbstractSyntaxTree checked;
   private final Map<Long, CelReference> references;
+  private final Set<Long> byLetters;
   private long lastId;
 
-  private Linker(Hoisting hoisting, Dialect dialect) {
+  private Linker(Hoisting hoisting, CelAbstractSyntaxTree checked, Dialect dialect) {
     this.hoisting = hoisting;
     this.dialect = dialect;
-    checked = hoisting.rewritten();
+    this.checked = checked;
     references = new HashMap<>(checked.getReferenceMap());
+    byLetters =
+        CelNavigableAst.fromAst(hoisting.rewritten())
+            .getRoot()
+            .allNodes()
+            .filter(node -> asksForLetters(node.expr()))
+            .map(node -> node.id())
+            .collect(Collectors.toSet());
   }
 
   static CelAbstractSyntaxTree link(Hoisting hoisting, Dialect dialect) {
-    return new Linker(hoisting, dialect).link();
+    return new Linker(hoisting, hoisting.rewritten(), dialect).link();
+  }
+
+  /** For the run in which a division gives a {@link Quotient}. */
+  static CelAbstractSyntaxTree linkWithQuotients(Hoisting hoisting, Dialect dialect) {
+    return new Linker(hoisting, QuotientLinker.link(hoisting.rewritten()), dialect).link();
+  }
+
+  /** The expression for each item, if this is a {@code map} over a list. */
+  static @Nullable CelExpr itemOf(CelExpr list) {
+    if (list.getKind() != Kind.COMPREHENSION) {
+      return null;
+    }
+    CelExpr.CelCall step = list.comprehension().loopStep().callOrDefault();
+    CelExpr.CelCall append =
+        step.function().equals("_?_:_") ? step.args().get(1).callOrDefault() : step;
+    List<CelExpr> added =
+        append.function().equals("_+_")
+            ? append.args().getLast().listOrDefault().elements()
+            : List.of();
+    return added.isEmpty() ? null : added.getFirst();
   }
 
   private CelAbstractSyntaxTree link() {
@@ -69,11 +104,21 @@ final class Linker {
   private void linkCall(CelMutableExpr node) {
     CelMutableCall call = node.call();
     int operands = call.args().size() + (call.target().isPresent() ? 1 : 0);
-    String own = Functions.find(functionOf(call), operands, dialect);
+    String mark = byLetters.contains(node.id()) ? Functions.BY_LETTERS : "";
+    String own = Functions.find(mark + functionOf(call), operands, dialect);
     if (own != null) {
       call.setFunction(own);
       references.put(node.id(), CelReference.newBuilder().addOverloadIds(own).build());
     }
+  }
+
+  /** Whether it orders what its author has put {@code string()} around. */
+  private static boolean asksForLetters(CelExpr node) {
+    CelExpr.CelCall call = node.callOrDefault();
+    return Functions.ORDERING.contains(call.function())
+        && (call.args().isEmpty() ? call.target().stream() : call.args().stream())
+            .map(operand -> requireNonNullElse(itemOf(operand), operand))
+            .anyMatch(operand -> operand.callOrDefault().function().equals("string"));
   }
 
   private String functionOf(CelMutableCall call) {

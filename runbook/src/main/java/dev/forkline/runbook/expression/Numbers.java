@@ -61,7 +61,7 @@ final class Numbers {
     return isInfinite(number) ? number : exact(number).stripTrailingZeros();
   }
 
-  private static BigDecimal exact(Object finite) {
+  static BigDecimal exact(Object finite) {
     return switch (finite) {
       case Long integer -> BigDecimal.valueOf(integer);
       case UnsignedLong integer -> new BigDecimal(integer.bigIntegerValue());

@@ -31,7 +31,13 @@ final class Selections {
       case Optional<?> maybe -> maybe.flatMap(value -> find(value, key));
       case NullValue _ -> Optional.empty();
       case Map<?, ?> map when Values.isNotGiven(map, key) -> Optional.empty();
-      case Map<?, ?> map when key instanceof String || !hasTextKeys(map) -> member(map, key);
+      case Map<?, ?> map when key instanceof String || !hasTextKeys(map) -> {
+        Optional<?> found = member(map, key);
+        if (found.isEmpty()) {
+          DecimalTexts.checkMiss(map.keySet(), key);
+        }
+        yield found;
+      }
       case List<?> items when Numbers.isNumber(key) -> item(items, key);
       default -> throw miss(container, key);
     };

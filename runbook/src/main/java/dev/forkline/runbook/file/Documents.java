@@ -10,6 +10,7 @@ import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Mistake;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.StaleTime;
+import dev.forkline.runbook.SuspectExpressions;
 import dev.forkline.runbook.Tool;
 import dev.forkline.runbook.ToolEffect;
 import dev.forkline.runbook.UnusedArgs;
@@ -64,6 +65,19 @@ public final class Documents {
     }
     reader.checkArgs(reader.toolsOr(_ -> null));
     return reader.reading();
+  }
+
+  /** The expressions of these valid files that some values would make fail. */
+  public static List<Problem> suspects(List<SourceFile> files) {
+    return files.stream()
+        .flatMap(file -> drafts(Parsed.from(file)).stream())
+        .flatMap(
+            draft -> {
+              draft.dropExtensions();
+              return SuspectExpressions.in(draft.tree().root()).stream().map(draft::problem);
+            })
+        .limit(Limits.MAX_PROBLEMS)
+        .toList();
   }
 
   /**

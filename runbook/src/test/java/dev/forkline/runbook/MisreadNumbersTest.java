@@ -1,0 +1,189 @@
+package dev.forkline.runbook;
+
+import static dev.forkline.runbook.Fixtures.runbook;
+import static dev.forkline.runbook.Fixtures.scope;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.forkline.runbook.expression.Dialect;
+import dev.forkline.runbook.file.Documents;
+import dev.forkline.runbook.file.Problem;
+import dev.forkline.runbook.file.SourceFile;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A comparison fails where exact numbers would give another answer, and only there. */
+class MisreadNumbersTest {
+  private static final String OUTPUT =
+      """
+      {'up':'0','nine':'9','many':'120','tenth':'0.1','line':'0\\n','nan':'NaN','inf':'+Inf','tiny':'1e-07',
+       'bad':7,'all':100,'limit':0.05,'codes':{'404':'gone'},'samples':['9','120'],
+       'rows':[{'v':'120','bad':7,'all':100},{'v':'9','bad':0,'all':5}]}""";
+
+  private static String evaluate(String expression, UnaryOperator<Scope> rules) {
+    String template = "${{ " + expression.replace("$", "steps.a") + " }}";
+    Runbook runbook =
+        runbook("steps: [{id: a, tool: logs}]\noutput: " + TextNode.valueOf(template));
+    Evaluated result = runbook.output(rules.apply(scope(runbook, "{}", OUTPUT)));
+    return result.value() == null ? "error: " + result.error() : result.value().toString();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      $.up == 0 -> string() around the number
+      0.0 != $.up -> string() around the number
+      $.tenth == 0.1 -> string() around the number
+      $.line == 0 -> string() around the number
+      $.?up == optional.of(0) -> string() around the number
+      $.up in [0, 1] -> string() around the number
+      9 in $.samples -> string() around the number
+      404 in $.codes -> string() around the number
+      {0: 'down'}[?$.up].orValue('up') -> string() around the number
+      $.samples == [9, 120] -> string() around the number
+      {'v': $.up} == {'v': 0} -> string() around the number
+      [0, $.up].distinct() -> string() around the number
+      [0.1, $.tenth].distinct() -> string() around the number
+      $.rows.exists(r, r.v == 9) -> string() around the number
+      $.many > $.nine -> put string()
+      $.many <= '9' -> put string()
+      '-1' < '-2' -> put string()
+      '1.0' > '1' -> put string()
+      $.nan > $.nine -> put string()
+      $.inf > $.nine -> put string()
+      $.tiny < $.tenth -> put string()
+      $.samples.sort() -> put string()
+      ['9', 'n/a', '120'].sort() -> put string()
+      ['1', $.nan].sort() -> put string()
+      $.rows.sortBy(r, r.v) -> put string()
+      $.bad / $.all > 0.05 -> int(a / b)
+      $.limit < $.bad / $.all -> int(a / b)
+      $.bad / $.all == 0.07 -> int(a / b)
+      $.bad / $.all in [0.07] -> int(a / b)
+      $.bad / $.all * 100 > 5.0 -> int(a / b)
+      100.0 * ($.bad / $.all) > 5 -> int(a / b)
+      1 - ($.all - $.bad) / $.all < 0.5 -> int(a / b)
+      -($.bad / $.all) < -0.05 -> int(a / b)
+      math.abs($.bad / $.all) > 0.05 -> int(a / b)
+      double($.bad / $.all) > 0.05 -> int(a / b)
+      size($.rows) / size($.many) + 1 > 1.5 -> int(a / b)
+      ($.all == 0 ? 0 : $.bad / $.all) > 0.05 -> int(a / b)
+      cel.bind(share, $.bad / $.all, share > 0.05) -> int(a / b)
+      $.rows.map(r, {'share': r.bad / r.all}).filter(r, r.share > 0.05).size() -> int(a / b)
+      math.greatest($.rows.map(r, r.bad / r.all)) > 0.05 -> int(a / b)
+      math.greatest($.bad / $.all, 0.05) -> int(a / b)
+      $.samples[$.bad / 4] == '120' && string($.bad / 2) == '3' && $.bad / $.all > 0.05 -> int(a / b)
+      """)
+  void itFailsAndSaysHowToAskForEitherMeaning(String expression, String advice) {
+    for (Dialect dialect : List.of(Dialect.REVISED, Dialect.ORIGINAL)) {
+      assertThat(evaluate(expression, scope -> scope.in(dialect)))
+          .startsWith("error")
+          .contains("double(", advice);
+    }
+    assertThat(evaluate(expression, Scope::duringUpgrade)).doesNotStartWith("error");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      [$.up == 1, $.up != 1, $.up == '0.0', $.nan == 0, 'a' == $.bad] -> [false,true,false,false,false]
+      [$.up in [0, '0'], $.up in [1], $.samples == [9, 121], 500 in $.codes] -> [true,false,false,false]
+      [$.up == 0 || $.up == '0', type($.up) == int && $.up == 0] -> [true,false]
+      [double($.up) == 0, $.up == string(0), '9007199254740993' == 9007199254740992] -> [true,true,false]
+      ['1', '1.0', 2].distinct() -> ["1","1.0",2]
+      [$.nine > $.up, $.many > 'abc', '1.10.0' < '1.9.0', $.nan < $.up] -> [true,false,true,false]
+      '1700000000.123456789' > '1700000000.123456788' -> true
+      [string($.many) < $.nine, double($.many) > double($.nine)] -> [true,true]
+      [$.nine, $.up, 'a'].sort() -> ["0","9","a"]
+      $.samples.map(s, string(s)).sort() -> ["120","9"]
+      [$.rows.sortBy(r, string(r.v))[0].v, $.rows.sortBy(r, double(r.v))[0].v] -> ["120","9"]
+      [$.bad / $.all > 0.5, $.bad / 2 > 3, $.bad / 2 == 3, $.all / 4 > 24.5] -> [false,false,true,true]
+      [int($.bad / $.all) > 0.05, double($.bad) / $.all > 0.05, math.floor($.bad / 2) == 3.0] -> [false,true,true]
+      $.bad / $.all > 0.05 || $.bad > 5 -> true
+      {'half': $.bad / 2, 'odd': ($.bad / 2) % 2 == 1.0, 'text': 'a' + 'b'} -> {"half":3,"odd":true,"text":"ab"}
+      """)
+  void anyOtherGivesItsAnswer(String expression, String answer) {
+    assertThat(evaluate(expression, scope -> scope)).isEqualTo(answer);
+  }
+
+  @Test
+  void aWorkflowOfTheOriginalDialectPicksNoGreatestByItsLetters() {
+    UnaryOperator<Scope> original = scope -> scope.in(Dialect.ORIGINAL);
+
+    assertThat(evaluate("math.greatest($.samples)", original)).contains("put double()");
+    assertThat(evaluate("math.least($.up, $.nine)", original)).isEqualTo("\"0\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+      if: steps.q.up == 0 -> a number with a text
+      if: steps.q.up in [0, 1] -> a number with a text
+      if: input.name != 3 -> a number with a text
+      if: steps.q.a > steps.q.b -> order texts
+      if: steps.q.a > '9' -> order texts
+      args: {s: "${{ steps.q.rows.sortBy(r, r.v)[0] }}"} -> order texts
+      for_each: steps.q.all.sort() -> order texts
+      if: steps.q.bad / steps.q.all > 0.05 -> a quotient
+      if: size(steps.q.bad) / 2 > input.limit -> a quotient
+      if: double(steps.q.up) == 0 && steps.q.state == 'up' && steps.q.a == steps.q.b -> nothing
+      if: input.count == 0 || steps.q.hits > 100 || size(steps.q.rows) == 0 || steps.q != null -> nothing
+      if: double(steps.q.bad) / steps.q.all > 0.05 && int(steps.q.a / 2) > 0.5 -> nothing
+      if: steps.q.a / 2 > 3 && string(steps.q.a) < steps.q.b -> nothing
+      for_each: steps.q.rows.sortBy(r, double(r.v)) -> nothing
+      """)
+  void validateListsTheSuspects(String field, String expected) {
+    List<String> found =
+        suspects(
+            """
+            kind: runbook
+            name: r
+            inputs: {name: string, count: integer, limit: number}
+            steps:
+              - {id: q, tool: logs}
+              - id: use
+                tool: logs
+            """
+                + "    "
+                + field);
+
+    assertThat(found)
+        .hasSize(expected.equals("nothing") ? 0 : 1)
+        .allMatch(line -> line.startsWith("f.yaml:8: step \"use\"") && line.contains(expected));
+  }
+
+  @Test
+  void aToolsExpressionsAreListedToo() {
+    assertThat(
+            suspects(
+                """
+                kind: tool
+                name: t
+                effect: write
+                url: http://a.example
+                outcome: "status == 200 && body.code == 0 ? 'applied' : null"
+                output: {late: "${{ headers['Age'] > '60' }}", ok: "${{ status == 200 ? 'yes' : null }}"}
+                """))
+        .map(line -> line.substring(0, 8))
+        .containsExactly("f.yaml:5", "f.yaml:6");
+  }
+
+  private static List<String> suspects(String yaml) {
+    return Documents.suspects(List.of(new SourceFile("f.yaml", yaml.getBytes(UTF_8)))).stream()
+        .map(Problem::toString)
+        .toList();
+  }
+}
