@@ -166,6 +166,8 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `ReadRules`, why a read may fail (seeds 30050384, 30053157) | It judged a pause by the `retry_for` of the refused call, though that had since been cut. | A definition of the same request counts too, if it came before the pause ended. Any other failure is judged as before. |
 | `RetryRules`, crowding (seed 30117746) | It knew only of guesses that had been sent. A leader counts one that waits at its worker too. | A guess counts from its order. |
 | `PaceRules`, `Retry-After` (seed 30011919) | It blamed the leader for a hedge that was ordered before the 429, and then waited for room at its worker. | A call is judged as it reaches its worker, both ways: a wait there no longer hides an early order. Stricter too: under one leader, a guess's pause counts, and so does one from before a change of the tool's limits. |
+| `WriteStepRules`, a resumed step's failed item (seed 16744) | It looked to the parent only if a cancel or a deadline had cut its step short, and not if it had ended while set aside. | The item must be among those that the parent's log holds, and the parent's attempt must explain it as before. |
+| `GoBetweenTest`, a read that nobody wants | It asked for a relay, which [was undone](bugs/F413.md). | `CutOffJobTest`: the job is cancelled, and its place is freed. |
 | `RetryTimeTest`, an early pause while its workflow rests | It demanded that the worker keep the refusal. | Stricter: the pause holds though no worker has it. |
 | `HeldPauseTest.endlessOnesAreBoundedInBytes` | Refusals had 8 MiB of their own. | They are within the 32 MiB of all results. |
 | `InheritedRetriesTest` and `RateThroughFaultsTest`, in format 2 | No shard is led in that format. | Removed. The same stories run in the newest. |
