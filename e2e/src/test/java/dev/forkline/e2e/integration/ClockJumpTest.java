@@ -1,0 +1,80 @@
+package dev.forkline.e2e.integration;
+
+import static dev.forkline.e2e.integration.Site.assertStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every node's wall clock moves and its monotonic clock does not, as when a machine has slept. */
+@Tag("long")
+class ClockJumpTest {
+  private static final Duration JUMP = Duration.ofDays(40);
+  private static final Duration CLOSE = Duration.ofMinutes(1);
+
+  @Test
+  void timersAndWindowsFollowAJumpAndQueriesFollowItBack(@TempDir Path directory) throws Exception {
+    try (var machine = new Machine(directory)) {
+      setClocks(machine, Duration.ZERO);
+      machine.variables.putAll(
+          Map.of(
+              "LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1",
+              "FAKETIME_TIMESTAMP_FILE", directory.resolve("clock").toString(),
+              "FAKETIME_CACHE_DURATION", "1",
+              "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+              "FAKETIME_FORCE_MONOTONIC_FIX", "0"));
+      var site = new Site(machine);
+      Stub pager = machine.own(new Stub(_ -> new Stub.Answer(200, "{}")));
+      machine.write(
+          "definitions/all.yaml",
+          """
+          {kind: tool, name: page, effect: write, url: '%s'}
+          ---
+          kind: runbook
+          name: wake
+          steps: [{id: wake, tool: page, idempotency_key: cart, idempotency_window: 1h}]
+          output: ${{ workflow.started_at }}
+          ---
+          {kind: runbook, name: nap, steps: [{id: nap, wait: 1h}]}
+          """
+              .formatted(pager.url()));
+      site.apply("default");
+      assertStartsAt(site.run("before", "wake", "{}"), Instant.now());
+      site.workflows.submit("nap", "nap", Site.json("{}"));
+
+      setClocks(machine, JUMP);
+      machine.until("the wait is over", () -> site.workflows.await("nap").has("ended_at"));
+
+      assertStartsAt(site.run("after", "wake", "{}"), Instant.now().plus(JUMP));
+      assertThat(pager.calls).as("the key's window has passed").hasSize(2);
+
+      setClocks(machine, Duration.ZERO);
+      Thread.sleep(3000); // libfaketime reads its file once a second.
+
+      assertStartsAt(site.run("back", "wake", "{}"), Instant.now());
+      assertThat(pager.calls).as("a window's length is as before").hasSize(2);
+    }
+  }
+
+  private static void assertStartsAt(JsonNode state, Instant time) {
+    assertStatus(state, "completed");
+    assertThat(Instant.parse(state.path("output").asText()))
+        .isEqualTo(Instant.parse(state.path("started_at").asText()))
+        .isCloseTo(time, within(CLOSE));
+  }
+
+  private static void setClocks(Machine machine, Duration error) throws IOException {
+    Path next = machine.write("clock.next", "%+d\n".formatted(error.toSeconds()));
+    Files.move(next, next.resolveSibling("clock"), StandardCopyOption.ATOMIC_MOVE);
+  }
+}
