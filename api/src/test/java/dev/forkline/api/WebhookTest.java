@@ -374,6 +374,23 @@ class WebhookTest {
     assertThat(team.put("/alert-routes", routes).detail(400)).contains("routes[0].input", reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {name: string, note: string}                                  | 409
+          {service: string, note: string, zone: string}                 | 409
+          {service: list, note: string}                                 | 409
+          {service: string, note: string, zone: {type: any, default: 1}} | 200
+          """)
+  void aRunbookCannotChangeSoThatItsRouteStartsNothing(String inputs, int status) {
+    team.put("/runbooks/triage", "inputs: %s\nsteps: [{id: wake, tool: page}]".formatted(inputs))
+        .expect(status);
+
+    assertThat(result(errors(MONDAY, ""))).isEqualTo("started");
+  }
+
   @Test
   void aRoutedRunbookWhoseFailureNobodyWouldHearOfIsNamed() {
     team.put("/runbooks/told", "steps: [{id: look, tool: echo}]\non_failure: {tool: page}")

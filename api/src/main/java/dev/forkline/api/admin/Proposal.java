@@ -2,6 +2,7 @@ package dev.forkline.api.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.forkline.api.alerts.AlertRoutes;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
@@ -76,6 +77,7 @@ final class Proposal {
     proposal.checkHosts();
     proposal.checkCallersArgs();
     proposal.checkSizes();
+    proposal.runbooks.forEach((name, source) -> AlertRoutes.requireFit(name, source, in));
     proposal.callers.forEach(proposal::checkEffects);
     return proposal.change();
   }

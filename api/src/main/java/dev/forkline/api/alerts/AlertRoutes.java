@@ -3,12 +3,14 @@ package dev.forkline.api.alerts;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.api.http.ProblemException;
 import dev.forkline.coordinator.catalog.AlertRoute;
 import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Namespace;
 import dev.forkline.coordinator.catalog.PendingSource;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Priority;
+import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Names;
 import dev.forkline.runbook.Runbook;
 import dev.forkline.runbook.Tool;
@@ -43,6 +45,23 @@ public final class AlertRoutes {
         warnings.isEmpty()
             ? Map.of("routes", routes)
             : Map.of("routes", routes, "warnings", warnings));
+  }
+
+  /** Refuses a new version of a runbook that a route which works today could no longer start. */
+  public static void requireFit(String name, Json source, Namespace definitions) {
+    for (AlertRoute route : definitions.alertRoutes()) {
+      String misfit =
+          route.runbook().equals(name) ? new RouteInput(route, Runbook.of(source)).misfit() : null;
+      if (misfit != null
+          && runbook(name, definitions)
+              .filter(stored -> new RouteInput(route, stored).misfit() == null)
+              .isPresent()) {
+        throw new ProblemException(
+            409,
+            "An alert route would start nothing, since %s. Change the route first, or define this runbook under a new name and point the route at that."
+                .formatted(misfit));
+      }
+    }
   }
 
   /** No person waits for an alert's workflow, and a firing is not run again when that fails. */
