@@ -45,3 +45,19 @@ What remains is the network's own uncertainty: with over 50 ms each way, two clo
 
 At first a clock jumped forward whenever it was 50 ms behind. On a starved machine, a `Retry-After` of 3 s then ended after 2.95 s. We take a jump for the cause,
 though it was not traced: every jump cuts the timers that are open. A clock now jumps only from 0.2 s behind, as before, and otherwise gains 1 ms a second.
+
+## Following the wall clocks
+
+All coordinators have slept for two hours, or their time server has jumped by two hours. No node can tell which. To stay behind loses pages ([F415](bugs/F415.md)), and to go ahead repeats them.
+So if a majority of all coordinators' wall clocks lie within 2 s of each other and over 2 s ahead, the time jumps to the earliest of them. A leader whose own wall clock has just jumped waits up to 0.5 s for the others' word.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| What tells a sleep? | Linux's boot-time clock, which misses a paused VM and needs a machine that sleeps to test. Or the wall clocks. | The wall clocks. A restart of all already trusts them. |
+| How old is a record after a jump? | Take the sum of all jumps off the expiry's clock, which keeps every later record that much too long, for ever. Or keep each jump. | Each jump, up to 32. Nodes tell each other, since one that was down would delete its copy. |
+| What if the clocks are then mended? | Go back, which makes each open window that much longer. Stand still, which stops every timer. Or keep a lead. | A lead. `started_at` leaves it out, by the field that a resume already uses, so that queries do not ask about the future. |
+
+The first version dropped the lead at a restart of all, as any start had taken the wall clocks. A tester showed the result: a blip of 6 s, and a later restart, made a window of 10 s swallow pages for two hours.
+The lead is now saved, told to peers, and put into backups. A start keeps only as much of it as jumps explain, since a lead over clocks that were wrongly slow would push the time ahead once they are mended.
+
+Leaders' alarms run on the monotonic clock, so a `wait` would have slept through the jump. A leader with a timer now looks at the time once a second.

@@ -4,6 +4,7 @@ import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.peers.Peers;
 import dev.forkline.coordinator.peers.RollCall;
@@ -94,6 +95,9 @@ public interface Coordinator extends AutoCloseable {
 
   /** The cluster's steady clock, in epoch milliseconds. */
   long now();
+
+  /** Turns that clock's times into times of day. */
+  Lead lead();
 
   /**
    * Takes a request to its shard's leader. The reply is never {@link Reply.Elsewhere}. Cancel the

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.forkline.coordinator.backup.Manifest;
 import dev.forkline.coordinator.backup.Unpacker;
 import dev.forkline.coordinator.catalog.CatalogState;
+import dev.forkline.coordinator.clock.TimeFile;
 import dev.forkline.coordinator.format.DataFormat;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataSnapshot;
@@ -170,6 +171,9 @@ final class DataDirectory implements AutoCloseable {
       Sealed.sync(root);
       try {
         backup.unpack(manifest, shard -> topology.group(shard).isHeldBy(self), unpacked);
+        if (manifest.jumps() != null) {
+          TimeFile.inherit(time(), manifest.jumps());
+        }
         Metadata restored = manifest.restoredAs(topology);
         // As a snapshot, since a catalog may be larger than a log entry.
         MetadataSnapshot.write(unpacked.resolve(Integer.toString(Topology.METADATA)), restored);

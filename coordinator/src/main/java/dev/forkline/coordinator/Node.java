@@ -4,6 +4,7 @@ import dev.forkline.coordinator.backup.Backup;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.LocalCatalog;
 import dev.forkline.coordinator.catalog.Verdict;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.health.Ailment;
 import dev.forkline.coordinator.metadata.Proposal;
 import dev.forkline.coordinator.peers.Peers;
@@ -42,6 +43,11 @@ final class Node implements Coordinator {
   @Override
   public long now() {
     return parts.clock.now();
+  }
+
+  @Override
+  public Lead lead() {
+    return parts.clock.lead();
   }
 
   @Override

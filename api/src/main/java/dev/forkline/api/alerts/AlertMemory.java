@@ -46,7 +46,9 @@ final class AlertMemory {
         requireNonNull(tell(new Request.AlertFires(key, alert.startsAt(), alert.seenAt())));
     Restore restore = coordinator.catalog().restore();
     boolean beforeRestore =
-        restore != null && Math.min(firing.startsAt(), firing.firstHeardAt()) < restore.at();
+        restore != null
+            && (firing.startsAt() < coordinator.lead().timeOfDay(restore.at())
+                || firing.firstHeardAt() < restore.at());
     // The delivery that chose an id may never say that its workflow has started.
     Fate begun = firing.chosen() == null ? null : fate(firing.chosen());
     Firing.Response last =

@@ -72,7 +72,7 @@ final class PendingWatch {
     for (Pending alert : pending) {
       if (asked < MAX_PER_TICK
           && !prepared.contains(Episode.of(alert))
-          && prepareIfDue(alert, routes, alert.firesAt() - now)) {
+          && prepareIfDue(alert, routes, alert.firesAt() - coordinator.lead().timeOfDay(now))) {
         prepared.add(Episode.of(alert));
         asked++;
       }

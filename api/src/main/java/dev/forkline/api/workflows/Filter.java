@@ -3,6 +3,7 @@ package dev.forkline.api.workflows;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.Wire;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Query;
@@ -20,12 +21,15 @@ record Filter(
     if (!allowed.containsAll(statuses)) {
       throw fields.wrong("status", "must be one of " + allowed.stream().map(Wire::word).toList());
     }
+    Lead lead = exchange.coordinator().lead();
     return new Filter(
         exchange.scope() != null ? exchange.namespace() : Span.EVERYWHERE,
         statuses,
         fields.has("runbook") ? fields.text("runbook", Names.NAME) : null,
-        fields.has("since") ? Math.max(0, fields.epochMillis("since")) : 0,
-        fields.has("until") ? Math.max(0, fields.epochMillis("until")) : Long.MAX_VALUE);
+        fields.has("since") ? Math.max(0, lead.clusterTime(fields.epochMillis("since"))) : 0,
+        fields.has("until")
+            ? Math.max(0, lead.clusterTime(fields.epochMillis("until")))
+            : Long.MAX_VALUE);
   }
 
   /** The first page. */

@@ -4,6 +4,7 @@ import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.routing.Abridging;
 import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Status;
@@ -41,16 +42,16 @@ public final class Listing {
       @Nullable WaitingView waiting,
       @Nullable DoubtView inDoubt) {
 
-    static Row of(Summary row) {
+    static Row of(Summary row, Lead lead) {
       return new Row(
           row.key().id(),
           row.key().namespace(),
           row.runbook(),
           row.status(),
-          Instant.ofEpochMilli(row.startedAt()),
-          row.status().isEnded() ? Instant.ofEpochMilli(row.endedAt()) : null,
+          Instant.ofEpochMilli(lead.timeOfDay(row.startedAt())),
+          row.status().isEnded() ? Instant.ofEpochMilli(lead.timeOfDay(row.endedAt())) : null,
           row.committed(),
-          WaitingView.of(row.phase()),
+          WaitingView.of(row.phase(), lead),
           DoubtView.of(row.key(), row.phase()));
     }
   }
@@ -77,7 +78,7 @@ public final class Listing {
               || (Abridging.lacksMessage(row) && !row.equals(found.getFirst()))) {
             return Answer.ok(new Page(rows, shown.before(cursor)));
           }
-          rows.add(Row.of(row));
+          rows.add(Row.of(row, exchange.coordinator().lead()));
           if (people) {
             shown.add(row.key());
           }

@@ -1,6 +1,7 @@
 package dev.forkline.api.workflows;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.state.Phase;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -14,19 +15,19 @@ record WaitingView(
     @Nullable Instant since,
     @Nullable Instant until) {
 
-  static @Nullable WaitingView of(@Nullable Phase phase) {
+  static @Nullable WaitingView of(@Nullable Phase phase, Lead lead) {
     return switch (phase) {
       case Phase.Sleeping(var step, var since, var until) ->
-          new WaitingView("timer", step, null, null, time(since), time(until));
+          new WaitingView("timer", step, null, null, time(since, lead), time(until, lead));
       case Phase.Approving(var step, var message, var since, var until) ->
-          new WaitingView("approval", step, message, null, time(since), time(until));
+          new WaitingView("approval", step, message, null, time(since, lead), time(until, lead));
       case Phase.Held(var step, var tool) -> new WaitingView("hold", step, null, tool, null, null);
       case Phase.Running _, Phase.Doubting _, Phase.Ended _ -> null;
       case null -> null;
     };
   }
 
-  private static @Nullable Instant time(long millis) {
-    return millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(millis);
+  private static @Nullable Instant time(long millis, Lead lead) {
+    return millis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(lead.timeOfDay(millis));
   }
 }

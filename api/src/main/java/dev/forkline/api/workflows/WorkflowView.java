@@ -3,6 +3,7 @@ package dev.forkline.api.workflows;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.observe.TraceParent;
 import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.state.Mode;
 import dev.forkline.core.state.Phase;
@@ -65,16 +66,22 @@ record WorkflowView(
   private static CompletableFuture<WorkflowView> of(
       Reply.Found found, @Nullable List<StepView> steps, Exchange exchange) {
     if (!NeededOutput.isAskedFor(found)) {
-      return CompletableFuture.completedFuture(view(found, steps, List.of()));
+      return CompletableFuture.completedFuture(
+          view(found, steps, exchange.coordinator().lead(), List.of()));
     }
     LocalCatalog catalog = exchange.coordinator().catalog();
     return CompletableFuture.supplyAsync(
-        () -> view(found, steps, NeededOutput.ofSharers(found, catalog)),
+        () ->
+            view(
+                found,
+                steps,
+                exchange.coordinator().lead(),
+                NeededOutput.ofSharers(found, catalog)),
         Thread::startVirtualThread);
   }
 
   private static WorkflowView view(
-      Reply.Found found, @Nullable List<StepView> steps, List<String> neededBySharers) {
+      Reply.Found found, @Nullable List<StepView> steps, Lead clock, List<String> neededBySharers) {
     Submission submission = found.submission();
     Progress progress = found.progress();
     Status status = progress.status();
@@ -99,12 +106,12 @@ record WorkflowView(
         submission.traceParent() == null ? null : TraceParent.traceIdOf(submission.traceParent()),
         NextStepView.of(found, neededBySharers),
         found.remarks().retrying(),
-        WaitingView.of(progress.phase()),
+        WaitingView.of(progress.phase(), clock),
         DoubtView.of(found, neededBySharers),
         PostscriptViews.resolutions(found),
         PostscriptViews.notices(found),
         Cancelled.of(progress.stop()),
-        ended == null ? null : Instant.ofEpochMilli(ended.at() - lead),
+        ended == null ? null : Instant.ofEpochMilli(clock.timeOfDay(ended.at())),
         ended == null ? null : ended.error(),
         submission.input(),
         leftOut == 0 ? null : Integer.valueOf(leftOut),

@@ -3,6 +3,7 @@ package dev.forkline.coordinator.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.forkline.coordinator.clock.ClusterClock;
+import dev.forkline.coordinator.clock.Jumps;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.metadata.MetadataCopy;
 import dev.forkline.coordinator.peers.Futures;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Backup {
   static final long PATIENCE_MILLIS = 30_000;
 
-  private record Cut(long at, List<Checkpoints.Taken> checkpoints, Metadata metadata) {}
+  private record Cut(
+      long at, List<Checkpoints.Taken> checkpoints, Metadata metadata, @Nullable Jumps jumps) {}
 
   private final String id = UUID.randomUUID().toString();
   private final Peers peers;
@@ -94,7 +96,7 @@ public final class Backup {
     }
     Metadata after = requireNonNull(copy.get());
     if (deletions(after) == deletions(before)) {
-      return new Cut(at, checkpoints, after);
+      return new Cut(at, checkpoints, after, clock.jumps());
     }
     if (ClusterClock.monotonicMillis() >= lastTryAt) {
       throw new UnavailableException("The backup failed. Namespaces were deleted during each try.");
@@ -129,7 +131,7 @@ public final class Backup {
     zip.putNextEntry(new ZipEntry(Manifest.ENTRY));
     Metadata whole = cut.metadata();
     Metadata listed = whole.withNamespaces(Map.of());
-    zip.write(Codec.encode(Manifest.of(cut.at(), files + 1, token, listed)));
+    zip.write(Codec.encode(Manifest.of(cut.at(), files + 1, token, listed, cut.jumps())));
     zip.closeEntry();
     zip.setLevel(Deflater.NO_COMPRESSION); // The stores' files are compressed already.
     zip.putNextEntry(new ZipEntry(Manifest.VOLUMES_ENTRY));

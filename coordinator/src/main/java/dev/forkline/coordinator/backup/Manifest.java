@@ -7,11 +7,15 @@ import dev.forkline.coordinator.catalog.Change;
 import dev.forkline.coordinator.catalog.Command;
 import dev.forkline.coordinator.catalog.Level;
 import dev.forkline.coordinator.catalog.Token;
+import dev.forkline.coordinator.clock.Jumps;
 import dev.forkline.coordinator.metadata.Metadata;
 import dev.forkline.coordinator.placement.Topology;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.codec.Since;
 import dev.forkline.core.state.Restore;
 import dev.forkline.transport.ClusterTokens;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup's first entry. The files of each shard follow it, as {@code shard-N/NAME}.
@@ -19,8 +23,14 @@ import java.time.Instant;
  * @param takenAt the backup may lack whatever happened from then on
  * @param files how many follow, so that a backup that was cut short is refused
  * @param tokenHash recognises the cluster's token without holding it
+ * @param jumps of the clock on which its windows and timers were set
  */
-public record Manifest(long takenAt, int files, String tokenHash, Metadata metadata) {
+public record Manifest(
+    long takenAt,
+    int files,
+    String tokenHash,
+    Metadata metadata,
+    @Since(Formats.FOURTH) @Nullable Jumps jumps) {
   static final String ENTRY = "manifest";
 
   /** Where the namespaces are, if {@code metadata} has none. */
@@ -29,9 +39,14 @@ public record Manifest(long takenAt, int files, String tokenHash, Metadata metad
   /** Every change of a workflow logs the id, so it is short. */
   private static final int ID_CHARS = 12;
 
-  static Manifest of(long takenAt, int files, String token, Metadata metadata) {
+  public Manifest(long takenAt, int files, String tokenHash, Metadata metadata) {
+    this(takenAt, files, tokenHash, metadata, null);
+  }
+
+  static Manifest of(
+      long takenAt, int files, String token, Metadata metadata, @Nullable Jumps jumps) {
     return new Manifest(
-        takenAt, files, hash(new ClusterTokens(token).presented(), metadata), metadata);
+        takenAt, files, hash(new ClusterTokens(token).presented(), metadata), metadata, jumps);
   }
 
   /** Whether the cluster had this token. */

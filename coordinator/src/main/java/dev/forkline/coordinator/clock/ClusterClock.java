@@ -90,7 +90,6 @@ public final class ClusterClock {
   private volatile @Nullable WallVotes walls;
 
   private volatile Jumps jumps = Jumps.NONE;
-  private volatile long leadOverWalls;
   private volatile CompletableFuture<Boolean> vote = CompletableFuture.completedFuture(false);
   private int holders = Integer.MAX_VALUE;
 
@@ -138,7 +137,7 @@ public final class ClusterClock {
         clusterMillis(),
         agreed,
         votes == null ? null : Long.valueOf(monotonicMillis.getAsLong() + votes.own()),
-        jumps.spans().isEmpty() ? null : jumps);
+        jumps());
   }
 
   /** From now on, this machine's wall clock has a vote. */
@@ -160,9 +159,12 @@ public final class ClusterClock {
     var _ = vote.join();
   }
 
-  /** How far this clock is ahead of most wall clocks, in whole seconds, if they have gone back. */
   public long leadOverWallsMillis() {
-    return leadOverWalls;
+    return lead().millis();
+  }
+
+  public Lead lead() {
+    return jumps.lead();
   }
 
   /** The time since which so much has passed, leaving out the jumps. */
@@ -170,8 +172,9 @@ public final class ClusterClock {
     return jumps.before(now, millis);
   }
 
-  Jumps jumps() {
-    return jumps;
+  /** Null if the time has never parted from its wall clocks. */
+  public @Nullable Jumps jumps() {
+    return jumps.equals(Jumps.NONE) ? null : jumps;
   }
 
   synchronized void recall(Jumps saved) {
@@ -179,7 +182,7 @@ public final class ClusterClock {
   }
 
   public synchronized void heard(String peer, Reading reading) {
-    if (reading.agreed() && reading.jumps() != null) {
+    if ((reading.agreed() || !agreed) && reading.jumps() != null) {
       jumps = jumps.and(reading.jumps());
     }
     Offsets offsets = peers.get(peer);
@@ -289,8 +292,10 @@ public final class ClusterClock {
       vote.complete(true);
     }
     Long lead = agreed ? votes.leadOverMost(offset, voters()) : null;
-    if (lead != null) {
-      leadOverWalls = lead > WallVotes.TOLERANCE_MILLIS ? Math.round(lead / 1000.0) * 1000 : 0;
+    if (lead != null
+        && Math.abs(Math.max(0, lead) - lead().millis()) > WallVotes.TOLERANCE_MILLIS) {
+      long millis = lead > WallVotes.TOLERANCE_MILLIS ? Math.round(lead / 1000.0) * 1000 : 0;
+      jumps = jumps.with(new Lead(Math.max(clusterMillis(), lead().since() + 1), millis));
     }
   }
 
@@ -299,7 +304,7 @@ public final class ClusterClock {
     long lived = offsets(true).stream().reduce(offset, Math::max);
     long at = monotonicMillis.getAsLong();
     if (wall - lived > WallVotes.TOLERANCE_MILLIS) {
-      jumps = jumps.and(new Jumps(List.of(new Jumps.Span(at + lived, at + wall))));
+      jumps = jumps.with(new Jumps.Span(at + lived, at + wall));
     }
     LOG.warn("Most wall clocks are {} ms ahead, so the time jumps to them.", wall - offset);
     offset = wall;
@@ -325,7 +330,7 @@ public final class ClusterClock {
     boolean sound = near == all.size() || liesBetweenRightClocks(median, all, voters);
     if (near > voters / 2
         || (outvotesOne && sound && (all.size() >= coordinators || waited >= PATIENCE_MILLIS))) {
-      agreeOn(median);
+      resumeFrom(median);
     } else if (all.size() > 1 && waited >= (recalled == null ? 2 : 1) * PATIENCE_MILLIS) {
       // A node that recalls a time is the better judge, so it goes first.
       settleTie(at, all);
@@ -351,7 +356,7 @@ public final class ClusterClock {
             "{} The cluster takes the one that is {} ms from this node's. Set the others.",
             differ,
             one - offset);
-        agreeOn(one);
+        resumeFrom(one);
         return;
       }
     }
@@ -365,9 +370,15 @@ public final class ClusterClock {
   private boolean holdsAgainst(long one, long other, long at) {
     long earlier = Math.min(one, other);
     long later = Math.max(one, other);
-    boolean past = recalled != null && at + earlier < recalled && at + later >= recalled;
+    long lastRun = recalled == null ? Long.MIN_VALUE : recalled - lead().millis();
+    boolean past = at + earlier < lastRun && at + later >= lastRun;
     long favour = past ? 1 : witnesses.favour(witnessedAt + earlier, witnessedAt + later);
     return favour == 0 ? later - earlier <= MAX_SKEW_MILLIS : one == (favour > 0 ? later : earlier);
+  }
+
+  private void resumeFrom(long wallOffset) {
+    long at = monotonicMillis.getAsLong();
+    agreeOn(jumps.resumedAt(at + wallOffset) - at);
   }
 
   private void agreeOn(long theirs) {

@@ -12,10 +12,11 @@ import java.util.stream.Stream;
  * wrong, so no record grows older by them. Nodes tell each other all that they know of.
  *
  * @param spans in order, and apart from each other
+ * @param lead the latest, which is what remains of a wrong jump once the clocks have been mended
  */
 @Since(Formats.FOURTH)
-public record Jumps(List<Span> spans) {
-  static final Jumps NONE = new Jumps(List.of());
+public record Jumps(List<Span> spans, Lead lead) {
+  static final Jumps NONE = new Jumps(List.of(), Lead.NONE);
 
   /** Beyond this, the oldest are taken for one, which only keeps records for longer. */
   private static final int KEPT = 32;
@@ -24,7 +25,7 @@ public record Jumps(List<Span> spans) {
   public record Span(long from, long to) {}
 
   Jumps and(Jumps others) {
-    if (others.spans.isEmpty() || others.equals(this)) {
+    if (others.equals(this)) {
       return this;
     }
     var all = new ArrayList<Span>();
@@ -40,12 +41,38 @@ public record Jumps(List<Span> spans) {
       Span first = all.removeFirst();
       all.set(0, new Span(first.from(), all.getFirst().to()));
     }
-    return new Jumps(List.copyOf(all));
+    return new Jumps(List.copyOf(all), others.lead.since() > lead.since() ? others.lead : lead);
   }
 
-  /** Without those that a restart has undone, by going back to this time. */
+  Jumps with(Span span) {
+    return and(new Jumps(List.of(span), lead));
+  }
+
+  Jumps with(Lead next) {
+    return new Jumps(spans, next);
+  }
+
+  /**
+   * Where the time goes on after a restart of all. To fall back to the wall clocks would make each
+   * open window and timer longer by the jumps that they have since taken back.
+   */
+  long resumedAt(long wall) {
+    long skipped = spans.stream().mapToLong(span -> span.to() - span.from()).sum();
+    long time = wall + Math.min(lead.millis(), skipped);
+    // Clocks that were mended while the cluster was down have left no lead.
+    for (Span span : spans.reversed()) {
+      if (time + WallVotes.TOLERANCE_MILLIS < span.to()) {
+        time += span.to() - span.from();
+      }
+    }
+    return time;
+  }
+
+  /** Without what lies past this time, to which a restart on slow clocks has gone back. */
   Jumps until(long now) {
-    return new Jumps(spans.stream().filter(span -> span.to() <= now).toList());
+    return new Jumps(
+        spans.stream().filter(span -> span.to() <= now).toList(),
+        lead.since() <= now ? lead : Lead.NONE);
   }
 
   /** The time since which so much has passed, leaving out the jumps. */

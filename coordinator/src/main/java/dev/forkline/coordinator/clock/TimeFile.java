@@ -7,6 +7,7 @@ import dev.forkline.coordinator.process.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +24,13 @@ public final class TimeFile implements AutoCloseable {
   private final Path file;
   private final ScheduledExecutorService thread = Threads.pool("time", 1);
   private long dueAt;
-  private Jumps savedJumps = Jumps.NONE;
+  private @Nullable Jumps savedJumps;
 
   public TimeFile(ClusterClock clock, Path file) {
     this.clock = clock;
     this.file = file;
     try {
-      Jumps jumps = Sealed.read(jumpsFile(), Jumps.class);
+      Jumps jumps = Sealed.read(jumpsBeside(file), Jumps.class);
       if (jumps != null) {
         clock.recall(jumps);
       }
@@ -43,23 +44,31 @@ public final class TimeFile implements AutoCloseable {
     thread.scheduleWithFixedDelay(this::saveIfDue, LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
   }
 
-  private Path jumpsFile() {
+  /** Leaves a restored node the jumps of the cluster that it goes on from. */
+  public static void inherit(Path file, Jumps jumps) throws IOException {
+    Sealed.write(jumpsBeside(file), jumps);
+  }
+
+  private static Path jumpsBeside(Path file) {
     return file.resolveSibling(file.getFileName() + "-jumps");
   }
 
   private void saveIfDue() {
-    if (clock.isAgreed() && clock.now() >= dueAt) {
-      dueAt = clock.now() + SAVE_MILLIS;
-      try {
-        Jumps jumps = clock.jumps();
-        if (!jumps.equals(savedJumps)) {
-          Sealed.write(jumpsFile(), jumps);
-          savedJumps = jumps;
-        }
-        Sealed.write(file, clock.now());
-      } catch (IOException e) {
-        LOG.debug("Could not save the time", e); // An older one is still true.
+    if (!clock.isAgreed()) {
+      return;
+    }
+    try {
+      Jumps jumps = clock.jumps();
+      if (jumps != null && !jumps.equals(savedJumps)) {
+        Sealed.write(jumpsBeside(file), jumps);
+        savedJumps = jumps;
       }
+      if (clock.now() >= dueAt) {
+        dueAt = clock.now() + SAVE_MILLIS;
+        Sealed.write(file, clock.now());
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not save the time", e); // An older one is still true.
     }
   }
 

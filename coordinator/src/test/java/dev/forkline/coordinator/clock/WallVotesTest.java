@@ -1,5 +1,6 @@
 package dev.forkline.coordinator.clock;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -154,17 +155,19 @@ class WallVotesTest {
     run(500);
 
     assertAheadBy(0);
-    assertThat(nodes).allMatch(node -> node.clock.jumps().spans().isEmpty());
+    assertThat(nodes).allMatch(node -> node.clock.jumps() == null);
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 1", "0, 0"})
+  @CsvSource({"0, 1", "0, 5", "2, 1"})
   @Timeout(60)
-  void aJumpOutlastsARestartUnlessThatUndoesIt(long hours, int kept, @TempDir Path directory)
-      throws Exception {
-    start(1);
-    setHours(1000);
-    run(100);
+  void aRestartOfAllOnMendedClocksDoesNotGoBackThoughOnlyOneRecallsTheJump(
+      long errorAtTheStop, long hoursDown, @TempDir Path directory) throws Exception {
+    start(3);
+    setHours(2, 2, 2);
+    run(500);
+    setHours(errorAtTheStop, errorAtTheStop, errorAtTheStop);
+    run(500);
     Path file = directory.resolve("time");
     try (var _ = new TimeFile(nodes.getFirst().clock, file)) {
       while (!Files.exists(file)) {
@@ -172,18 +175,35 @@ class WallVotesTest {
       }
     }
 
-    ClusterClock restarted = new Node(hours * HOUR).clock;
-    new TimeFile(restarted, file).close();
-    restarted.align(1);
+    elapsed += hoursDown * HOUR;
+    nodes.replaceAll(_ -> new Node(0));
+    new TimeFile(nodes.getFirst().clock, file).close();
+    run(1_000);
 
-    assertThat(restarted.jumps().spans()).hasSize(kept);
+    assertAheadBy(2 * HOUR);
+    assertThat(nodes).allMatch(node -> node.clock.leadOverWallsMillis() == 2 * HOUR);
+  }
+
+  @Test
+  void wallClocksThatWereSlowLeaveNoLeadForTheNextStart() {
+    start(3);
+    setHours(-2, -2, -2);
+    run(500);
+    Jumps saved = requireNonNull(nodes.getFirst().clock.jumps());
+
+    nodes.replaceAll(_ -> new Node(0));
+    nodes.forEach(node -> node.clock.recall(saved));
+    run(1_000);
+
+    assertAheadBy(0);
+    assertThat(nodes).allMatch(node -> node.clock.leadOverWallsMillis() == 0);
   }
 
   @Test
   void manyJumpsTakeBoundedRoomAndStillAgeNothing() {
     Jumps all =
         LongStream.range(0, 100)
-            .mapToObj(i -> new Jumps(List.of(new Jumps.Span(i * HOUR + 1, (i + 1) * HOUR))))
+            .mapToObj(i -> Jumps.NONE.with(new Jumps.Span(i * HOUR + 1, (i + 1) * HOUR)))
             .reduce(Jumps.NONE, Jumps::and);
 
     assertThat(all.spans()).hasSizeLessThan(50);

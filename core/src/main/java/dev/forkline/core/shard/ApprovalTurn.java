@@ -33,13 +33,14 @@ final class ApprovalTurn implements Turn {
     if (!step.equals(phase.step()) || entry.context().now() >= endsAt) {
       return false;
     }
+    long timeOfDay = entry.context().now() - entry.context().node.clockLeadMillis().getAsLong();
     Json output =
         Json.of(
             JsonNodeFactory.instance
                 .objectNode()
                 .put("approved", approved)
                 .put("by", by)
-                .put("at", Instant.ofEpochMilli(entry.context().now()).toString())
+                .put("at", Instant.ofEpochMilli(timeOfDay).toString())
                 .put("comment", comment));
     decided =
         approved

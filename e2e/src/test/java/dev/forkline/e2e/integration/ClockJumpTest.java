@@ -46,6 +46,8 @@ class ClockJumpTest {
           output: ${{ workflow.started_at }}
           ---
           {kind: runbook, name: nap, steps: [{id: nap, wait: 1h}]}
+          ---
+          {kind: runbook, name: doze, steps: [{id: doze, wait: 10s}]}
           """
               .formatted(pager.url()));
       site.apply("default");
@@ -63,6 +65,16 @@ class ClockJumpTest {
 
       assertStartsAt(site.run("back", "wake", "{}"), Instant.now());
       assertThat(pager.calls).as("a window's length is as before").hasSize(2);
+
+      site.workflows.submit("doze", "doze", Site.json("{}"));
+      site.forkline("down").exits(0);
+      site.forkline("up").exits(0);
+      machine.until("a short wait is over", () -> site.workflows.await("doze").has("ended_at"));
+      assertStartsAt(site.run("restarted", "wake", "{}"), Instant.now());
+      assertThat(site.forkline("list", "--json").exits(0).json().findValuesAsText("started_at"))
+          .filteredOn(time -> Instant.parse(time).isAfter(Instant.now().plus(CLOSE)))
+          .as("only the one that began while the clocks were wrong")
+          .hasSize(1);
     }
   }
 
