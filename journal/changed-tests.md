@@ -127,6 +127,8 @@ A model that wrote none of them judged these by reading, and ran no test. The si
 | `FiringsTest`, deliveries after a resolved notice (F37); the cases `repeat-pages-at-the-end` and `late-repeat-swallows-relapse`; R125 | A known start time is a repeat, with 200, for ever. | 503, with no workflow, for a minute. Then it pages. The cases take a 503 for a broken probe, and must give it up as Alertmanager does. |
 | `ReroutedFiringTest`, an earlier firing that was refused | It runs under an id of its own, beside the later one. | The later one's workflow covers it. It still never takes that one's place while that is being delivered. |
 | `ReroutedFiringTest`, a mended route and an earlier start time | Only a delivery that is seen to fire still runs the mended runbook. | Any delivery of the span does, once, since the firing has paged nobody. |
+| `ClusterClockTest`, all suspended together (F415) | Marked as a known bug | `WallVotesTest` demands it, for one to five nodes. |
+| `error-triage`'s tests and `OnCallTest` | NaN, or no series, wakes nobody. | Each pages. |
 | `WebhookTest`, a delivery's age | The API tells the shard 305 s. | Removed with the estimate. |
 | `StoppedApplyTest`, three stories of `RareAnswersTest`, `UnusedArgumentTest`, `ClientCommandsTest`'s refused `apply` | They tested the undo of a stopped `apply`, and `allow_unused_args`. Both are gone. | Overturned by the atomic `apply`. `ApplyTest` demands that a refusal defines nothing, and `ApplyDuringUpgradeTest` that no tool changes singly with its caller. |
 
