@@ -6,17 +6,18 @@ import { clip, count } from "./format.js";
 import { filterForm, listQuery } from "./list-filters.js";
 import { keepCurrent } from "./live.js";
 import { sectionLink, workflowLink } from "./place.js";
+import { snagFinder } from "./snags.js";
 import { needsPerson, statusBadge, took } from "./status.js";
-import { card, empty, heading, link, note, table, when } from "./widgets.js";
+import { badge, card, empty, heading, link, note, table, when } from "./widgets.js";
 
 /** @param {Visit} visit */
 export function listPage(visit) {
   const results = h("div", "stack");
+  const withSnags = snagFinder(visit);
   const notice = keepCurrent(visit.signal, async (signal) => {
-    update(
-      results,
-      groups(visit, await get(`${path(visit.namespace, "workflows")}?${listQuery(visit.query)}`, signal)),
-    );
+    /** @type {WorkflowPage} */
+    const page = await get(`${path(visit.namespace, "workflows")}?${listQuery(visit.query)}`, signal);
+    update(results, groups(visit, { ...page, workflows: withSnags(page.workflows) }));
   });
   return [heading("Workflows"), filterForm(visit), notice, results];
 }
@@ -66,7 +67,7 @@ function urgentCard(namespace, workflows, more) {
 function restCard(namespace, workflows, title) {
   const rows = table(workflows, ({ id }) => id, [
     ["Workflow", ({ id }) => link(workflowLink(namespace, id), id), "name"],
-    ["Status", statusBadge, "status"],
+    ["Status", statusOrSnag, "status"],
     ["Runbook", ({ runbook }) => runbook, "runbook"],
     ["Committed steps", ({ committed_steps }) => count(committed_steps), "number"],
     ["Took", took, "number"],
@@ -75,6 +76,12 @@ function restCard(namespace, workflows, title) {
   const section = card(title, rows);
   section.dataset.key = "rest";
   return section;
+}
+
+/** @param {ListedWorkflow} workflow */
+function statusOrSnag(workflow) {
+  const { snag } = workflow;
+  return snag ? [badge(snag.tone, snag.title), snag.reason && note(snag.reason)] : statusBadge(workflow);
 }
 
 /** @param {Summary} workflow */

@@ -67,8 +67,15 @@ interface Summary {
   waiting?: Waiting;
   in_doubt?: Doubt;
 }
+interface Snag {
+  tone: Tone;
+  title: string;
+  reason?: string;
+}
 interface ListedWorkflow extends Summary {
   committed_steps: number;
+  /** Added by the console. */
+  snag?: Snag;
 }
 interface WorkflowPage {
   workflows: ListedWorkflow[];

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -233,12 +234,26 @@ class TruthTest extends Stage {
   }
 
   @Test
+  void theListSaysThatAWorkflowIsBeingTriedAgainUntilItIsNot() throws Exception {
+    var mended = new AtomicBoolean();
+    tool("logs", "read", _ -> mended.get() ? OK : new Reply(503, "{}"));
+    runbook("look", "{'id': 'look', 'tool': 'logs'}");
+    workflows.submit("w", "look", json("{}"));
+
+    sees("Being tried again", "HTTP 503");
+    browser.shoot("retried");
+    mended.set(true);
+    seesExactly("td.status", "Completed");
+  }
+
+  @Test
   void aWorkflowWithNoWorkerSaysSo() throws Exception {
     tool("logs", "read", _ -> OK);
     runbook("look", "{'id': 'look', 'tool': 'logs'}");
     cluster.workers().getFirst().kill();
     try {
       workflows.submit("w", "look", json("{}"));
+      seesExactly("td.status", "No worker");
       visit("workflows/w");
 
       sees("Step “look” has no worker");
