@@ -1379,7 +1379,7 @@ components:
               write: {type: integer, description: Its place among the calls of its step.}
               resolved: {$ref: "#/components/schemas/Step/properties/resolved"}
         undelivered_notices:
-          description: The notices that are not known to have reached their tools. Only one that is `sending` is tried again.
+          description: The notices that have met trouble, and are not known to have reached their tools. Only one that is `sending` is tried again.
           type: array
           items:
             type: object

@@ -13,6 +13,9 @@ import { timelineCard } from "./timeline.js";
 import { card, factList, heading, link } from "./widgets.js";
 import { cancelButton } from "./workflow-actions.js";
 
+/** About two minutes, in which the first attempt at its notice ends. */
+const LOOKS_AFTER_A_FAILURE = 60;
+
 /** @param {Visit} visit @param {string} id */
 export function workflowPage(visit, id) {
   const url = path(visit.namespace, "workflows", id);
@@ -24,6 +27,8 @@ export function workflowPage(visit, id) {
   const body = h("div", { className: "columns", hidden: true }, card("Committed steps", steps), values);
   /** How many steps the timeline was drawn for. */
   let timed = -1;
+  /** How often in a row it has looked at an ended workflow, and found nothing open. */
+  let quietLooks = 0;
   /** @type {Workflow | undefined} */
   let state;
   /** The committed steps, each with the number of late resolutions that its entry shows. @type {{step: Step, late: number}[]} */
@@ -70,11 +75,10 @@ export function workflowPage(visit, id) {
 
   /** The stream is over, but a doubt or a notice can outlast its workflow. @param {AbortSignal} signal */
   async function followTheRest(signal) {
-    // What has just been settled is stored a moment later, so it looks once more.
-    const wasSettled = isSettled(state);
     show(await get(`${url}?from=${drawn.length}`, signal).then((rest) => ({ ...rest, steps: state?.steps })));
     advise();
-    return wasSettled && isSettled(state) ? "ended" : undefined;
+    quietLooks = isSettled(state) ? quietLooks + 1 : 0;
+    return quietLooks >= (state?.status === "failed" ? LOOKS_AFTER_A_FAILURE : 2) ? "ended" : undefined;
   }
 
   const notice = keepCurrent(visit.signal, async (signal, reached) => {

@@ -54,6 +54,37 @@ class ResolvedOutputTest {
     assertThat(team.run("sharer", "counts").get("output").asBoolean()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", on_doubt: continue"})
+  void aSharerThatWaitsIsJudgedWithItsOwnValues(String sender) {
+    define("sends", "steps: [%s]".formatted(SHARED.formatted(sender)));
+    define(
+        "counts", "steps: [%s]".formatted(SHARED.formatted("")) + COUNTS.replace("1", "input.min"));
+    team.run("sender", "sends");
+    team.put("/workflows/sharer", "{'runbook': 'counts', 'input': {'min': 1}}").expect(201);
+    assertThat(status("sharer")).isEqualTo("in_doubt");
+
+    assertThat(resolve("sender", TEXT).detail(400)).contains("sharer", "input.min");
+
+    resolve("sender", NUMBER).expect(200);
+  }
+
+  @Test
+  void aLaterStepsToolMustBeAbleToMakeItsRequest() {
+    team.put(
+            "/tools/close",
+            "{'effect': 'write', 'url': 'http://127.0.0.1/never-called', 'path': '/${{ args.of.count }}'}")
+        .expect(201);
+    define(
+        "own",
+        "steps: [{id: wake, tool: flaky}, {id: ask, approval: {message: Go}}, {id: close, tool: close, args: {of: \"${{ steps.wake }}\"}}]");
+    team.run("w", "own");
+
+    assertThat(resolve("w", ", 'output': {}").detail(400)).contains("close", "args.of");
+
+    resolve("w", NUMBER).expect(200);
+  }
+
   @Test
   void theSenderIsAReaderOfWhatIsSaidThroughASharer() {
     define("counts", "steps: [%s]".formatted(SHARED.formatted("")) + COUNTS);

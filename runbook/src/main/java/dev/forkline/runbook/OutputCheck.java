@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutputCheck {
   private final Step step;
   private final Scope scope;
+  private final Callee callee;
 
   /** Null if no workflow is known, so that {@code scope} holds no real value. */
   private final @Nullable Place place;
@@ -30,20 +31,28 @@ public final class OutputCheck {
    */
   public record Place(int row, List<Roster.Row> earlier) {}
 
-  private OutputCheck(Step step, Scope scope, @Nullable Place place) {
+  /** The tools that later steps call. */
+  public interface Callee {
+    /** Why no request can be made of these arguments, or null if one can, or nobody knows. */
+    @Nullable String objection(Step step, Json args);
+  }
+
+  private OutputCheck(Step step, Scope scope, @Nullable Place place, Callee callee) {
+    this.callee = callee;
     this.step = step;
     this.scope = scope;
     this.place = place;
   }
 
   /** For one workflow, whose scope has the steps before this one. */
-  public static OutputCheck of(Step step, Scope scope, Place place) {
-    return new OutputCheck(step, scope, place);
+  public static OutputCheck of(Step step, Scope scope, Place place, Callee callee) {
+    return new OutputCheck(step, scope, place, callee);
   }
 
   /** For whichever workflow of the runbook may come to read it. */
-  public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step) {
-    return new OutputCheck(step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null);
+  public static OutputCheck ofAnyWorkflow(Runbook runbook, Step step, Callee callee) {
+    return new OutputCheck(
+        step, Scope.start(runbook, "", 0, Json.NULL).in(Dialect.REVISED), null, callee);
   }
 
   /** Why it will not do, as words that follow "The output", or null if it will. */
@@ -57,7 +66,8 @@ public final class OutputCheck {
     String failure =
         whole == null
             ? null
-            : new Rehearsal(step, row, scope.with(step.index(), step.view(whole)), place != null)
+            : new Rehearsal(
+                    step, row, scope.with(step.index(), step.view(whole)), place != null, callee)
                 .firstFailure();
     return failure == null ? lack : "would fail " + failure;
   }

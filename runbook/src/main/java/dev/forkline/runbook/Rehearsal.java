@@ -12,6 +12,7 @@ import dev.forkline.runbook.expression.Questions;
 import dev.forkline.runbook.expression.Template;
 import dev.forkline.runbook.expression.Variable;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class Rehearsal {
   private final Step tried;
   private final @Nullable Integer row;
   private final boolean knowsInput;
+  private final OutputCheck.Callee callee;
   private final Runbook runbook;
   private Scope scope;
   private @Nullable String failure;
@@ -33,7 +35,13 @@ final class Rehearsal {
    * @param row the one place in the step's list that is on trial, or null for any
    * @param scope with the output on trial
    */
-  Rehearsal(Step tried, @Nullable Integer row, Scope scope, boolean knowsInput) {
+  Rehearsal(
+      Step tried,
+      @Nullable Integer row,
+      Scope scope,
+      boolean knowsInput,
+      OutputCheck.Callee callee) {
+    this.callee = callee;
     this.tried = tried;
     this.row = row;
     this.scope = scope;
@@ -75,7 +83,7 @@ final class Rehearsal {
       case Action.Finish finish -> fields.fill(finish.output());
       case Action.Fail fail -> fields.fill(fail.reason());
     }
-    fields.demand(step.action());
+    fields.demand(step);
     if (step.poll() != null) {
       site.fill(new Template.Value(step.poll().until()));
     }
@@ -144,14 +152,22 @@ final class Rehearsal {
       }
     }
 
-    /** Once all its fields have values, they must also be of the right kinds and sizes. */
-    void demand(Action action) {
-      if (allSucceeded && anyReadOutput) {
-        try {
-          var _ = action.demand(new ScopeBindings(scope, runbook.outline(), values.position()));
-        } catch (ExpressionException e) {
-          fail(e);
+    /** Once all its fields have values, they must also fit their places, and its tool. */
+    void demand(Step step) {
+      if (!allSucceeded || !anyReadOutput) {
+        return;
+      }
+      try {
+        var fresh = new ScopeBindings(scope, runbook.outline(), step.index());
+        if (step.action().demand(fresh) instanceof Demand.Calls calls) {
+          calls.items().stream()
+              .map(call -> callee.objection(step, call.args()))
+              .filter(Objects::nonNull)
+              .findFirst()
+              .ifPresent(this::fail);
         }
+      } catch (ExpressionException e) {
+        fail(e.getMessage());
       }
     }
 
@@ -172,14 +188,14 @@ final class Rehearsal {
               .flatMap(it -> Questions.in(it).stream())
               .forEach(part -> attempt(List.of(), part::evaluate));
         } else if (readOutput && !budget().isSpent()) {
-          fail(e);
+          fail(e.getMessage());
         }
         return null;
       }
     }
 
-    private void fail(ExpressionException cause) {
-      failure = failure != null ? failure : name + ": " + cause.getMessage();
+    private void fail(String cause) {
+      failure = failure != null ? failure : name + ": " + cause;
     }
 
     @Override

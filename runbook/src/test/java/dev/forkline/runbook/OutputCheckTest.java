@@ -124,7 +124,7 @@ class OutputCheckTest {
   void forAnyWorkflowTheInputIsUnknown() {
     Runbook runbook =
         runbook("steps: [%s]\noutput: ${{ [input.n, steps.w.n > 1] }}".formatted(WRITE));
-    var check = OutputCheck.ofAnyWorkflow(runbook, runbook.steps().getFirst());
+    var check = OutputCheck.ofAnyWorkflow(runbook, runbook.steps().getFirst(), (_, _) -> null);
 
     assertThat(check.flawOf(Json.parse("{\"n\": \"x\"}"))).startsWith("would fail");
     assertThat(check.flawOf(Json.parse("{\"n\": 2}"))).isNull();
@@ -133,7 +133,8 @@ class OutputCheckTest {
   private static @Nullable String flaw(String text, String output) {
     Runbook runbook = runbook(text);
     Scope scope = Scope.start(runbook, "a", 0, Json.parse("{\"n\": 1}")).in(Dialect.REVISED);
-    return OutputCheck.of(runbook.steps().getFirst(), scope, new OutputCheck.Place(0, List.of()))
+    return OutputCheck.of(
+            runbook.steps().getFirst(), scope, new OutputCheck.Place(0, List.of()), (_, _) -> null)
         .flawOf(Json.parse(output));
   }
 

@@ -24,7 +24,7 @@ final class BulkPreview {
   private static final int MOST = ApiLimits.MAX_PAGE_ITEMS;
 
   /** About a full page from each of 24 shards. */
-  private static final long SCAN_BYTES = 8 << 20;
+  static final long SCAN_BYTES = 8 << 20;
 
   private BulkPreview() {}
 

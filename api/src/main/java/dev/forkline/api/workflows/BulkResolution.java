@@ -1,21 +1,19 @@
 package dev.forkline.api.workflows;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.ProblemException;
+import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Phase;
 import dev.forkline.core.state.Status;
 import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.core.state.WriteId;
-import dev.forkline.runbook.OutputCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +30,13 @@ final class BulkResolution {
    * One item of the list.
    *
    * @param write null unless its workflow shows the very doubt that the item names
-   * @param lack what its workflow misses in the output
-   * @param failure set if its workflow could not be read
+   * @param failure set if its workflow could not be read, or the output will not do
    */
   private record Entry(
       int place,
       Request.Resolve request,
       @Nullable WriteId write,
       int committed,
-      @Nullable String lack,
       @Nullable ProblemException failure) {
     boolean sharesAWrite() {
       return write != null && !write.workflow().equals(request.key());
@@ -48,14 +44,11 @@ final class BulkResolution {
   }
 
   private final Exchange exchange;
-  private final @Nullable JsonNode checkedOutput;
+  private final @Nullable OutputTrial trial;
 
   BulkResolution(Exchange exchange, Settlement settlement) {
     this.exchange = exchange;
-    checkedOutput = settlement.checkedOutput();
-    if (checkedOutput != null) {
-      exchange.hold(checkedOutput);
-    }
+    trial = OutputTrial.of(settlement, exchange);
   }
 
   /** An answer for each request, in their order. */
@@ -107,33 +100,41 @@ final class BulkResolution {
   }
 
   private Entry look(int place, Request.Resolve request) {
-    Reply reply;
     try {
-      reply = Bulk.look(exchange, request.key());
-    } catch (CompletionException failure) {
+      Reply reply = Bulk.look(exchange, request.key());
+      if (!(reply instanceof Reply.Found found
+          && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt)
+          && DoubtView.isNamed(found, request))) {
+        // A state shows one doubt at most, and a step that has carried on may have another.
+        return new Entry(place, request, null, 0, tryOutput(request, reply));
+      }
+      // The sender's trial covers all who wait for its write, if their leaders can be asked.
+      boolean covered =
+          !doubt.write().workflow().equals(request.key())
+              && exchange.coordinator().catalog().format() >= Formats.FOURTH;
+      ProblemException misfit = covered ? null : tryOutput(request, reply);
+      return new Entry(place, request, doubt.write(), found.progress().committed(), misfit);
+    } catch (CompletionException | ProblemException failure) {
       ProblemException problem = ProblemException.behind(failure);
       if (problem == null) {
         throw failure;
       }
-      return new Entry(place, request, null, 0, null, problem);
+      return new Entry(place, request, null, 0, problem);
     }
-    if (!(reply instanceof Reply.Found found
-        && DoubtView.shownBy(found) instanceof Phase.Doubting(_, var doubt)
-        && DoubtView.isNamed(found, request))) {
-      return new Entry(place, request, null, 0, null, null);
-    }
-    String lack =
-        checkedOutput == null
-            ? null
-            : NeededOutput.lackOf(checkedOutput, found, exchange.coordinator().catalog());
-    return new Entry(place, request, doubt.write(), found.progress().committed(), lack, null);
+  }
+
+  private @Nullable ProblemException tryOutput(Request.Resolve request, Reply state) {
+    String refusal = trial == null ? null : trial.refusal(request, state);
+    return refusal == null ? null : ProblemException.invalid(refusal);
   }
 
   /** The sender's answer, or else a refusal that holds for the whole group. */
   private BulkItem settleWrite(List<Entry> group) {
     Entry first = group.getFirst();
-    if (first.failure() != null) {
-      return BulkItem.refused(first.request().key(), first.failure());
+    for (Entry entry : group) {
+      if (entry.failure() != null) {
+        return BulkItem.refused(entry.request().key(), entry.failure());
+      }
     }
     WorkflowKey sender = first.write() == null ? first.request().key() : first.write().workflow();
     Entry own =
@@ -144,10 +145,7 @@ final class BulkResolution {
           "Its write is that of %s, which is not in this list. Add that workflow, or resolve this one by itself."
               .formatted(sender.id()));
     }
-    String lack = group.stream().map(Entry::lack).filter(Objects::nonNull).findFirst().orElse(null);
-    return lack == null
-        ? Bulk.send(exchange, own.request())
-        : refusal(sender, OutputCheck.refusal(lack));
+    return Bulk.send(exchange, own.request());
   }
 
   private BulkItem answer(Entry entry, BulkItem word) {

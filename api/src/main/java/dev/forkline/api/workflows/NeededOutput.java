@@ -28,10 +28,7 @@ final class NeededOutput {
     return DoubtView.shownBy(found) instanceof Phase.Doubting;
   }
 
-  /**
-   * Why an output lacks what the state says is read, or null. A leader of the third format takes
-   * any output, and none knows a sharer's own version of its runbook once that is no longer kept.
-   */
+  /** Why an output lacks what the state says is read, or null. */
   static @Nullable String lackOf(JsonNode output, Reply.Found found, LocalCatalog catalog) {
     NextStep next = found.remarks().next();
     Stream<String> own = next == null ? Stream.empty() : next.neededOutput().stream();
@@ -51,13 +48,8 @@ final class NeededOutput {
       return List.of();
     }
     NextStep next = found.remarks().next();
-    String namespace = found.submission().key().namespace();
     List<String> own = next == null ? List.of() : next.neededOutput();
-    return keysOf(found, step, catalog).entrySet().stream()
-        .flatMap(
-            keys ->
-                KeyedStep.in(catalog.callers(namespace, keys.getKey()).stream())
-                    .filter(other -> other.mayShare(keys.getKey(), keys.getValue())))
+    return sharers(found, step, catalog)
         .flatMap(other -> other.step().neededOutput(null).stream())
         .filter(pointer -> !own.contains(pointer))
         .distinct()
@@ -65,11 +57,25 @@ final class NeededOutput {
         .toList();
   }
 
+  /** Whether any step that may share this one's key reads anything of the output. */
+  static boolean isReadBySharers(Reply.Found found, String step, LocalCatalog catalog) {
+    return sharers(found, step, catalog).anyMatch(other -> other.step().usage() != null);
+  }
+
+  private static Stream<KeyedStep> sharers(Reply.Found found, String step, LocalCatalog catalog) {
+    String namespace = found.submission().key().namespace();
+    return keysOf(found, step, catalog).entrySet().stream()
+        .flatMap(
+            keys ->
+                KeyedStep.in(catalog.callers(namespace, keys.getKey()).stream())
+                    .filter(other -> other.mayShare(keys.getKey(), keys.getValue())));
+  }
+
   /** What the step's key may be, by its tool. */
   private static Map<String, List<KeyShape>> keysOf(
       Reply.Found found, String step, LocalCatalog catalog) {
     NextStep next = found.remarks().next();
-    if (next != null && next.write() != null) {
+    if (next != null && next.id().equals(step) && next.write() != null) {
       String key = next.write().sharedKey();
       return key == null ? Map.of() : Map.of(next.tool(), List.of(KeyShape.ofKey(key)));
     }

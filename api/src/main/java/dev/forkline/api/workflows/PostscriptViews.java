@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class PostscriptViews {
   private PostscriptViews() {}
 
-  record UndeliveredNotice(@Nullable String tool, Postscript.Fate status, @Nullable String error) {}
+  record UndeliveredNotice(@Nullable String tool, Postscript.Fate status, String error) {}
 
   /**
    * @param write its place among the calls of its step
@@ -22,9 +22,7 @@ final class PostscriptViews {
     return each(
         found,
         Postscript.Undelivered.class,
-        it ->
-            new UndeliveredNotice(
-                it.tool(), it.status(), it.error().isEmpty() ? null : it.error()));
+        it -> new UndeliveredNotice(it.tool(), it.status(), it.error()));
   }
 
   static @Nullable List<LateResolution> resolutions(Reply.Found found) {

@@ -18,7 +18,7 @@ public final class Replies {
               "This workflow has ended, and its history has been dropped. Its id is still taken.",
               Map.of("workflow_status", status));
       case Reply.Refused refused -> throw problem(refused);
-      case Reply.Elsewhere _, Reply.Heard _, Reply.Prepared _, Reply.Looked _ ->
+      case Reply.Elsewhere _, Reply.Heard _, Reply.Prepared _, Reply.Looked _, Reply.Usable _ ->
           throw new IllegalStateException("the coordinator follows these itself");
     };
   }

@@ -1,6 +1,5 @@
 package dev.forkline.api.workflows;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.core.protocol.Request;
@@ -40,11 +39,6 @@ record Settlement(@Nullable Json output, boolean force, boolean sendRest) {
         yield new Settlement(null, force, sendRest);
       }
     };
-  }
-
-  /** Null unless it must be one that its readers can use. */
-  @Nullable JsonNode checkedOutput() {
-    return output == null || force ? null : output.tree();
   }
 
   /** The request for the attempt that {@code doubt} names. */

@@ -2,7 +2,6 @@ package dev.forkline.api.workflows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.api.http.Answer;
 import dev.forkline.api.http.ApiLimits;
 import dev.forkline.api.http.Exchange;
@@ -20,7 +19,6 @@ import dev.forkline.core.state.WorkflowKey;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Limits;
 import dev.forkline.runbook.Names;
-import dev.forkline.runbook.OutputCheck;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -134,28 +132,23 @@ public final class Workflows {
             .only("step", "attempt", "outcome", "output", "force", "send_rest");
     Settlement settlement = Settlement.read(body);
     Request.Resolve word = settlement.of(key(exchange), body, exchange);
-    if (exchange.coordinator().format() >= Formats.FOURTH) {
+    OutputTrial trial = OutputTrial.of(settlement, exchange);
+    if (trial == null) {
       return ask(exchange, word);
     }
     return exchange
         .coordinator()
         .ask(Bulk.withoutSteps(word.key()))
-        .thenAcceptAsync(
-            state -> checkForOlderLeader(settlement, word, state, exchange),
-            Thread::startVirtualThread)
-        .thenCompose(_ -> ask(exchange, word));
-  }
-
-  private static void checkForOlderLeader(
-      Settlement settlement, Request.Resolve word, Reply state, Exchange exchange) {
-    JsonNode output = settlement.checkedOutput();
-    if (output != null && state instanceof Reply.Found found && DoubtView.isNamed(found, word)) {
-      exchange.hold(output);
-      String lack = NeededOutput.lackOf(output, found, exchange.coordinator().catalog());
-      if (lack != null) {
-        throw ProblemException.invalid(OutputCheck.refusal(lack));
-      }
-    }
+        .thenComposeAsync(
+            state -> {
+              String refusal = trial.refusal(word, state);
+              if (refusal != null) {
+                throw ProblemException.invalid(refusal);
+              }
+              exchange.readmit();
+              return ask(exchange, word);
+            },
+            Thread::startVirtualThread);
   }
 
   public static CompletableFuture<Answer> decide(Exchange exchange, boolean approved) {

@@ -68,6 +68,10 @@ public sealed interface Reply {
   @Since(Formats.SECOND)
   record Looked(Json output) implements Reply {}
 
+  /** The answer to a {@link Request.TryOutput} that has found no flaw. */
+  @Since(Formats.FOURTH)
+  record Usable() implements Reply {}
+
   /** The request changed nothing. */
   record Refused(Cause cause, String message) implements Reply {}
 

@@ -181,6 +181,10 @@ public sealed interface Request {
     }
   }
 
+  /** Asks a workflow that waits for another's write whether it could use this output of that. */
+  @Since(Formats.FOURTH)
+  record TryOutput(WorkflowKey key, WriteId write, Json output) implements Request {}
+
   /**
    * Tells a sharer that a word is going straight to its key's holder, and that a {@link SendRest}
    * follows if that accepts it.

@@ -30,6 +30,9 @@ final class OutputReaders {
   /** What compiling one byte of a runbook may cost of a {@link Ration}. */
   private static final long COMPILING = 16;
 
+  /** Which definitions a workflow calls depends on when it began. */
+  private static final OutputCheck.Callee UNKNOWN_TOOLS = (_, _) -> null;
+
   private final Function<Json, Optional<String>> judge;
 
   private OutputReaders(Function<Json, Optional<String>> judge) {
@@ -68,7 +71,8 @@ final class OutputReaders {
         output -> {
           Runbook runbook = Runbook.of(program.runbook());
           return Optional.ofNullable(
-              OutputCheck.ofAnyWorkflow(runbook, runbook.steps().get(index)).flawOf(output));
+              OutputCheck.ofAnyWorkflow(runbook, runbook.steps().get(index), UNKNOWN_TOOLS)
+                  .flawOf(output));
         });
   }
 
@@ -113,7 +117,8 @@ final class OutputReaders {
   }
 
   private static @Nullable String flawFor(KeyedStep sharer, Json output) {
-    String flaw = OutputCheck.ofAnyWorkflow(sharer.runbook(), sharer.step()).flawOf(output);
+    String flaw =
+        OutputCheck.ofAnyWorkflow(sharer.runbook(), sharer.step(), UNKNOWN_TOOLS).flawOf(output);
     return flaw == null
         ? null
         : "%s (in runbook \"%s\", which may share its key)"

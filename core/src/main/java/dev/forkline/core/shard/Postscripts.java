@@ -22,22 +22,26 @@ final class Postscripts {
     }
   }
 
-  /** Null unless it is a notice that is still wanted, and is not known to have been applied. */
+  /** Null unless it is a notice that has met trouble, and is not known to have been applied. */
   static Postscript.@Nullable Undelivered ofNotice(Delivery write) {
     if (!write.order().id().isNotice()) {
       return null;
     }
     String tool = Tool.of(write.order().tool()).name();
     return switch (write.state().stage()) {
-      case Write.Stage.Due(_, String reason) ->
-          new Postscript.Undelivered(
-              tool, Postscript.Fate.SENDING, write.isHeld() ? "it is held" : reason);
-      case Write.Stage.Released _ -> new Postscript.Undelivered(tool, Postscript.Fate.SENDING, "");
+      case Write.Stage.Due _ when write.isHeld() -> sending(tool, "it is held");
+      case Write.Stage.Due(_, String reason) -> reason.isEmpty() ? null : sending(tool, reason);
+      case Write.Stage.Released _ ->
+          write.state().attempts() == 1 ? null : sending(tool, "it is being tried again");
       case Write.Stage.InDoubt(String reason) ->
           new Postscript.Undelivered(tool, Postscript.Fate.IN_DOUBT, reason);
       case Write.Stage.Failed(String error) ->
           new Postscript.Undelivered(tool, Postscript.Fate.FAILED, error);
       case Write.Stage.Applied _, Write.Stage.Withdrawn _ -> null;
     };
+  }
+
+  private static Postscript.Undelivered sending(String tool, String why) {
+    return new Postscript.Undelivered(tool, Postscript.Fate.SENDING, why);
   }
 }

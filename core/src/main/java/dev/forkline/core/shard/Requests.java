@@ -57,7 +57,9 @@ final class Requests {
       Lookup.start(services, look, reply -> context.emit(new Effect.Answer(id, reply)));
       return;
     }
-    if (request instanceof Request.Resolve || request instanceof Request.ResolveShared) {
+    if (request instanceof Request.Resolve
+        || request instanceof Request.ResolveShared
+        || request instanceof Request.TryOutput) {
       new Resolving(services, runs, request, other -> answer(id, key, other, false)).judge();
       return;
     }
@@ -91,7 +93,12 @@ final class Requests {
       case Request.Prepare prepare -> preparations.on(prepare, progress != null);
       case Request.ClaimPreparation claim -> preparations.on(claim);
       case Request _ when progress == null -> Watchers.notFound(request.key());
-      case Request.Get _, Request.Look _, Request.Resolve _, Request.ResolveShared _ -> null;
+      case Request.Get _,
+          Request.Look _,
+          Request.Resolve _,
+          Request.ResolveShared _,
+          Request.TryOutput _ ->
+          null;
       case Request.Cancel cancel -> {
         if (run != null) {
           run.stop(cancel.by());

@@ -57,9 +57,12 @@ final class Resolving {
     runs.caughtUp(request.key());
     Progress progress = runs.progress(request.key());
     Reply reply =
-        request instanceof Request.ResolveShared(var write, var word)
-            ? settle(writes.get(write), word)
-            : resolve((Request.Resolve) request, progress);
+        switch (request) {
+          case Request.Resolve word -> resolve(word, progress);
+          case Request.ResolveShared(var write, var word) -> settle(writes.get(write), word);
+          case Request.TryOutput trial -> tryOutput(trial, progress);
+          default -> throw new IllegalArgumentException("no word on a doubt");
+        };
     if (!CHECKING.equals(reply)) {
       // A doubt can outlive its workflow's id, and then no state is left to answer with.
       answer.accept(reply == null && progress == null ? new Reply.Expired(Status.IN_DOUBT) : reply);
@@ -88,6 +91,16 @@ final class Resolving {
       requireNonNull(runs.logbook(key)).clear();
     }
     return refusal;
+  }
+
+  /** It changes nothing. */
+  private Reply tryOutput(Request.TryOutput trial, @Nullable Progress progress) {
+    Doubt doubt = progress == null ? null : progress.doubt();
+    Reply refusal =
+        doubt != null && doubt.write().equals(trial.write())
+            ? checkOutput(trial.output(), () -> OutputReaders.waiting(context, runs, trial.key()))
+            : null;
+    return refusal != null ? refusal : new Reply.Usable();
   }
 
   /** To the workflow that holds the key for which this one waits. */
@@ -183,23 +196,28 @@ final class Resolving {
 
   /** Null if the word may stand. */
   private @Nullable Reply checkOutput(Request.Resolve word, Supplier<OutputReaders> readers) {
-    Json output = word.output();
-    if (output == null || word.force()) {
-      return null;
-    }
-    Finding finding =
-        context
-            .node
-            .suspects()
-            .<Optional<Finding>>surviving(
-                request.key(),
-                () -> Optional.ofNullable(find(readers.get(), output)),
-                cause -> Optional.of(new Finding("cannot be checked (" + cause + ")")))
-            .orElse(null);
-    if (finding == null) {
-      return CHECKING;
-    }
-    return finding.flaw() == null ? null : Vetting.invalid(OutputCheck.refusal(finding.flaw()));
+    return word.output() == null || word.force() ? null : checkOutput(word.output(), readers);
+  }
+
+  private @Nullable Reply checkOutput(Json output, Supplier<OutputReaders> readers) {
+    return context
+        .node
+        .suspects()
+        .surviving(
+            request.key(),
+            () -> refusalFor(find(readers.get(), output)),
+            cause ->
+                Optional.of(
+                    conflict(
+                        "A bug (%s) keeps the output from being checked. Resolve with force."
+                            .formatted(cause))))
+        .orElse(null);
+  }
+
+  private static Optional<Reply> refusalFor(@Nullable Finding finding) {
+    return finding == null
+        ? Optional.of(CHECKING)
+        : Optional.ofNullable(finding.flaw()).map(OutputCheck::refusal).map(Vetting::invalid);
   }
 
   private @Nullable Finding find(OutputReaders readers, Json output) {

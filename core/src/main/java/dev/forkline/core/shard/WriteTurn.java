@@ -1,6 +1,7 @@
 package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import dev.forkline.core.protocol.KeyMessage;
 import dev.forkline.core.protocol.NextStep;
@@ -142,7 +143,13 @@ final class WriteTurn implements Turn {
   OutputCheck outputCheck() {
     List<Roster.Row> earlier =
         run.prefix().stored().load(done()).stream().map(WriteTurn::row).toList();
-    return OutputCheck.of(step, run.prefix().scope(), new OutputCheck.Place(row(), earlier));
+    Prefix prefix = run.prefix();
+    var tools = prefix.runbook().tools().stream().collect(toMap(name -> name, prefix::tool));
+    return OutputCheck.of(
+        step,
+        prefix.scope(),
+        new OutputCheck.Place(row(), earlier),
+        new TrialRequests(tools, prefix.dialect()));
   }
 
   NextStep.@Nullable Sending sending() {

@@ -80,6 +80,13 @@ record AnswerRules(History history, long retention) {
             .isPresent();
   }
 
+  /** A notice, or a word on a doubt that a step has carried on past, can come after the end. */
+  private static JsonNode withoutPostscripts(Exchange state) {
+    return state.body() instanceof ObjectNode body
+        ? body.deepCopy().without(List.of("undelivered_notices", "resolved_later"))
+        : state.body();
+  }
+
   private void checkState(Exchange state, JsonNode steps) {
     int size = state.steps().size();
     boolean same =
@@ -113,7 +120,7 @@ record AnswerRules(History history, long retention) {
         if (earlier.showsEnd()) {
           history.check(
               Rule.ENTRIES_NEVER_CHANGE,
-              state.body().equals(earlier.body()),
+              withoutPostscripts(state).equals(withoutPostscripts(earlier)),
               "had ended as",
               earlier.workflowStatus(),
               "before",

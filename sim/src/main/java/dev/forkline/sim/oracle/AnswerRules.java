@@ -27,7 +27,11 @@ record AnswerRules(World world, History history) {
         case Reply.Found found -> checkFound(request, found, states);
         case Reply.Refused(Reply.Cause cause, _) -> checkRefusal(request, cause, states);
         case Reply.Expired _ -> throw new Violation("rule 7: history is kept", request.key());
-        case Reply.Elsewhere _, Reply.Heard _, Reply.Prepared _, Reply.Looked _ -> {}
+        case Reply.Elsewhere _,
+            Reply.Heard _,
+            Reply.Prepared _,
+            Reply.Looked _,
+            Reply.Usable _ -> {}
       }
     };
   }

@@ -1,0 +1,138 @@
+package dev.forkline.api.workflows;
+
+import dev.forkline.api.http.ApiLimits;
+import dev.forkline.api.http.Exchange;
+import dev.forkline.coordinator.catalog.LocalCatalog;
+import dev.forkline.core.codec.Formats;
+import dev.forkline.core.protocol.Reply;
+import dev.forkline.core.protocol.Request;
+import dev.forkline.core.state.Doubt;
+import dev.forkline.core.state.Phase;
+import dev.forkline.core.state.Progress;
+import dev.forkline.core.state.Status;
+import dev.forkline.core.state.WorkflowKey;
+import dev.forkline.core.state.WriteId;
+import dev.forkline.runbook.Json;
+import dev.forkline.runbook.OutputCheck;
+import dev.forkline.store.Query;
+import dev.forkline.store.Summary;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tries a resolved output on the workflows that wait for the same write. The leader that takes the
+ * word knows their runbooks, but not their values. It blocks, and is thread-safe.
+ */
+final class OutputTrial {
+  private final Exchange exchange;
+  private final Json output;
+
+  /** Who waits for another's write, by namespace. Each is listed once for the whole request. */
+  private final Map<String, Map<WriteId, List<WorkflowKey>>> sharers = new HashMap<>();
+
+  private OutputTrial(Exchange exchange, Json output) {
+    this.exchange = exchange;
+    this.output = output;
+  }
+
+  /** Null if any output will do. */
+  static @Nullable OutputTrial of(Settlement settlement, Exchange exchange) {
+    Json output = settlement.output();
+    if (output == null || settlement.force()) {
+      return null;
+    }
+    exchange.hold(output.tree());
+    return new OutputTrial(exchange, output);
+  }
+
+  /** Null unless the word must be refused. {@code state} is that of its workflow. */
+  @Nullable String refusal(Request.Resolve word, Reply state) {
+    if (!(state instanceof Reply.Found found)) {
+      return null;
+    }
+    LocalCatalog catalog = exchange.coordinator().catalog();
+    if (catalog.format() < Formats.FOURTH) {
+      // A leader of that format takes any output.
+      String lack =
+          DoubtView.isNamed(found, word)
+              ? NeededOutput.lackOf(output.tree(), found, catalog)
+              : null;
+      return lack == null ? null : OutputCheck.refusal(lack);
+    }
+    WriteId write = writeOf(word, found);
+    if (write == null || !NeededOutput.isReadBySharers(found, word.step(), catalog)) {
+      return null;
+    }
+    return Bulk.each(waitingFor(write), sharer -> ask(sharer, write)).stream()
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable WriteId writeOf(Request.Resolve word, Reply.Found found) {
+    if (DoubtView.isNamed(found, word)
+        && DoubtView.shownBy(found) instanceof Phase.Doubting shown) {
+      return shown.doubt().write();
+    }
+    return Stream.ofNullable(found.progress().carriedDoubts())
+        .flatMap(List::stream)
+        .filter(it -> it.step().equals(word.step()) && it.number() == word.attempt())
+        .map(Progress.CarriedDoubt::write)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private synchronized List<WorkflowKey> waitingFor(WriteId write) {
+    return sharers
+        .computeIfAbsent(write.workflow().namespace(), this::list)
+        .getOrDefault(write, List.of());
+  }
+
+  private Map<WriteId, List<WorkflowKey>> list(String namespace) {
+    if (sharers.isEmpty()) {
+      exchange.hold(BulkPreview.SCAN_BYTES);
+    }
+    var found = new HashMap<WriteId, List<WorkflowKey>>();
+    var query =
+        new Query(
+            namespace,
+            Set.of(Status.IN_DOUBT),
+            null,
+            false,
+            0,
+            Long.MAX_VALUE,
+            null,
+            ApiLimits.MAX_PAGE_ITEMS);
+    while (true) {
+      List<Summary> rows = exchange.coordinator().list(query).join();
+      for (Summary row : rows) {
+        if (row.phase() instanceof Phase.Doubting(_, Doubt doubt)
+            && !doubt.write().workflow().equals(row.key())) {
+          found.computeIfAbsent(doubt.write(), _ -> new ArrayList<>()).add(row.key());
+        }
+      }
+      if (rows.size() < query.limit()) {
+        return found;
+      }
+      query = query.next(rows.getLast());
+    }
+  }
+
+  private Optional<String> ask(WorkflowKey sharer, WriteId write) {
+    Reply reply = exchange.coordinator().ask(new Request.TryOutput(sharer, write, output)).join();
+    if (!(reply instanceof Reply.Refused refused)) {
+      return Optional.empty();
+    }
+    if (refused.cause() != Reply.Cause.INVALID) {
+      throw Replies.problem(refused);
+    }
+    return Optional.of(
+        "For %s, which shares the write: %s".formatted(sharer.id(), refused.message()));
+  }
+}
