@@ -22,6 +22,7 @@ import dev.forkline.core.state.Batch;
 import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.MemoryStore;
 import dev.forkline.core.state.WorkerId;
+import dev.forkline.core.worker.Uplink;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.World;
@@ -152,6 +153,10 @@ final class Term {
     handle(new Event.Reported(worker, report));
   }
 
+  void onDigest(WorkerId worker, Uplink.Fingerprint fingerprint) {
+    handle(new Event.Digested(worker, fingerprint));
+  }
+
   /** If it has been deposed meanwhile, its replica may hold its successor's entries too. */
   void onCommitted() {
     catchUp();
@@ -198,15 +203,17 @@ final class Term {
       case Effect.Show(long id, var plan) ->
           node.after(world.dice().between(0, 3), () -> show(id, plan));
       case Effect.Send(var worker, var order) -> send(cluster.worker(worker), order);
+      case Effect.Advise(var id, var advice) -> {
+        Worker worker = cluster.worker(id);
+        cluster.network.send(node, worker, () -> worker.secretWrites.heed(advice));
+      }
       case Effect.Tell(int shard, var message) ->
           cluster.toLeader(node, shard, term -> term.handle(new Event.Told(message)));
       case Effect.Observe(var workflow, Effect.Observation.StepCommitted(var step, _)) ->
           cluster.oracle.observed(workflow.key(), step);
       case Effect.Observe(var workflow, Effect.Observation.Entered(var phase)) ->
           cluster.oracle.observed(workflow.key(), phase);
-      case Effect.Observe(_, Effect.Observation.Prepared _),
-          Effect.NoticeLost _,
-          Effect.Advise _ -> {}
+      case Effect.Observe(_, Effect.Observation.Prepared _), Effect.NoticeLost _ -> {}
     }
   }
 

@@ -27,6 +27,7 @@ final class Worker extends Host {
   private static final long IDLE_WAKE_MILLIS = 10_000;
 
   final WorkerId id;
+  final SecretWrites secretWrites;
   private final Cluster cluster;
   private final int smallBytes;
   private final Desk desk;
@@ -43,6 +44,7 @@ final class Worker extends Host {
     super(cluster.world, id.name() + "." + id.incarnation());
     this.cluster = cluster;
     this.id = id;
+    secretWrites = new SecretWrites(cluster, this);
     clockOffset = world.dice().between(-900_000_000, 900_000_000);
     witnessed = world.dice().chance(0.7);
     // A reply has some 50 bytes, so about half of them are then large.
@@ -117,7 +119,7 @@ final class Worker extends Host {
         cluster.oracle.arrived(call);
         makeRead(call, deadline);
       }
-      case DeskEffect.SendWrite(var call, long deadline) -> sendWrite(call, deadline);
+      case DeskEffect.SendWrite(var call, long deadline) -> prepareWrite(call, deadline);
       case DeskEffect.StopJob(var call, var outcome) -> stopJob(call, outcome);
       case DeskEffect.Connect _, DeskEffect.Discard _ -> {}
     }
@@ -168,6 +170,24 @@ final class Worker extends Host {
     if (job != null) {
       job.stop(outcome);
     }
+  }
+
+  private void prepareWrite(ToolCall call, long deadline) {
+    CallId original = call.original();
+    if (original == null) {
+      sendWrite(call, deadline);
+      return;
+    }
+    handle(new DeskEvent.WaitBegan(call.id()));
+    secretWrites.clear(
+        call,
+        original,
+        deadline,
+        () -> {
+          handle(new DeskEvent.WaitEnded(call.id()));
+          run(() -> sendWrite(call, deadline));
+        },
+        outcome -> after(0, () -> handle(new DeskEvent.CallEnded(call.id(), outcome))));
   }
 
   private void sendWrite(ToolCall call, long deadline) {

@@ -9,6 +9,7 @@ import dev.forkline.core.state.Write;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.script.ScriptStep;
+import dev.forkline.sim.script.Toolbox;
 import dev.forkline.sim.world.Fault;
 import dev.forkline.sim.world.Race;
 import dev.forkline.sim.world.Violation;
@@ -185,6 +186,16 @@ final class WriteRules {
                     earlier.tool().equals(write.call.tool())
                         && Objects.equals(earlier.idempotencyKey(), write.call.idempotencyKey())),
         "every attempt that leaves has the same tool and key",
+        write);
+    require(
+        !write.tool.hasSecretInBytes()
+            || deed.isWrittenOff(write)
+            || deed.standing()
+                .filter(earlier -> !earlier.isKnownHarmless())
+                .allMatch(
+                    earlier ->
+                        Toolbox.secretAt(earlier.worker).equals(Toolbox.secretAt(write.worker))),
+        "a write that may be applied is resent only with the same secret",
         write);
     world.reachedIf(deed.isWrittenOff(write), Race.WAKES_WITH_RESOLVED_WRITE);
     deed.sent.add(write);

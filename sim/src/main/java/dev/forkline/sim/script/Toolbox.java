@@ -3,6 +3,7 @@ package dev.forkline.sim.script;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.forkline.core.state.WorkerId;
 import dev.forkline.runbook.Json;
 import dev.forkline.runbook.Tool;
 import dev.forkline.sim.world.Dice;
@@ -32,6 +33,11 @@ public final class Toolbox {
       case TICKET -> read.equals(LOGS);
       default -> true;
     };
+  }
+
+  /** As if it were being rotated, so that some workers have another. */
+  public static String secretAt(WorkerId worker) {
+    return worker.incarnation().hashCode() % 3 == 0 ? "new" : "old";
   }
 
   /** A definition. With {@code limited}, it declares how much the tool can take. */
@@ -87,6 +93,9 @@ public final class Toolbox {
     }
     if (dice.chance(name.equals(TICKET) ? 0.95 : 0.2)) {
       tool.put("deduplicates", dice.oneOf("8s", "20s", "1h"));
+      if (dice.chance(0.4)) {
+        tool.putObject("query").put("key", "${{ secrets.KEY }}");
+      }
     }
   }
 }

@@ -51,6 +51,8 @@ public enum Race {
   LATE_WHILE_PARKED("a workflow that is set aside fails at its deadline"),
   CANCELLED_WHILE_PARKED("a workflow that is set aside is cancelled"),
   BEGUN_STEP_REREAD("a new leader evaluates a write step that has begun differently"),
+  RESEND_IS_COMPARED("another worker resends a write by its logged digest"),
+  GO_AHEAD_NEVER_COMES("a write with a secret waits in vain for its go-ahead"),
   GUESSING_DROPPED("guessing is switched off while guessed calls are open");
 
   private final String story;
