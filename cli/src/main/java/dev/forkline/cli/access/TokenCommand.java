@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.forkline.cli.remote.ClientCommand;
 import dev.forkline.client.Cluster;
 import dev.forkline.client.Request;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,14 +27,13 @@ public final class TokenCommand {
   static final class ListAll extends ScopedCommand {
     @Override
     protected int run(Cluster cluster) throws InterruptedException {
-      return showList(
-          cluster.sendForAll(scoped("tokens"), "tokens"),
-          "tokens",
-          "name",
-          "role",
-          "namespace",
-          "created_by",
-          "created_at");
+      JsonNode answer = cluster.sendForAll(scoped("tokens"), "tokens");
+      var fields =
+          new ArrayList<>(List.of("name", "role", "namespace", "created_by", "created_at"));
+      if (answer.findValue("restored") != null) {
+        fields.add("restored");
+      }
+      return showList(answer, "tokens", fields.toArray(String[]::new));
     }
   }
 

@@ -86,7 +86,7 @@ final class Startup {
       startMissing();
       int joinedBefore = joined.size();
       String unenrolled = enrolment.advance(views.getFirst());
-      String obstacle = unenrolled != null ? unenrolled : obstacle(views);
+      String obstacle = obstacle(views, unenrolled);
       if (obstacle == null) {
         return;
       }
@@ -143,7 +143,8 @@ final class Startup {
   }
 
   /** What the cluster still lacks in some coordinator's eyes, or null. */
-  private @Nullable String obstacle(List<Cluster> views) throws InterruptedException {
+  private @Nullable String obstacle(List<Cluster> views, @Nullable String unenrolled)
+      throws InterruptedException {
     String obstacle = null;
     for (Cluster view : views) {
       try {
@@ -153,7 +154,7 @@ final class Startup {
                 .map(id -> id.replaceAll("\\.[0-9]+$", ""))
                 .collect(Collectors.toSet());
         joined.addAll(linked);
-        obstacle = obstacle != null ? obstacle : obstacle(cluster);
+        obstacle = obstacle != null ? obstacle : obstacle(cluster, unenrolled);
         if (obstacle != null) {
           break;
         }
@@ -164,7 +165,7 @@ final class Startup {
     return obstacle;
   }
 
-  private @Nullable String obstacle(JsonNode cluster) {
+  private @Nullable String obstacle(JsonNode cluster, @Nullable String unenrolled) {
     for (JsonNode coordinator : cluster.path("coordinators")) {
       String state = coordinator.path("state").asText();
       if (!state.equals("ready")) {
@@ -176,6 +177,9 @@ final class Startup {
     JsonNode shards = cluster.path("shards");
     if (shards.isEmpty() || !shards.valueStream().allMatch(shard -> shard.hasNonNull("leader"))) {
       return "not every shard has a leader.";
+    }
+    if (unenrolled != null) {
+      return unenrolled;
     }
     int wanted = nodes.stream().mapToInt(LocalNode::workers).sum();
     int linked = cluster.path("workers").size();
