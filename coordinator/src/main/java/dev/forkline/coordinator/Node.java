@@ -125,7 +125,17 @@ final class Node implements Coordinator {
   public CompletableFuture<ClusterStatus> status() {
     return parts
         .askAllForStatus()
-        .thenApply(accounts -> Survey.of(parts.metadata.get(), parts.mesh.contacts(), accounts));
+        .thenApply(
+            accounts -> {
+              // A copy that is behind may have missed a node's return, and its next removal. But a
+              // node takes no replica before its own copy says so.
+              boolean current = parts.metadata.isCurrent();
+              return Survey.of(
+                  parts.metadata.get(),
+                  id -> current || id.equals(parts.mesh.self()),
+                  parts.mesh.contacts(),
+                  accounts);
+            });
   }
 
   @Override

@@ -74,6 +74,12 @@ class MembershipTest {
     }
   }
 
+  private static boolean hasLeft(Node asked, String id) {
+    var status = asked.status().join();
+    return status.removed().contains(id)
+        && status.coordinators().stream().noneMatch(node -> node.contact().id().equals(id));
+  }
+
   @Test
   void oneCoordinatorGrowsToSixAndLosesItsFounder() throws IOException {
     try (var cluster = TestCluster.start(directory, 1, 6)) {
@@ -92,10 +98,15 @@ class MembershipTest {
       TestCluster.await(
           "c0 to empty", () -> founder.nodeStatus().replicas().stream().findAny().orElse(null));
       assertThat(founder.whyNotReady()).contains("removed");
+      TestCluster.await("c0 to say that it has left", () -> hasLeft(founder, "c0") ? null : "no");
       cluster.stop("c0");
       awaitBalance(cluster, 5);
 
       assertAllKept(cluster, traffic.finish());
+      TestCluster.await("c1 to say so too", () -> hasLeft(door, "c0") ? null : "no");
+      List.of("c2", "c3", "c4", "c5").forEach(cluster::stop);
+      TestCluster.await(
+          "c1, which could miss its return, to stop", () -> hasLeft(door, "c0") ? "yes" : null);
     }
   }
 

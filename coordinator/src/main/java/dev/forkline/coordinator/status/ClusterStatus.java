@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId null until this node has learned it
  * @param balanced whether every shard has a leader, and no leader or replica is due to move
- * @param removed the coordinators that are leaving, or have left
+ * @param removed the coordinators that are leaving, or are known to have left
  */
 public record ClusterStatus(
     @Nullable String clusterId,

@@ -13,15 +13,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Puts the nodes' accounts together. */
 public final class Survey {
   private Survey() {}
 
-  /** Without a topology, it shows the nodes and groups that the live coordinators know of. */
+  /**
+   * Without a topology, it shows the nodes and groups that the live coordinators know of.
+   *
+   * @param vouchesFor whether the copy can be believed if it says that this coordinator has left
+   */
   public static ClusterStatus of(
-      @Nullable Metadata copy, List<Contact> live, Map<String, NodeStatus> accounts) {
+      @Nullable Metadata copy,
+      Predicate<String> vouchesFor,
+      List<Contact> live,
+      Map<String, NodeStatus> accounts) {
     Topology topology = copy == null ? null : copy.topology();
     var contacts = new TreeMap<String, Contact>();
     var groups = new TreeMap<Integer, Map<String, NodeStatus.Replica>>();
@@ -38,7 +46,10 @@ public final class Survey {
     }
     var described = new TreeMap<Integer, ClusterStatus.Group>();
     groups.forEach((group, replicas) -> described.put(group, group(topology, group, replicas)));
-    List<String> removed = topology == null ? List.of() : topology.removed();
+    List<String> removed =
+        topology == null
+            ? List.of()
+            : topology.removed().stream().filter(vouchesFor.or(contacts::containsKey)).toList();
     ClusterStatus.Group metadata = described.remove(Topology.METADATA);
     List<ClusterStatus.Group> shards = List.copyOf(described.values());
     return new ClusterStatus(
