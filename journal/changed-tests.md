@@ -183,3 +183,18 @@ With only the new rules on 467f7b0b, the four seeds below pass, and the three th
 | `RouteTableTest` | Its walks over the roles leave out `worker`. | Every route must answer that role with 401, which its first walk checks. |
 | `RestoreTest`, `StoredFormatTest`, the fault run's drill, the checker's restore | They keep or drop the backup's tokens before they release the cluster. | The release is refused otherwise. The first and the last also demand that refusal. |
 | `ExpressionsTest`, `DialectsTest` | Five rows that showed `7 == '7'` as false, `"9"` as the greatest sample, or the old error for `'7' > 1`, use other values. | Overturned by Z3's ruling. `MisreadNumbersTest` demands the error for those values, in both dialects. |
+
+## Resolved outputs, older keys and notices
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `aWriteThatWasAppliedCommitsWithThePersonsOutput` | A `null` that is read must get 400, and is then forced. | The contract's correction (Z8). It checks the same afterwards. |
+| `KeyAcrossReleasesTest` | Rewritten. It expects a doubt wherever it expected an inferred share, and its five marked stories are gone. | [A person now decides](older-keys.md). No story accepts a lost or a repeated write. |
+| `FormerKeysTest`, `VacantSpellingTest` | Deleted with their code. | One story keeps the answers that a leader of 0.2 needs. |
+| `OlderDoubtsTest` | It stores what 0.1 left, and no longer runs in that format. The story of G4 expects a doubt. | Its two histories are stored alike, so neither sending nor sharing is right. |
+| `RestoreTest`, F321 | It expects a doubt, and no write. | Now a stated limit. |
+| `RestoredSecretTest` | It demands the old key, where the marked story demanded a new one. | A new key repeated pages ([F414](bugs/F414.md)). |
+| `DeadlineTest` | Two stories of the tenth are gone, and the marked one must pass. | Stricter: such a write waits for no guess at all. |
+| `SmallServerTest`, F62 | The server's limit is declared, and the test must pass. | It was expected to fail. It now tests the cure that promise 5 names. |
+| `ItemLogTest`, `NextStepsTest`, `RedefinedWriteTest` | Their parts that ran in formats 1 and 2 are gone. | No shard is led in those. |
+| Fault runs, `ENTRIES_NEVER_CHANGE` | Ended states are compared without `undelivered_notices` and `resolved_later`. | Both come after the end by design (J6, J2). All other fields are compared as before. |

@@ -12,6 +12,6 @@ A submission from format 3 on names the revised dialect. Its resumes inherit it,
 | Let each function ask for the dialect as it runs | No. Two of the faults are inside the library, whose errors would have to be copied exactly. |
 | Link and plan each expression once for each dialect | Taken. The original is planned only when a workflow needs it. |
 
-A shared key is the exception, since it outlives workflows: [the cluster's format spells it](bugs/F22.md).
+A shared key is the exception, since it outlives workflows: every workflow spells it in the revised dialect, and [a person decides](older-keys.md) where an older spelling may hold.
 
 A slip that an earlier release accepted is a **flaw**. It refuses a new definition, and lets a stored one load. In the revised dialect the flawed expression, step or tool then fails before anything is sent.

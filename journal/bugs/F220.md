@@ -9,3 +9,4 @@ Found by a tester of the operator's tools. It is the exception that the fix of [
 - **Case.** The finder's script lost the page before the fix, 1 run from the second release. With it, the script holds from both releases, 1 run each, and an added repeat with equal arguments is still shared.
 - **Cost.** The key of [F22](F22.md) can repeat its write once at the upgrade if the arguments differ, also where they differ only by reading that fallback. That is the first open form of [F74](F74.md): the stored digest does not say which fallback it stood for.
 - **Limit.** Two fallbacks' writes with equal arguments are still taken for one within that window, as the earlier releases took them.
+- **In the end.** The inference is gone, with the classes and tests named above. [A person decides](../older-keys.md), which `KeyAcrossReleasesTest` checks.

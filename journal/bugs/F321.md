@@ -9,4 +9,5 @@ Found by a tester of the operator's tools. It came with the fix of [F94](F94.md)
 - **Case.** On real processes, the workflow shared the page before the fix and is in doubt with it, 1 run of each.
 - **Cost.** Two fields of format 3: `Claim.restoredAt` is sent, and `Receipt.restored` is stored.
 - **Not taken.** A receipt's time and its resolve cannot stand in for the mark: a new write that a person calls applied has both too.
-- **Open.** Another tester found that a held write misses the old cluster's receipt once a new write has displaced it, since `sharesDisplaced` goes by a doubt that it never showed. A person is asked, and nothing is sent unasked. No fix was tried. `RestoreTest.evenIfANewWriteHasTakenTheKeySince` is expected to fail.
+- **What was left.** Another tester found that a held write misses the old cluster's receipt once a new write has displaced it, since `sharesDisplaced` goes by a doubt that it never showed. A person is asked, and nothing is sent unasked. No fix was tried. `RestoreTest.evenIfANewWriteHasTakenTheKeySince` is expected to fail.
+- **In the end.** That is a stated limit of promise 2, and the story expects the doubt.

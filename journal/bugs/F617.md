@@ -8,3 +8,4 @@ Found by a tester of the operator's tools, a model.
 - **Test.** `ClientCommandsTest`, and `BulkGapsTest`, whose case failed without the fix in an earlier form.
 - **In bulk.** An item that names a doubt which its state does not show, as of a live workflow that has carried on, is checked by its own step. `BulkGapsTest` was marked as failing until then.
 - **Limit.** There is no check once the holder's history has gone, or its step is in no runbook that is kept.
+- **Since.** [The leader checks the output](../resolved-outputs.md). If it cannot tell the key, it goes by every keyed step of that tool, so that limit is gone.

@@ -1,6 +1,6 @@
 # F74. An upgrade still changed some shared keys
 
-Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F22.md). **A part is open.**
+Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F22.md).
 
 - **Showed.** A key read a field that a tool's `output` works out with `body.?severity == 'critical'`. Two workflows shared a page before the upgrade, and a third paged again within the window.
 - **Cause.** Only the key's own expression was evaluated in each dialect. A tool's `output` and a list's items kept the values of the workflow's own. And a coarser spelling counted only once its write had a receipt.
@@ -16,7 +16,7 @@ Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F
 - **Test.** `FormerKeysTest`, and stories in `KeyAcrossReleasesTest`. The one of an item was marked as failing before. The finder's script holds from both releases, and so do those of F13, F22 and F71, 1 run of 1 each, before the part about open writes was added. With it, this one from the second release and F71's held again. Six stories fail with the fix taken out.
 - **What went wrong.** The first form took a loop's `@result` for a slot, and threw for any `output` with a loop. An example's test found that before a leader used it.
 - **Cost.** A keyed list is evaluated twice, and a key up to five times. Each inferred spelling is one more round trip. There are two sent fields of format 3.
-- **Open.** Three forms can still repeat once, and each has a story that is marked as failing.
+- **What was left.** Three forms can still repeat once, and each has a story that is marked as failing.
 
   | Form | Why |
   | --- | --- |
@@ -34,3 +34,4 @@ Found by a tester of the fixes. It is what remained of [F13](F13.md) and [F22](F
   | Put such a write to a person | Not built. It needs the same test, so that page would wait for somebody whom it was meant to wake. |
   | Keep the original dialect until the old windows have passed | Not built. Those workflows open new windows under the old spelling, so the change only moves, and they keep the wrong values meanwhile. |
   | Workers send each dialect's output | Traced, and not built. That second value would have to pass through pages, jobs, shared reads, preparations and receipts, and be stored with each step, for ever. |
+- **In the end.** The inference is gone, with the classes and tests named above. [A person decides](../older-keys.md), which `KeyAcrossReleasesTest` checks.

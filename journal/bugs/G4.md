@@ -1,6 +1,6 @@
 # G4. A late resolve started a key's window afresh
 
-Found by the tester of commit and rollback. **A part is open.**
+Found by the tester of commit and rollback.
 
 - **Showed.** A page was swallowed 71 s after a write with a window of 5 s.
 - **Cause.** The receipt was dated by the resolve.
@@ -17,4 +17,5 @@ Found by the tester of commit and rollback. **A part is open.**
 
   Three runs in `OlderDoubtsTest` fail without this. On real processes, from the second release, a new page was swallowed before and is sent with it, 1 run of each. A run of each before those broke, since the script named no attempt.
 - **Wrong guess.** The end of its workflow was first taken for a safe bound. But an earlier release could end a workflow and go on sending its write ([L1](L1.md)), so the key would have been freed early. `norFromTheEndOfAWorkflowWhoseWriteWasStillSent` guards that.
-- **Open.** If no earlier bound applies, the window runs from the end of the upgrade. No exact date is possible: a resend that left at once, and one that a hold kept back until just before the upgrade, leave the same stored state, and the second one's key must hold. `OlderDoubtsTest` has both, the first marked as failing.
+- **What was left.** If no earlier bound applies, the window runs from the end of the upgrade. No exact date is possible: a resend that left at once, and one that a hold kept back until just before the upgrade, leave the same stored state, and the second one's key must hold. `OlderDoubtsTest` has both, the first marked as failing.
+- **In the end.** Such a receipt has an earliest and a latest time, and [a write between the two ends asks a person](../older-keys.md). `OlderDoubtsTest.aPersonIsAskedBetweenTheEarliestAndTheLatestEndOfItsWindow`.
