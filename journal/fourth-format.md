@@ -19,6 +19,11 @@ Links and Raft connections need format 3. That alone left a node that starts bes
 So a coordinator whose data has an older label first dials its seeds for 3 s, and exits if one is older. That comes before the stores are opened. `MixedReleasesTest` compares every file's checksum.
 The label is no longer repaired below format 3, since that was a write.
 
+## What still asks about an older format
+
+`Metadata`, `MetadataSnapshot` and `Command` do, since a replica replays old entries. `Context.newestRules` and `Resumption.origin` do only so that stories can start
+a workflow with the first dialect.
+
 ## What failed
 
 0.2 accepted a backup of format 4 whose manifest used nothing new, though its shards might. Format 3 had solved this with a marked flag beside the number.
@@ -30,5 +35,5 @@ The fixture of format 3 had been written 80 commits before the release. 467f7b0b
 
 ## Tests that went with their code
 
-`SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `VettingTest` and `HedgingTest` checked only what ran beside formats 1 and 2.
+`SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `VettingTest`, `HedgingTest`, `RefutationsTest`, `FoundLimitTest` and `ParcelTest` checked only what ran beside formats 1 and 2.
 `ShortRunTest` and `MixedReleasesTest` now roll from 467f7b0b. The latter also upgrades both older releases with all nodes stopped.

@@ -44,6 +44,9 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
   private static final Executor SIGNER =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("link-signer", true));
 
+  private static final String OLDER =
+      "it runs a release that is too old to run beside this node, so upgrade it";
+
   enum Side {
     DIALER,
     LISTENER
@@ -95,7 +98,11 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     if (hello == null) {
       claimed = Hello.read(frame);
       peerHello = frame;
-      context.channel().attr(TROUBLE).set("it did not accept this node's token or certificate");
+      String trouble =
+          claimed.peer().format() < terms.neededFormat
+              ? OLDER
+              : "it did not accept this node's token or certificate";
+      context.channel().attr(TROUBLE).set(trouble);
       if (side == Side.DIALER) {
         send(context, terms.own.prove(challenge(Side.DIALER)));
       }
@@ -191,7 +198,7 @@ final class Handshake extends SimpleChannelInboundHandler<byte[]> {
     // Before the check, so that a rise of the format either is seen here or finds this link.
     context.channel().attr(PEER).set(peer);
     if (peer.format() < terms.neededFormat) {
-      refuse(context, "it runs a release older than the cluster's format, so upgrade it");
+      refuse(context, OLDER);
       return;
     }
     if (answer != null) {

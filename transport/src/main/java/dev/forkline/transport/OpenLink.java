@@ -1,6 +1,5 @@
 package dev.forkline.transport;
 
-import dev.forkline.core.codec.Formats;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -57,7 +56,7 @@ final class OpenLink extends ChannelInboundHandlerAdapter implements Link {
     this.channel = channel;
     this.peer = peer;
     this.handler = handler;
-    outgoing = new OutgoingParcels(peer.format() >= Formats.SECOND, signals::add);
+    outgoing = new OutgoingParcels(signals::add);
     incoming = new IncomingParcels(this, handler, this::signal);
   }
 

@@ -37,7 +37,6 @@ final class OutgoingParcels {
     }
   }
 
-  private final boolean peerTakesOffers;
   private final Consumer<Signal> signals;
   private final RoundRobin<Room.Line, Parcel> whole = new RoundRobin<>();
   private final Map<Room.Line, Lane> lanes = new HashMap<>();
@@ -45,13 +44,13 @@ final class OutgoingParcels {
   private final RoundRobin<Room.Line, Transfer> accepted = new RoundRobin<>();
   private long ids;
 
-  OutgoingParcels(boolean peerTakesOffers, Consumer<Signal> signals) {
-    this.peerTakesOffers = peerTakesOffers;
+  OutgoingParcels(Consumer<Signal> signals) {
+
     this.signals = signals;
   }
 
   void add(Parcel parcel) {
-    if (parcel.offeredBytes() == 0 || !peerTakesOffers) {
+    if (parcel.offeredBytes() == 0) {
       whole.add(parcel.line(), parcel);
     } else {
       Lane lane = lanes.computeIfAbsent(parcel.line(), _ -> new Lane());

@@ -101,14 +101,6 @@ class ParcelTest {
   }
 
   @Test
-  void aNodeOfTheFirstFormatGetsEachParcelAsAPlainMessage() throws Exception {
-    linkTo(Formats.FIRST).send(parcel("heavy", new byte[3 * MIB]));
-    Arrival arrival = next();
-    assertThat(arrival.message()).hasSize(3 * MIB);
-    assertThat(arrival.portion()).isNull();
-  }
-
-  @Test
   void aPlainMessageGetsItsLastLookAfterItsWaitForTheSocket() throws Exception {
     Link link = linkTo(Formats.NEWEST);
     var held = new AtomicBoolean();

@@ -6,7 +6,6 @@ import dev.forkline.api.http.Exchange;
 import dev.forkline.api.http.Fields;
 import dev.forkline.coordinator.clock.Lead;
 import dev.forkline.coordinator.routing.Abridging;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Names;
 import dev.forkline.store.Cursor;
@@ -63,7 +62,7 @@ public final class Listing {
     var filter = Filter.read(exchange, query, EnumSet.allOf(Status.class));
     int size = query.pageSize();
     String cursor = query.has("cursor") ? query.text("cursor", CURSOR) : null;
-    var shown = new ShownRows(cursor, exchange.coordinator().format() >= Formats.THIRD);
+    var shown = new ShownRows(cursor);
     cursor = cursor == null ? null : cursor.replaceFirst("^s[0-9a-f]*", "");
     boolean people = cursor == null || cursor.startsWith("p");
     String after = cursor == null ? null : cursor.substring(1);

@@ -21,9 +21,8 @@ final class ShownRows {
   private final Set<String> sums = new LinkedHashSet<>();
   private final boolean known;
 
-  /** {@code allowed} says whether every node can read such a cursor. */
-  ShownRows(@Nullable String cursor, boolean allowed) {
-    known = cursor == null ? allowed : cursor.startsWith("s");
+  ShownRows(@Nullable String cursor) {
+    known = cursor == null || cursor.startsWith("s");
     if (cursor != null && known) {
       for (int at = 1; Character.digit(cursor.charAt(at), 16) >= 0; at += DIGITS) {
         sums.add(cursor.substring(at, at + DIGITS));

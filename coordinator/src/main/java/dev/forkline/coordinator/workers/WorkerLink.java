@@ -2,7 +2,6 @@ package dev.forkline.coordinator.workers;
 
 import dev.forkline.coordinator.clock.Pulse;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.state.WorkerId;
@@ -46,8 +45,7 @@ final class WorkerLink {
     if (order instanceof ToWorker.Forget) {
       // Among hundreds of workers each names about one call, and nobody waits for it.
       link.sendWithNext(Codec.encode(new Downlink.Order(order)));
-    } else if (link.peer().format() < Formats.SECOND) {
-      send(new Downlink.Order(order), mayLeave);
+
     } else if (!largeOrders.take(order, mayLeave)) {
       synchronized (packer) {
         send(packer.pack(order), mayLeave);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.forkline.coordinator.peers.Trio;
 import dev.forkline.core.codec.Codec;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.protocol.ToolCall;
 import dev.forkline.core.state.CallId;
@@ -16,18 +15,16 @@ import dev.forkline.runbook.Json;
 import dev.forkline.transport.Peer;
 import dev.forkline.transport.Role;
 import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class WorkerLinkTest {
-  @ParameterizedTest
-  @ValueSource(ints = {Formats.FIRST, Formats.SECOND})
-  void aSmallWriteIsWithdrawnAndTheNextStillFindsItsTool(int format) {
+  @Test
+  void aSmallWriteIsWithdrawnAndTheNextStillFindsItsTool() {
     var unpacker = new OrderUnpacker();
     var orders = new ArrayList<ToWorker>();
     var wire =
         new Trio.Wire(
-            new Peer("w0", Role.WORKER, "z", "1", format),
+            new Peer("w0", Role.WORKER, "z", "1"),
             frame -> {
               Downlink message = Codec.decode(frame, Downlink.class);
               orders.add(

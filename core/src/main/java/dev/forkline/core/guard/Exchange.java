@@ -1,6 +1,5 @@
 package dev.forkline.core.guard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.Mail.Disuse;
 import dev.forkline.core.guard.Mail.Grant;
 import dev.forkline.core.guard.Mail.Report;
@@ -183,10 +182,6 @@ public final class Exchange {
   }
 
   private final class Keepers implements ServerExchange.Keepers {
-    @Override
-    public boolean areApart() {
-      return guard.format() < Formats.SECOND;
-    }
 
     @Override
     public @Nullable String keeper(String server) {

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.state.Resolution;
 import dev.forkline.core.state.StepRecord;
 import dev.forkline.runbook.Json;
@@ -65,7 +64,7 @@ record Entry(Context context, Step step, long turnAt, long readyAt) {
 
   StepRecord.Timing timing(
       long sentAt, long repliedAt, int attempts, boolean guessed, StepRecord.@Nullable Sums sums) {
-    boolean second = context.node.catalog().format() >= Formats.SECOND;
+
     return new StepRecord.Timing(
         turnAt,
         sentAt,
@@ -73,8 +72,8 @@ record Entry(Context context, Step step, long turnAt, long readyAt) {
         context.now(),
         attempts,
         guessed,
-        second && readyAt < turnAt ? Long.valueOf(readyAt) : null,
-        second ? sums : null,
+        readyAt < turnAt ? Long.valueOf(readyAt) : null,
+        sums,
         null);
   }
 }

@@ -1,6 +1,5 @@
 package dev.forkline.core.shard;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.guard.SeatLog;
 import dev.forkline.core.guard.ToolId;
 import dev.forkline.core.state.Fact;
@@ -68,9 +67,8 @@ final class KeepersLog implements SeatLog {
   }
 
   private void log(ToolId tool, Map<String, Long> fullAt) {
-    if (context.node.catalog().format() >= Formats.THIRD) {
-      var fact = new Fact.Refills(tool.namespace(), tool.name(), fullAt);
-      context.journal.record(Journal.SHARD, tool, fact, (long) BUCKET_BYTES * fullAt.size());
-    }
+
+    var fact = new Fact.Refills(tool.namespace(), tool.name(), fullAt);
+    context.journal.record(Journal.SHARD, tool, fact, (long) BUCKET_BYTES * fullAt.size());
   }
 }

@@ -2,7 +2,6 @@ package dev.forkline.core.shard;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.history.ValueId;
 import dev.forkline.core.state.Doubt;
 import dev.forkline.core.state.Fact;
@@ -169,14 +168,13 @@ final class Logbook {
 
   /** Notes a doubt that still holds a shared key. It is logged with the item or the step. */
   void remember(String step, Doubt doubt) {
-    if (context.hasFormat(Formats.THIRD)) {
-      int item = progress.items().size();
-      var all = new ArrayList<>(requireNonNullElse(progress.carriedDoubts(), List.of()));
-      all.removeIf(known -> known.step().equals(step) && known.item() == item);
-      all.add(new Progress.CarriedDoubt(step, item, doubt.write(), doubt.attempt()));
-      int from = Math.max(0, all.size() - MAX_CARRIED_DOUBTS);
-      progress = progress.withCarriedDoubts(List.copyOf(all.subList(from, all.size())));
-    }
+
+    int item = progress.items().size();
+    var all = new ArrayList<>(requireNonNullElse(progress.carriedDoubts(), List.of()));
+    all.removeIf(known -> known.step().equals(step) && known.item() == item);
+    all.add(new Progress.CarriedDoubt(step, item, doubt.write(), doubt.attempt()));
+    int from = Math.max(0, all.size() - MAX_CARRIED_DOUBTS);
+    progress = progress.withCarriedDoubts(List.copyOf(all.subList(from, all.size())));
   }
 
   void enter(Phase phase) {
@@ -225,7 +223,7 @@ final class Logbook {
       @Nullable String error,
       List<Phase.Discarded> discarded,
       long savedByGuessing) {
-    boolean second = context.node.catalog().format() >= Formats.SECOND;
+
     enter(
         new Phase.Ended(
             status,
@@ -234,7 +232,7 @@ final class Logbook {
             context.now(),
             discarded,
             List.copyOf(committedAt),
-            second ? Long.valueOf(savedByGuessing) : null));
+            savedByGuessing));
   }
 
   /** Logs a new workflow's first progress, with any items that it inherits. */
@@ -258,7 +256,7 @@ final class Logbook {
     List<StepRecord> items = progress.items();
     boolean untouched = items.isEmpty() && itemsLogged == 0;
     itemsLogged = Math.min(itemsLogged, items.size());
-    if (untouched || context.node.catalog().format() < Formats.SECOND) {
+    if (untouched) {
       return false;
     }
     List<StepRecord> added = List.copyOf(items.subList(itemsLogged, items.size()));

@@ -2,7 +2,6 @@ package dev.forkline.core.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -297,17 +296,6 @@ class FoundLimitTest {
     site.run(600_000);
 
     assertThat(site.letters).isEqualTo(letters);
-  }
-
-  @Test
-  void untilEveryNodeIsUpgradedEachKeepsAWindowOfItsOwnAndSendsNothingNew() {
-    site.format = Formats.FIRST;
-    site.queueBeyond(160, () -> site.about(1_000, 0.5));
-    offer(30, 30);
-    offer(30, 100);
-
-    assertThat(offer(120, 100)).isBetween(0.1, 0.45);
-    assertThat(site.letters).isZero();
   }
 
   /** Offers so many confirmed calls a second, and as many guesses. Returns the guesses' luck. */

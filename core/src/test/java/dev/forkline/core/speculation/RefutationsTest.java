@@ -2,7 +2,6 @@ package dev.forkline.core.speculation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.forkline.core.codec.Formats;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,11 +43,5 @@ class RefutationsTest {
   void aCallOfAStepThatIsNeverReachedIsExplainedToo() {
     drill.answers("b", "{'name': 'none'}");
     assertThat(waste()).containsExactly("3 by 1");
-  }
-
-  @Test
-  void nothingNewIsStoredDuringAnUpgrade() {
-    drill.answers("b", "{'name': 'db'}").format = Formats.FIRST;
-    assertThat(waste()).containsExactly("3 by null");
   }
 }

@@ -14,16 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class ServerExchange {
   /** Who keeps each server's ledger, as this node believes. A wrong belief costs only guesses. */
   public interface Keepers {
-    /** Whether some node cannot read this mail yet. Each then learns from its own calls alone. */
-    boolean areApart();
 
     @Nullable String keeper(String server);
 
     /** The term in which this node keeps the ledger, or 0 if it does not. */
     long term(String server);
   }
-
-  private static final String SELF = "";
 
   private final Servers servers;
   private final Keepers keepers;
@@ -85,10 +81,7 @@ public final class ServerExchange {
   }
 
   private void report(ServerGate gate, long now) {
-    if (keepers.areApart()) {
-      gate.take(SELF, hear(SELF, gate.report(SELF, now), 0, now), now);
-      return;
-    }
+
     String keeper = keepers.keeper(gate.server);
     Report report = gate.report(keeper, now);
     if (keeper != null) {
