@@ -23,6 +23,10 @@ final class Comparisons {
   }
 
   private static int compare(String function, Object a, Object b) {
+    if (a instanceof Quotient || b instanceof Quotient) {
+      int order = compare(function, Quotient.settled(a), Quotient.settled(b));
+      return order != 0 ? order : Quotient.breakTie(a, b);
+    }
     if (Numbers.isNumber(a) && Numbers.isNumber(b)) {
       return Numbers.compare(a, b);
     }
@@ -49,7 +53,8 @@ final class Comparisons {
     Object best = values.iterator().next();
     for (Object value : values) {
       // Of two zeros, -0.0 is the lesser.
-      int tie = Boolean.compare(best.equals(-0.0), value.equals(-0.0));
+      int tie =
+          Boolean.compare(best.equals(-0.0), value.equals(-0.0));
       if (ordered(function, value, best, order -> sign * (order == 0 ? tie : order) > 0)
           || Numbers.isNaN(value)) {
         best = value;

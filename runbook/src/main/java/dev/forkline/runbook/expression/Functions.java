@@ -212,7 +212,7 @@ final class Functions {
 
   /** The library declares this and the tests below for fractions only. */
   private static void rounding(String function, RoundingMode mode) {
-    declared(function, DOUBLE, INT, number -> Numbers.round(function, number, mode));
+    declared(function, DOUBLE, INT, number -> Quotient.round(function, number, mode));
   }
 
   private static void test(String function, DoublePredicate test) {

@@ -1,6 +1,7 @@
 package dev.forkline.runbook.expression;
 
 import dev.cel.runtime.CelFunctionBinding;
+import java.math.RoundingMode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -93,6 +94,20 @@ record Quotient(Number value, double exact) {
   static Object toFraction(Object value) {
     double real = Conversions.toFraction(settled(value));
     return withExact(value, real, value instanceof Quotient quotient ? quotient.exact : real);
+  }
+
+  static Object round(String function, Object number, RoundingMode mode) {
+    Object real = Numbers.round(function, settled(number), mode);
+    return number instanceof Quotient quotient && real instanceof Double rounded
+        ? new Quotient(rounded, (Double) Numbers.round(function, quotient.exact, mode))
+        : real;
+  }
+
+  /** The order of two that the real run takes for equal, so that the truly greatest is picked. */
+  static int breakTie(Object a, Object b) {
+    return a instanceof Quotient || b instanceof Quotient
+        ? Double.compare(exactOf(a), exactOf(b))
+        : 0;
   }
 
   private static Object withExact(Object operand, Number real, double exact) {

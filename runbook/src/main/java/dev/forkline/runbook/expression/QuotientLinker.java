@@ -24,7 +24,7 @@ final class QuotientLinker {
   /** The library finds their overloads for a quotient only if it looks at run time. */
   private static final Set<String> OPERATORS = Set.of("_+_", "_-_", "_*_");
 
-  /** Those that hand a value on, or take only truths. */
+  /** Those that hand a quotient on, or take only truths. */
   private static final Set<String> CARRIERS =
       Set.of(
           "_?_:_",
@@ -39,7 +39,17 @@ final class QuotientLinker {
           "_[?_]",
           "_?._",
           "first",
-          "last");
+          "last",
+          "optional.of",
+          "value",
+          "reverse",
+          "flatten",
+          "sort",
+          "@sortByAssociatedKeys",
+          "math.ceil",
+          "math.floor",
+          "math.round",
+          "math.trunc");
 
   private final Map<Long, CelReference> references;
   private long lastId;
