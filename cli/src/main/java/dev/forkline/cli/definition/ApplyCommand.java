@@ -62,10 +62,7 @@ public final class ApplyCommand extends NamespaceCommand {
     for (Document.Kind kind : Document.Kind.values()) {
       answer.path(kind.word() + "s").forEach(applied -> showApplied(kind, applied));
     }
-    var workflows = new OlderWorkflows(cluster, route(), terminal);
-    for (JsonNode older : answer.path("older")) {
-      workflows.tell(older);
-    }
+    new OlderWorkflows(cluster, route(), terminal).tell(answer.path("older"));
   }
 
   /** Tools go first. No document waits for a later one, so it is safe to stop at any. */
