@@ -45,7 +45,10 @@ final class Coordinator extends Host {
     limiter = new Limiter(cluster, this);
     long keptBytes = world.dice().oneOf(2_000L, Commons.MAX_KEPT_BYTES, Commons.MAX_KEPT_BYTES);
     courier = new VirtualCourier(name, ++cluster.lives, keptBytes, new SharingLinks(cluster, this));
-    gate = new CountedGate(world, cluster.setting.guarded() ? limiter.guard : new OpenGate());
+    gate =
+        cluster.setting.guarded()
+            ? new CountedGate(world, limiter.guard, () -> cluster.oracle.guardAdmittedSpeculation())
+            : new CountedGate(world, new OpenGate(), () -> {});
     speculator = new Speculator(catalog);
     Planner chosen =
         cluster.setting.hostilePlanner() ? new HostilePlanner(world.dice()) : speculator;

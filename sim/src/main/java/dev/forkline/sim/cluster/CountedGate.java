@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class CountedGate implements Gate {
   private final World world;
   private final Gate gate;
+  private final Runnable onSpeculation;
   private final Set<Target> shed = new HashSet<>();
   private int outstanding;
 
-  CountedGate(World world, Gate gate) {
+  CountedGate(World world, Gate gate, Runnable onSpeculation) {
+    this.onSpeculation = onSpeculation;
     this.world = world;
     this.gate = gate;
   }
@@ -51,6 +53,7 @@ final class CountedGate implements Gate {
       shed.add(target);
       return null;
     }
+    onSpeculation.run();
     return new Counted(target.tool().name(), permit, true);
   }
 

@@ -50,6 +50,7 @@ final class PlantedBugs {
     if (!isMended()
         && ((tool != null && tool.equals(cluster.brokenTool)) || world.strikes(Fault.WORKFLOW_BUG))
         && isInAMove()) {
+      cluster.oracle.leaderThrew();
       throw new PlantedException();
     }
   }

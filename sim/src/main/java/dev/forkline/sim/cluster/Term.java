@@ -173,7 +173,6 @@ final class Term {
     for (Effect effect : decide(event)) {
       if (effect instanceof Effect.Send(_, ToWorker.Read(var call, _, _)) && call.speculative()) {
         require(node.mayGuess(), "nothing is guessed once guessing is switched off", call);
-        cluster.oracle.guessOrdered();
       }
       if (effect instanceof Effect.Send(_, ToWorker.Release release)) {
         cluster.oracle.released(release.call());
@@ -233,6 +232,8 @@ final class Term {
     if (order instanceof ToWorker.Release release) {
       cluster.oracle.dispatched(release.call(), worker.id);
       world.reachedIf(!log.isLedBy(this), Race.DEPOSED_LEADER_RELEASES);
+    } else if (order instanceof ToWorker.Read(var call, var version, _)) {
+      cluster.oracle.ordered(call, version.after());
     } else if (order instanceof ToWorker.Forget(var calls)) {
       cancelled.addAll(calls);
     }
