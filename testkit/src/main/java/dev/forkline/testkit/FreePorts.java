@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
  * a shared file for each one, until they exit.
  */
 public final class FreePorts {
-  private static final int FIRST = 10_000;
+  /** Past 10080, to which browsers and Node.js refuse to connect. */
+  private static final int FIRST = 10_100;
+
   private static final int END = 20_000;
   private static final FileChannel CLAIMS = openClaims();
 

@@ -3,6 +3,7 @@ package dev.forkline.e2e.console;
 import static java.util.Objects.requireNonNull;
 import static org.awaitility.Awaitility.await;
 
+import dev.forkline.testkit.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,7 +44,7 @@ final class Browser implements AutoCloseable {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium does not start as root without it.
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver"));
+    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).usingPort(FreePorts.one());
     driver = new ChromeDriver(service.build(), options);
     resize(1280);
   }
