@@ -1,6 +1,7 @@
 # Divides classes of tests into the entries of bin/test's queue. Each entry gets a JVM.
 # Reads slow-tests.txt, and then lines of "FILE LONG [METHOD]". Prints "SECONDS NAME MODULE JUNIT_OPTION...".
-BEGIN { BATCH = 25; UNLISTED_LONG_SECONDS = 60 }
+# With -v thrifty=1, which is for few cores, a module's default tests all share one.
+BEGIN { BATCH = thrifty ? 1000 : 25; UNLISTED_LONG_SECONDS = 60 }
 
 NR == FNR {
   if ($1 !~ /^[0-9]+$/) next
@@ -28,7 +29,7 @@ NR == FNR {
   if (allLong && !$2) next
   if ($3) {
     print 0, name "#" $3, where select, "--include-methodname=.*#" $3
-  } else if (simple in seconds || simple in methods || (someLong && $2)) {
+  } else if ((simple in seconds || simple in methods) && ($2 || !thrifty) || (someLong && $2)) {
     others = ""
     for (i = split(methods[simple], method, " "); i > 0; i--) {
       print seconds[simple "#" method[i]], name "#" method[i], where select, "--include-methodname=.*#" method[i]
@@ -40,9 +41,10 @@ NR == FNR {
     batch = where SUBSEP int((quick[where]++) / BATCH)
     if (!size[batch]++) { first[batch] = name; options[batch] = where }
     options[batch] = options[batch] select
+    cost[batch] += simple in seconds ? seconds[simple] : 2
   }
 }
 
 END {
-  for (batch in size) print size[batch], first[batch] (size[batch] > 1 ? "+" size[batch] - 1 : ""), options[batch]
+  for (batch in size) print cost[batch], first[batch] (size[batch] > 1 ? "+" size[batch] - 1 : ""), options[batch]
 }

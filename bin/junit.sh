@@ -25,6 +25,8 @@ junit() {
   case ${module##*/} in
     # It keeps every core busy, so it gives way to clusters, which fail when starved.
     sim) java+=(nice -n 19 "$JAVA_HOME/bin/java" -XX:+UseParallelGC -Xmx4g) ;;
+    # Its stories compute for long enough to earn back the optimizing compiler.
+    core) java+=("$JAVA_HOME/bin/java" -XX:+UseSerialGC) ;;
     # More stories at once would starve their cluster, until it rightly takes its own workers for lost.
     e2e) java+=("$JAVA_HOME/bin/java" -XX:TieredStopAtLevel=1
       "-Djunit.jupiter.execution.parallel.config.fixed."{parallelism,max-pool-size}"=$stories") ;;

@@ -44,7 +44,10 @@ final class Browser implements AutoCloseable {
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox"); // Chromium does not start as root without it.
     }
-    var service = new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).usingPort(FreePorts.one());
+    var service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(onPath("chromedriver"))
+            .usingPort(FreePorts.one());
     driver = new ChromeDriver(service.build(), options);
     resize(1280);
   }
