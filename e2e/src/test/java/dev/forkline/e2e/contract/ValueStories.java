@@ -80,7 +80,7 @@ abstract class ValueStories extends Story {
           '${{ input.odd + 2 }}'                      => 9007199254740995
           'id=${{ input.odd }}'                       => 'id=9007199254740993'
           9007199254740993                            => 9007199254740993
-          '${{ input.n == input.s }}'                 => false
+          '${{ type(input.n) == type(input.s) }}'     => false
           '${{ input.n > input.f && input.f < 1 && input.n >= 6.5 }}' => true
           '${{ input.whole == 2 && 2 == 2.0 && 1 < 1.5 }}' => true
           '${{ input.n / 2 }}'                        => 3

@@ -53,7 +53,8 @@ final class Comparisons {
     Object best = values.iterator().next();
     for (Object value : values) {
       // Of two zeros, -0.0 is the lesser.
-      int tie = Boolean.compare(best.equals(-0.0), value.equals(-0.0));
+      int zeros = Boolean.compare(best.equals(-0.0), value.equals(-0.0));
+      int tie = zeros != 0 ? zeros : Quotient.breakTie(value, best);
       if (ordered(function, value, best, order -> sign * (order == 0 ? tie : order) > 0)
           || Numbers.isNaN(value)) {
         best = value;
