@@ -65,7 +65,8 @@ public final class Statistics {
     }
   }
 
-  private record StepRow(String id, long results, double accuracy, long medianMs) {}
+  private record StepRow(
+      String id, long results, double accuracy, long medianMs, List<StepStatistics.Part> parts) {}
 
   private record ToolRow(
       String name,
@@ -175,7 +176,12 @@ public final class Statistics {
         steps.stream()
             .map(
                 step ->
-                    new StepRow(step.step(), step.results(), step.accuracy(), step.medianMillis()))
+                    new StepRow(
+                        step.step(),
+                        step.results(),
+                        step.accuracy(),
+                        step.medianMillis(),
+                        step.parts()))
             .toList(),
         repeated.stream().map(RepeatedRow::of).toList());
   }

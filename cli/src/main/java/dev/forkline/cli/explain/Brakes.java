@@ -96,16 +96,17 @@ record Brakes(Graph graph, Learned learned) {
       return "%s needs the real output of %s, because of never_guess."
           .formatted(read.id(), input.id());
     }
-    Double accuracy = learned.accuracy(input);
-    if (accuracy == null || accuracy >= POOR_ACCURACY) {
-      return null;
-    }
     String uses =
         read.uses().stream()
             .filter(use -> use.step() == input.index())
             .map(Use::text)
             .distinct()
+            .sorted()
             .collect(joining("; "));
+    Double accuracy = learned.accuracy(input, uses);
+    if (accuracy == null || accuracy >= POOR_ACCURACY) {
+      return null;
+    }
     return "%s rests on %s, whose first guess is right %d%% of the time. Guesses come from earlier workflows, so they miss what is new each time, such as a generated id or a measurement. It uses: %s"
         .formatted(read.id(), input.id(), Math.round(100 * accuracy), uses);
   }

@@ -59,9 +59,17 @@ final class Learned {
     return calls == 0 ? null : tool.path("tool_ms").asLong() / calls;
   }
 
-  /** How often the first guess at its output was right; null if it was never tried. */
+  /** How often the first guess at its hardest part was right; null if it was never tried. */
   @Nullable Double accuracy(Step step) {
-    JsonNode row = row(steps, step.id());
+    return accuracyIn(row(steps, step.id()));
+  }
+
+  /** The same for the part that has these uses. */
+  @Nullable Double accuracy(Step step, String uses) {
+    return accuracyIn(row(by("uses", row(steps, step.id()).path("parts")), uses));
+  }
+
+  private static @Nullable Double accuracyIn(JsonNode row) {
     return row.path("results").asLong() == 0 ? null : row.path("accuracy").asDouble();
   }
 

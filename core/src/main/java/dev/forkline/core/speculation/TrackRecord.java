@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.forkline.core.predictor.Topic;
 import dev.forkline.runbook.Step;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -175,11 +176,25 @@ final class TrackRecord {
         (topic, rate) ->
             hardest.merge(
                 topic.step(), rate, (a, b) -> a.count() > 0 && a.mean() <= b.mean() ? a : b));
+    var parts = new TreeMap<String, List<StepStatistics.Part>>();
+    accuracies.forEach(
+        (topic, rate) ->
+            parts
+                .computeIfAbsent(topic.step(), _ -> new ArrayList<>())
+                .add(new StepStatistics.Part(topic.uses(), rate.count(), rate.mean())));
+    parts.values().forEach(own -> own.sort(Comparator.comparing(StepStatistics.Part::uses)));
     var rows = new ArrayList<StepStatistics>();
     hardest.forEach(
         (step, rate) -> {
           long median = Math.round(timing(step).latency().medianMillis());
-          rows.add(new StepStatistics(runbook, step, rate.count(), rate.mean(), median));
+          rows.add(
+              new StepStatistics(
+                  runbook,
+                  step,
+                  rate.count(),
+                  rate.mean(),
+                  median,
+                  parts.getOrDefault(step, List.of())));
         });
     return rows;
   }

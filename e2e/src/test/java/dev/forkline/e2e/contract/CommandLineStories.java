@@ -36,6 +36,29 @@ abstract class CommandLineStories extends Story {
   @TempDir Path files;
 
   @Test
+  void explainBlamesOnlyTheStepWhoseOwnGuessIsWrong() {
+    Tool model = read().answers(call -> ok("{service: 'db', call_id: '%s'}", call.workflow()));
+    String runbook =
+        runbook(
+            """
+            steps: [{id: 'pick', tool: '%s'},
+                    {id: 'search', tool: '%s', args: {service: '${{ steps.pick.service }}'}},
+                    {id: 'trail', tool: '%s', args: {call: '${{ steps.pick.call_id }}'}}]
+            """,
+            model, read(), read());
+
+    await("explain to name the fresh id alone")
+        .until(
+            () -> {
+              for (int i = 0; i < 10; i++) {
+                start(runbook).ends("completed");
+              }
+              String said = cluster.forkline("explain", runbook).exits(0);
+              return said.contains("trail rests on pick") && !said.contains("search rests on");
+            });
+  }
+
+  @Test
   void clusterJsonDescribesEveryNodeToItsOwnerAlone() throws IOException {
     assertThat(Files.getPosixFilePermissions(cluster.directory().resolve("cluster.json")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
