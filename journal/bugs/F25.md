@@ -21,5 +21,6 @@ Found by a tester of the fixes. It came with [W4](W4.md).
 - **Fourth fix: log it.** Each fix so far had added a way to carry a digest from memory to memory, and each left a gap. The leader now logs the digest, and gives the go-ahead once that is committed. `Fingerprints`, both questions between coordinators, the recall, and the workers' retelling are deleted.
   - *What a log proves.* A write's state says that its original's digest is awaited, or known. Awaited proves that no leader gave the go-ahead, so a leader that loses the worker, or inherits the attempt, takes it back unsent. Known lets any worker resend. An absent field proves nothing, since format 3 logged neither.
   - *Why it may be on a disk now.* Its key is in no backup and no data directory: see [workers' trust](../worker-trust.md). Whoever has a coordinator's disk and its token could test guesses, but could also order a worker to send the secret.
-  - *Cost.* One more commit before each such write leaves. Until an upgrade has ended the digest is only in its leader's memory, so a resend that meets a new leader and then loses its worker is in doubt. Keeping `Fingerprints` for those minutes was not chosen.
+  - *Cost.* One more commit before each such write leaves.
+  - *A wrong guess.* Until an upgrade has ended the digest cannot be logged, and at first it stayed with its leader alone. A rolling upgrade from 467f7b0b under load, in which every page was refused twice, then put 3 of 2,879 in doubt. So until format 4 each coordinator keeps what workers tell it, in `UnloggedDigests`, and asks no peer. A doubt remains if a coordinator restarts after the write's worker was upgraded, and that worker then goes before the resend.
   - *Test.* `SecretInBytesTest`, `RotatedSecretTest`, and `WorkerTokenTest`, which kills the only coordinator and the only worker in mid-write.

@@ -13,6 +13,7 @@ import dev.forkline.core.protocol.FromWorker;
 import dev.forkline.core.protocol.ToWorker;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.room.Room;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import dev.forkline.core.worker.Downlink;
 import dev.forkline.core.worker.Uplink;
@@ -79,6 +80,7 @@ public final class WorkerPool implements Workers, Link.Handler {
   private final GoBetween goBetween;
   private final Map<Link, WorkerLink> byLink = new ConcurrentHashMap<>();
   private final Map<WorkerId, WorkerLink> byId = new ConcurrentHashMap<>();
+  private final UnloggedDigests unlogged = new UnloggedDigests();
   private final Departed departed = new Departed();
   private volatile Roster roster;
   private Downlink.@Nullable Coordinators coordinators;
@@ -145,6 +147,11 @@ public final class WorkerPool implements Workers, Link.Handler {
   @Override
   public List<SealKey> sealKeys() {
     return usesKeys ? sealKeys : List.of();
+  }
+
+  @Override
+  public @Nullable String unloggedDigest(CallId original) {
+    return unlogged.of(original);
   }
 
   @Override
@@ -272,8 +279,12 @@ public final class WorkerPool implements Workers, Link.Handler {
       case Uplink.Report(var report) -> pass(worker.id, report);
       case Uplink.Heartbeat heartbeat -> onHeartbeat(worker, heartbeat);
       case Uplink.Exited(var other) -> departed.exited(other);
-      case Uplink.Fingerprint fingerprint -> listener.digested(worker.id, fingerprint);
-      case Uplink.EarlierFingerprints _ -> {}
+      case Uplink.Fingerprint fingerprint -> {
+        keepIfUnlogged(fingerprint);
+        listener.digested(worker.id, fingerprint);
+      }
+      case Uplink.EarlierFingerprints(var earlier) ->
+          earlier.reversed().forEach(this::keepIfUnlogged);
       case Uplink.Calling(var namespace, var tool) -> {
         String why = listener.whyBarred(namespace, tool);
         if (why != null) {
@@ -296,6 +307,12 @@ public final class WorkerPool implements Workers, Link.Handler {
     listener.reported(
         worker.id, report, portion.line().namespace(), () -> intake.onCommitted(portion, bytes));
     goBetween.reported(worker.id, report);
+  }
+
+  private void keepIfUnlogged(Uplink.Fingerprint fingerprint) {
+    if (!usesKeys) {
+      unlogged.remember(fingerprint);
+    }
   }
 
   private void pass(WorkerId worker, FromWorker report) {

@@ -1,6 +1,7 @@
 package dev.forkline.core.port;
 
 import dev.forkline.core.room.ReadRoom;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.WorkerId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,11 @@ public interface Workers {
    * until the cluster has the fourth format.
    */
   List<SealKey> sealKeys();
+
+  /** What a worker told this node of an original while no log could hold it; or null. */
+  default @Nullable String unloggedDigest(CallId original) {
+    return null;
+  }
 
   /** Whether this incarnation is known for certain to have exited. Asking may start a check. */
   boolean hasStopped(WorkerId worker);

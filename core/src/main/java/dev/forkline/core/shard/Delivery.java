@@ -316,8 +316,19 @@ final class Delivery {
     }
   }
 
+  private void findUnloggedDigest() {
+    Write.Attempt original = state.original();
+    if (original != null && state.digest() == null) {
+      String digest = context.node.workers().unloggedDigest(original.call());
+      if (digest != null) {
+        change(machine -> machine.onDigest(digest));
+      }
+    }
+  }
+
   private void checkOnSenders() {
     takeBackStrandedOriginal();
+    findUnloggedDigest();
     for (Write.Attempt sender : state.senders()) {
       switch (senders.check(sender, alarm)) {
         case ANSWERING -> {}

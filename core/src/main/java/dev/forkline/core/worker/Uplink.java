@@ -62,7 +62,7 @@ public sealed interface Uplink {
     }
   }
 
-  /** Only a worker of the third format sends it, and it is ignored. */
+  /** From a worker of the third format that links: those that may yet be resent, newest first. */
   @Since(Formats.THIRD)
   record EarlierFingerprints(List<Fingerprint> fingerprints) implements Uplink {}
 }

@@ -13,6 +13,7 @@ import dev.forkline.core.port.Workers;
 import dev.forkline.core.room.ReadRoom;
 import dev.forkline.core.speculation.Outlook;
 import dev.forkline.core.speculation.Planner;
+import dev.forkline.core.state.CallId;
 import dev.forkline.core.state.Priority;
 import dev.forkline.core.state.Program;
 import dev.forkline.core.state.Restore;
@@ -40,6 +41,7 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   boolean planning = true;
 
   boolean connected = true;
+  final Map<CallId, String> unloggedDigests = new HashMap<>();
   List<SealKey> sealKeys = List.of(SealKey.PUBLIC);
   long othersDeadlineMillis = Long.MAX_VALUE;
 
@@ -243,6 +245,11 @@ final class Stage implements Catalog, Workers, Planner, Admission {
   @Override
   public List<SealKey> sealKeys() {
     return format >= Formats.FOURTH ? sealKeys : List.of();
+  }
+
+  @Override
+  public @Nullable String unloggedDigest(CallId original) {
+    return unloggedDigests.get(original);
   }
 
   @Override
