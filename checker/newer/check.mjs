@@ -1,7 +1,7 @@
 // Judges the newer workload's workflows, from the documents alone.
 // A call's `arrived` is never before it was sent, and its `replied` never after Forkline had the reply. Each is used as the bound that cannot accuse falsely.
 
-import { canon, ended, finalOf, groupBy, same, seconds } from "../util.mjs";
+import { canon, ended, finalOf, groupBy, same, sameEnd, seconds } from "../util.mjs";
 import { judgeControls } from "./controls.mjs";
 import { judgeLimits } from "./limits.mjs";
 import { argumentsOf, isWrite, millis, RUNBOOKS, TOOLS, valueAt } from "./workload.mjs";
@@ -150,7 +150,7 @@ function answers({ record, rule, triesOf, eventsOf }, name, final) {
     const fits =
       event.event === "step"
         ? event.id === event.expected && same(event.data, final.steps[event.id - 1])
-        : same(event.data, final) && event.expected === final.steps.length + 1;
+        : sameEnd(event.data, final) && event.expected === final.steps.length + 1;
     rule("events are the steps, once and in order", fits, () => canon(event));
   }
   const body = tries.find(({ verb }) => verb === "submit")?.body;
