@@ -8,7 +8,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 /** A client's first try is served after its second, and after a later change. */
@@ -133,30 +135,39 @@ class LateCopiesTest {
         .formatted(method, URI.create(team.base()).getPath(), path, Rig.ROOT_TOKEN);
   }
 
-  private void sendToAPausedNodeAndHangUp(String late) throws IOException {
-    var held = new CompletableFuture<Boolean>();
+  private void sendToAPausedNodeAndHangUp(String late) throws Exception {
+    var loops = new LinkedBlockingQueue<Thread>();
     var hungUp = new CompletableFuture<Boolean>();
     // The first request holds the connection's thread, as a pause of the node would.
     RIG.leader =
         request -> {
-          if (request.key().id().equals("pause")) {
-            held.complete(true);
+          if (request.key().id().startsWith("loop")) {
+            loops.add(Thread.currentThread());
+          }
+          if (request.key().id().equals("loop-pause")) {
             hungUp.join();
           }
           return null;
         };
     var sockets = new ArrayList<Socket>();
     try {
-      // Connections take the event loops in turn, and there are four, so the last shares the first
-      // one's.
-      for (int i = 0; i < 9; i++) {
+      // Any other client of the shared node takes a turn of the event loops, so ask for each one's.
+      var byLoop = new HashMap<Thread, Socket>();
+      Socket first;
+      Thread loop;
+      do {
         sockets.add(connected());
-      }
-      sockets
-          .getFirst()
+        loop = loops.take();
+        first = byLoop.putIfAbsent(loop, sockets.getLast());
+      } while (first == null);
+      first
           .getOutputStream()
-          .write((head("GET", "/workflows/pause") + "\r\n").getBytes(UTF_8));
-      held.join();
+          .write((head("GET", "/workflows/loop-pause") + "\r\n").getBytes(UTF_8));
+      assertThat(loops.take())
+          .isSameAs(loop)
+          .extracting(Thread::getName)
+          .asString()
+          .contains("eventloop");
       Socket onThatLoop = sockets.getLast();
       onThatLoop.getOutputStream().write(late.getBytes(UTF_8));
       onThatLoop.shutdownOutput();
@@ -172,9 +183,9 @@ class LateCopiesTest {
   }
 
   /** One that has had an answer, and so has its event loop. */
-  private static Socket connected() throws IOException {
+  private Socket connected() throws IOException {
     var socket = new Socket(InetAddress.getLoopbackAddress(), RIG.port);
-    socket.getOutputStream().write("GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+    socket.getOutputStream().write((head("GET", "/workflows/loop") + "\r\n").getBytes(UTF_8));
     for (int next = 0; next != '}'; ) {
       next = socket.getInputStream().read();
       assertThat(next).isNotNegative();
