@@ -33,6 +33,11 @@ a workflow with the first dialect.
 
 The fixture of format 3 had been written 80 commits before the release. 467f7b0b has now written it. Its lists of names did not change.
 
+## The reviewers' five cases that rolled from c462a9c
+
+Four hold when they roll from 467f7b0b. `upgrade-shifts-writes` needs the first release's reading of NaN to reach its starting state, so it was run as a stopped upgrade from c462a9c,
+and so was `upgrade-stops-shard`. Both hold: the three open writes end in doubt, and none is repeated or passed over. Each ran once.
+
 ## Tests that went with their code
 
 `SecondUpgradeTest`, `BalanceTest`, and single tests of `PlacementTest`, `VolumeStoreTest`, `AlikeNamesTest`, `UsesTest`, `VettingTest`, `HedgingTest`, `RefutationsTest`, `FoundLimitTest` and `ParcelTest` checked only what ran beside formats 1 and 2.

@@ -9,7 +9,6 @@ import dev.forkline.api.http.Fields;
 import dev.forkline.api.http.PieceSource;
 import dev.forkline.api.http.ProblemException;
 import dev.forkline.api.observe.Tracing;
-import dev.forkline.core.codec.Formats;
 import dev.forkline.core.protocol.Reply;
 import dev.forkline.core.protocol.Request;
 import dev.forkline.core.state.Mode;
@@ -40,10 +39,7 @@ public final class Workflows {
 
   public static CompletableFuture<Answer> prepare(Exchange exchange) {
     Request.Submit submit = submission(exchange, null);
-    // No runbook can have opted in yet, and an older leader would not know the request.
-    if (exchange.coordinator().format() < Formats.SECOND) {
-      throw ProblemException.invalid(Formats.needsUpgrade("A preparation"));
-    }
+
     var prepare =
         new Request.Prepare(
             submit.key(), submit.runbook(), submit.input(), submit.mode(), Map.of(), 0);
@@ -66,9 +62,7 @@ public final class Workflows {
             .bodyWithNamed("input", Limits.MAX_INPUT_BYTES)
             .only("runbook", "input", "mode", "dry_run", "priority");
     Priority priority = body.choice("priority", Priority.NORMAL);
-    if (priority != Priority.NORMAL && exchange.coordinator().format() < Formats.SECOND) {
-      throw new ProblemException(503, Formats.needsUpgrade("A priority"));
-    }
+
     return new Request.Submit(
             key,
             body.text("runbook", Names.NAME),
