@@ -353,10 +353,7 @@ final class Delivery {
   /** The worker waits on for the tool's own time-out, so a late reply still settles the write. */
   private void checkTimeout() {
     if (state.stage() instanceof Write.Stage.Released released) {
-      CallLimits limits =
-          step == null
-              ? new CallLimits(tool(), tool().timeoutMillis(), tool().retryForMillis(), false)
-              : step.limits(tool());
+      CallLimits limits = step == null ? limitsOfTool() : step.limits(tool());
       if (senders.isOverdue(released.attempt().call(), limits, alarm)) {
         change(machine -> machine.onOverdue(limits.timeoutReason(), context.now()));
       }
@@ -404,6 +401,7 @@ final class Delivery {
     // Room comes last, or a write that queues at a limit would keep it from those that could go.
     if (!ticket.isGranted()) {
       kept.putDown();
+      limitWaitBehindItself(at);
       return;
     }
     if (!kept.takeUp(this::wake)) {
@@ -425,6 +423,32 @@ final class Delivery {
       return;
     }
     release(worker, ticket);
+  }
+
+  /** A resend that waits for the places of its own attempts would undo its step's time-out. */
+  private void limitWaitBehindItself(long dueAt) {
+    if (step == null || tool().maxConcurrency() == 0) {
+      return;
+    }
+    CallLimits ofStep = step.limits(tool());
+    long ownPlaces =
+        state.senders().stream()
+            .map(Write.Attempt::call)
+            .filter(call -> senders.isOverdue(call, ofStep, alarm))
+            .filter(call -> !senders.isOverdue(call, limitsOfTool(), alarm))
+            .count();
+    if (ownPlaces >= tool().maxConcurrency()) {
+      long endsAt = state.retryUntil() + Math.max(0, queuedAt - dueAt);
+      if (context.now() >= endsAt) {
+        change(WriteMachine::onOutOfRetryTime);
+      } else {
+        alarm.ringBy(endsAt);
+      }
+    }
+  }
+
+  private CallLimits limitsOfTool() {
+    return new CallLimits(tool(), tool().timeoutMillis(), tool().retryForMillis(), false);
   }
 
   /** A resend prefers its original's worker, since another may have a newer secret. */

@@ -306,6 +306,12 @@ final class WriteMachine {
     digest = new Write.OriginalDigest.Known(value);
   }
 
+  void onOutOfRetryTime() {
+    if (stage instanceof Write.Stage.Due(_, String reason)) {
+      giveUp(reason);
+    }
+  }
+
   void onBoundWorkerGone() {
     if (stage instanceof Write.Stage.Due(_, String reason)) {
       giveUp(

@@ -9,6 +9,8 @@ import dev.forkline.core.state.Status;
 import dev.forkline.runbook.Tool;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StepLimitsTest {
   private static final Outcome ERROR = new Outcome.Unknown("HTTP 500", 0);
@@ -181,6 +183,24 @@ class StepLimitsTest {
     assertThat(story.status("a")).isEqualTo(Status.IN_DOUBT);
     assertThat(story.writes).hasSize(2);
     assertThat(story.writes.stream().map(w -> w.call().idempotencyKey()).distinct()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, IN_DOUBT", "2, RUNNING"})
+  void aResendThatQueuesBehindItsOwnAttemptEndsWithThatTimeToo(int places, Status status) {
+    var story = new Story("steps: [{id: it, tool: ticket, timeout: 1s, retry_for: 2s}]");
+    story.stage.redefine("ticket", "max_concurrency", places);
+    story.submit("a");
+    story.permits.full = true;
+
+    passWithWritesOpen(story, 1900);
+    assertThat(story.status("a")).isEqualTo(Status.RUNNING);
+    passWithWritesOpen(story, 600);
+    assertThat(story.status("a")).isEqualTo(status);
+
+    story.endWrite(Story.success("'late'"));
+    assertThat(story.status("a")).isEqualTo(Status.COMPLETED);
+    assertThat(story.writes).hasSize(1);
   }
 
   @Test
