@@ -196,7 +196,7 @@ class TruthTest extends Stage {
                     "{'steps': [{'id': 'stop', 'end': 'failed', 'reason': 'no owner'}], 'on_failure': {'tool': 'chat'}}")));
     run("w", "ends", "{}");
     visit("workflows/w");
-    sees("Its notice to “chat” is not delivered yet");
+    sees("it would fail again");
 
     answered.complete(new Reply(500, "{}"));
 
