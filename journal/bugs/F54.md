@@ -10,3 +10,4 @@ Found by a tester of clients and connectors, and by one of the core. It is what 
 - **Cost.** At a server that guesses have really filled, such a write is sent sooner, and may end in doubt.
 - **What was left.** Any wait can still cost a workflow that has less than a tenth of its deadline to spare; `DeadlineTest` has a story that is marked as failing. No leader knows what the later steps will take, and with no wait the write may end in doubt. To move the deadline would break its own promise. To avoid both, guesses would have to stay off every server that takes writes.
 - **In the end.** A write waits for no guess if a deadline depends on it, so the tenth is gone, and that story passes.
+- **What that costs.** The lab has no deadlines, so a patched build let no write wait at all. In `forkline lab sweep --runs 120 --seed 91001` it had 6 doubts, against 9 with the waits and 8 in `parallel`. That sample shows no cost, and is too small to rule out one at the hard seeds of [F62](F62.md).
